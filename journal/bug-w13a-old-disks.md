@@ -27,5 +27,10 @@ It has no other member to ask, so it served its old version as the latest. It no
 
 **Cost.** A gateway of one that restarts while the coordinator is away, or a coordinator of one while every area is, serves versions by number only.
 
-**What remains.** Such a coordinator's page and its list of runs still show what its disk has, beside the areas being "ahead". If it is rolled back to
-a copy from before its very first start, it cannot be told from one that was founded anew.
+**A second reader** held back the rest of what names the newest version or run, or denies one: the page's overview and detail, and the lists of runs and of versions.
+`TestALoneCoordinatorOnAnOldDiskDoesNotListItsPastAsThePresent` fails without that. So these too wait for one area after a start. On a local cluster of groups of one, a gateway that restarted
+without the coordinator still served schedules and plans by number, its status and its file, and took a change. A coordinator that restarted without any area served its status, health and timetable,
+took a change, and refused a run with exit status 3. Each named the latest version again once one other group was back.
+
+**What remains.** A refusal always names the version that its coordinator has, because it must be readable while every area is away. A coordinator that is rolled back to
+a copy from before its very first start cannot be told from one that was founded anew.

@@ -2,6 +2,7 @@ package coordinatorserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -46,6 +47,23 @@ func (d doubt) await(ctx context.Context) error {
 	case <-ctx.Done():
 		return errInDoubt
 	}
+}
+
+// needsLatestDisk reports whether an answer says what the newest version or run is, or that one does not exist.
+// What is found by its number or name is true on any disk.
+func needsLatestDisk(request any, err error) bool {
+	absent := errors.Is(err, publish.ErrNotFound)
+	switch r := request.(type) {
+	case *pb.GetScheduleRequest:
+		return absent || err == nil && r.Version == 0
+	case *pb.GetDetailRequest:
+		return absent || err == nil && r.GetVersion() == 0 && r.GetRun() == ""
+	case *pb.GetRunRequest, *pb.GetTraceRequest, *pb.CancelRunRequest:
+		return absent
+	case *pb.GetOverviewRequest, *pb.ListVersionsRequest, *pb.ListRunsRequest:
+		return err == nil
+	}
+	return false
 }
 
 // recollect takes a report if it replies to settleDoubt. A Recovery's questions are not for this, and no order has their sequence.

@@ -5,7 +5,6 @@ package coordinatorserver
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -202,11 +201,6 @@ func (s *Service) CancelRun(ctx context.Context, request *pb.CancelRunRequest) (
 
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
 	schedule, err := s.frontend.Ledger.Schedule(ctx, request.Version)
-	if err == nil && request.Version == 0 || errors.Is(err, publish.ErrNotFound) { // A version that it has is true on any disk.
-		if err := s.border.doubt.await(ctx); err != nil {
-			return nil, err
-		}
-	}
 	return &pb.GetScheduleResponse{Schedule: schedule}, err
 }
 

@@ -1,6 +1,7 @@
 package coordinatorserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -15,11 +16,15 @@ import (
 // longestWithholding outlasts a failover, and leaves time to say that the replica is unavailable.
 const longestWithholding = 2500 * time.Millisecond
 
-// withholding holds back any response that shows a version which no area has yet: see publish.UnheardKey.
+// withholding holds back any response that shows a version which no area has yet: see publish.UnheardKey. So it does
+// with one that an older copy of the disk would make false: see doubt.
 func (s *Service) withholding() connect.HandlerOption {
 	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			response, err := next(ctx, request)
+			if needsLatestDisk(request.Any(), err) {
+				err = cmp.Or(s.border.doubt.await(ctx), err)
+			}
 			if err == nil {
 				err = s.awaitHeard(ctx, newestVersionIn(response.Any()))
 			}

@@ -3,10 +3,12 @@ package daemon_test
 import (
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/platform/identity"
 	"tieline/internal/platform/replica/replicatest"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/testonly/toy"
@@ -87,4 +89,35 @@ func TestALoneCoordinatorOnAnOldDiskDoesNotServeAnOldVersionAsTheLatest(t *testi
 			t.Errorf("asked for version %d, it gives %v and %v", version, seen, err)
 		}
 	}
+}
+
+func TestALoneCoordinatorOnAnOldDiskDoesNotListItsPastAsThePresent(t *testing.T) {
+	c, ctx := startLoneGroups(t, ""), t.Context()
+	runs := must(call(ctx, c.coordinator, api.CoordinatorServiceClient.ListRuns, &pb.ListRunsRequest{}))(t).Runs
+	c.rollBack("")
+	must(call(ctx, c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{Version: 1}))(t)
+	client := c.coordinator.clients[0]
+	room := dial(c.cluster, []replicatest.Member{c.members[""]}, identity.Dispatcher, api.NewControlRoomServiceClient).clients[0]
+	detail := func(version uint64) error {
+		_, err := room.GetDetail(ctx, &pb.GetDetailRequest{Of: &pb.GetDetailRequest_Version{Version: version}})
+		return err
+	}
+	must(0, detail(1))(t)
+	must(client.GetRun(ctx, &pb.GetRunRequest{Run: runs[1].Id}))(t)
+	var asking sync.WaitGroup
+	for name, ask := range map[string]func() error{
+		"the latest detail": func() error { return detail(0) },
+		"a later detail":    func() error { return detail(2) },
+		"the overview":      func() error { _, err := room.GetOverview(ctx, &pb.GetOverviewRequest{}); return err },
+		"the versions":      func() error { _, err := room.ListVersions(ctx, &pb.ListVersionsRequest{}); return err },
+		"the runs":          func() error { _, err := client.ListRuns(ctx, &pb.ListRunsRequest{}); return err },
+		"a later run":       func() error { _, err := client.GetRun(ctx, &pb.GetRunRequest{Run: runs[0].Id}); return err },
+	} {
+		asking.Go(func() {
+			if err := ask(); err == nil || !strings.Contains(err.Error(), "older copy") {
+				t.Errorf("asked for %s, it gives %v", name, err)
+			}
+		})
+	}
+	asking.Wait()
 }
