@@ -7,5 +7,7 @@ covered only the store of keys. It now wraps the backend's shared read transacti
 and wraps it again whenever etcd has taken over a leader's database (`disk/guard_backend.go`).
 
 `TestDamageThatOnlyEtcdItselfReadsDoesNotEndTheProcess` fails without the fix. The cost is four more private fields of etcd, which
-`TestEtcdsPrivateFields` lists. The commit that etcd makes by itself once a minute is still outside the guard. It runs only if a write has come since
-our last flush, and docs/nodes.md still says that damage to a database's structure can end the process.
+`TestEtcdsPrivateFields` lists.
+
+**A second reader** turned off the commit that etcd made by itself once a minute, which was outside the guard. Our own flush each second, and etcd's at each snapshot, make it needless.
+`TestEtcdNeverCommitsByItself` checks the setting, and fails without the change. A crash in that commit was not reproduced.

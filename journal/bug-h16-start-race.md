@@ -1,7 +1,9 @@
 # H16: the peer port opened before the replica could be closed
 
-**State:** fixed, without a test of its own.
+**State:** fixed.
 
 From reading: `Start` began to serve its peers before it set `r.closed`, which a call for the replica's position reads. A call in
-those microseconds would have panicked in its handler. The field is now set first. No test can place a call between two statements of
-`Start` without a hook in it, so only the race detector sees this, when a member of a probing group is restarted. There is no cost.
+those microseconds would have panicked in its handler. The field is now set first. There is no cost.
+
+**A second reader** added `TestAReplicaCanAnswerAPeerBeforeItOpensItsPort`. It stops `Start` at that very point with a port that is taken, and then asks for the
+position. With the old order it panics.

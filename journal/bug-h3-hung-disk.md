@@ -1,6 +1,6 @@
 # H3: one hung disk stopped a group
 
-**State:** fixed.
+**State:** partly fixed. The group always goes on, but a replica that waits for a page of its database cannot refuse a call.
 
 **How it showed.** With the disk of a leader hung, every run was refused (a, b) or no slot opened (c), while `status` exited 0.
 A read waited for as long as the disk did (d).
@@ -29,5 +29,10 @@ taking 0.4, 2.5 or 6 s, for 40 s each under writes, no leader changed.
 earlier build does not send it, and is taken to have a prompt disk. A follower that takes over 4 s to defragment counts as hung meanwhile.
 
 **What remains.** The database is mapped into memory. If a page of it cannot be read in, Go's next garbage collection stops the whole
-process. The group then treats it as paused and goes on, but that replica cannot even refuse a call. This is from reading, and was not tried.
-A replica whose database alone hangs still logs new entries, and keeps them in memory until it can apply them.
+process. The group then treats it as paused and goes on, but that replica cannot even refuse a call.
+`TestAReplicaAnswersThoughAPageOfItsDatabaseCannotBeReadIn` shows that. No timer helps, since no goroutine runs. We tried having etcd lock the database in
+memory. Under the usual limit of 8 MB that failed at the first 27 MB, and without a limit it would need as much memory as the quota. A fix needs the database in
+a process of its own. Also, a replica whose database alone hangs still logs new entries, and keeps them in memory until it can apply them.
+
+**A second reader** froze the file system under a replica with `fsfreeze`, which unlike the review's scripts holds a thread so that nothing can end it. That broke
+the restart of a hung replica: see [H4](bug-h4-one-bad-disk-at-a-restart.md). The reader also wrote the test above.

@@ -9,7 +9,7 @@ whose `data_dir` had come back read-only (b).
 (b) Opening the directory wrote to it, and a replica that could not open it gave no report.
 
 **Fix.** (a) It also starts again when no leader can be elected, every member is in reach, and a majority without it has readable disks. It then
-reports itself as blank. That holds from the moment that etcd starts, and for a disk that hangs too. (b) Opening and inspecting need no write, so a
+reports itself as blank. That holds from the moment that etcd starts. (b) Opening and inspecting need no write, so a
 read-only replica reports what it really holds, and can be copied from. That is safer than calling it blank. A directory that cannot be opened at all is
 reported as blank, unless another process has it, or this one lacks memory or descriptors. A waiting replica now prepares its next state without
 shutting out those who copy its present one, so a write that hangs there holds nobody up.
@@ -19,5 +19,14 @@ shutting out those who copy its present one, so a write that hangs there holds n
 
 **Cost.** A directory that cannot be opened counts as one of the group's bad disks, as an empty one does.
 
-**What remains.** A replica whose *reads* hang during its first inspection gives no report, since that cannot be told from a large store on a
-good disk. The others wait for it as for a dead machine.
+**A second reader** found two more ways in which one disk kept a group down, and fixed both (`replica/awaited.go`).
+
+- **A replica whose disk hung could not start again,** as the first fix had it do. The kernel replaces a process only once all its threads have left their
+  waits. On a frozen file system it fell silent, and its two restarted peers waited until the thaw. It now *retires* instead: it reports its log, and sends its
+  database's last commit, neither of which needs a write. It serves nobody else, and restarts when the disk answers. On the same frozen disk, the peers took a write 6 s after their start.
+- **A replica whose reads hung in its inspection gave no report.** It now first reads its files through in short steps, each of them timed. If one step takes 30 s it reports
+  itself as blank until that ends. So does a retired replica, and one that is sending its state while it waits.
+
+`TestRestartedMembersCopyFromOneWhoseDiskHangsWithoutItsRestart`, `TestRestartedMembersGoOnWithoutOneThatCannotEvenRead` and
+`TestAColdGroupComesBackThoughOneDiskHangsInItsFirstInspection` fail without this. It costs one more pass over the files at each start, and two more private fields
+of etcd. A disk that gives nothing for 30 s now counts as one of the group's bad disks. A hang that begins after that pass, on a page which has since left the memory, is still waited for.

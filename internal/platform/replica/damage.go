@@ -54,19 +54,29 @@ func (r *Replica) checkUndamaged() error {
 // keepRepaired starts the replica again when that is how it, or its group, recovers, until ctx ends.
 func (r *Replica) keepRepaired(ctx context.Context, e *etcd) {
 	for machine.AwaitBeat(ctx, r.settings.upkeepInterval/flushesPerUpkeep) {
+		if r.retired.Load() {
+			r.restartIfDiskAnswers()
+			continue
+		}
 		damage, hung := r.Damage(), r.Hung()
 		if hung == nil && (damage == nil || e.leads()) {
 			continue
 		}
 		voting, readable := r.countOthers(ctx)
 		majority := len(r.group.PeerURLs)/2 + 1
-		// Members that have restarted wait for a report and a copy, which this one cannot give. Once it has started again
-		// it reports a bad disk as blank. It loses nothing by that if no leader can be elected, and all are there to be asked.
+		// Members that have restarted wait for a report and a copy, which this one cannot give. Once it has retired or started
+		// again it can, or reports a bad disk as blank. It loses nothing by that if no leader can be elected, and all are there to be asked.
 		awaited := voting+1 < majority && readable >= majority && !slices.ContainsFunc(r.peers.others(), func(name string) bool {
 			return r.Peer(name).Distance.IsCut()
 		})
-		if ctx.Err() == nil && (awaited || damage != nil && voting >= majority) {
-			r.fail(errors.Join(damage, hung))
+		switch {
+		case ctx.Err() != nil:
+		case hung != nil:
+			if awaited {
+				r.retire(hung)
+			}
+		case awaited || voting >= majority:
+			r.fail(damage)
 		}
 	}
 }

@@ -27,6 +27,9 @@ const (
 	electionTimeout = 1000 * time.Millisecond
 )
 
+// never is an interval that outlasts any process.
+const never = 100 * 365 * 24 * time.Hour
+
 // etcd is a running etcd member. It listens on nothing: its client is
 // in-process, and the replica's own peer port passes raft's traffic to it.
 type etcd struct {
@@ -85,7 +88,8 @@ func (r *Replica) etcdConfig(databaseBytes int64) etcdconfig.ServerConfig {
 	// thousands may stay in memory and in the log files.
 	c.SnapshotCount, c.SnapshotCatchUpEntries, c.MaxWALFiles = r.settings.snapshotEntries, 256, 2
 	// The log is what makes a write durable. The database is written by keepUp, with a manifest.
-	c.BackendBatchInterval = time.Minute
+	// etcd would commit in a goroutine that no guard covers, where a damaged page ends the process.
+	c.BackendBatchInterval = never
 	return c
 }
 

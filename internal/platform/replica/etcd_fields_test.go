@@ -41,6 +41,8 @@ func TestEtcdsPrivateFields(t *testing.T) {
 		{"disk.Guard", server, "be", "backend.Backend"},
 		{"disk.Guard", server, "bemu", "sync.RWMutex"},
 		{"disk.Guard", server, "authStore", "auth.AuthStore"},
+		{"disk.LastCommit", backendType(t), "mu", "sync.RWMutex"},
+		{"disk.LastCommit", backendType(t), "db", "*bbolt.DB"},
 		{"disk.Guard", storeType(t), "b", "backend.Backend"},
 		{"disk.Guard", storeType(t), "fifoSched", "schedule.Scheduler"},
 	} {
@@ -77,6 +79,13 @@ func TestEtcdIsTheReleaseThatWasReviewed(t *testing.T) {
 		t.Errorf("go.mod no longer has %s. Check that etcd still makes every call to a peer through the transports that "+
 			"routeEtcd diverts, and every read through the store that disk.Guard replaces. Then update reviewedEtcd.", reviewedEtcd)
 	}
+}
+
+// backendType returns the private type behind backend.Backend.
+func backendType(t *testing.T) reflect.Type {
+	database := backend.NewDefaultBackend(zap.NewNop(), filepath.Join(t.TempDir(), "db"))
+	defer database.Close()
+	return reflect.TypeOf(database)
 }
 
 // storeType returns the private type behind mvcc.WatchableKV.

@@ -3,6 +3,7 @@ package replica
 import (
 	"reflect"
 	"sync"
+	"time"
 )
 
 // HangDatabase takes the lock that etcd holds while it waits for a write to its database.
@@ -34,4 +35,20 @@ func hold(field reflect.Value) (release func()) {
 	lock := (*sync.RWMutex)(field.Addr().UnsafePointer())
 	lock.Lock()
 	return sync.OnceFunc(lock.Unlock)
+}
+
+// LostAfter is how long a read of a member's files may take before it reports its disk as blank.
+func LostAfter(patience time.Duration) Option { return func(s *settings) { s.lostAfter = patience } }
+
+// CommitInterval is how often etcd commits its database by itself.
+func (r *Replica) CommitInterval() time.Duration {
+	return time.Duration(private(reflect.ValueOf(r.etcd.Load().server.Backend()), "batchInterval").Int())
+}
+
+// WhileUnused calls a function while no write or new read of the database can begin.
+func (r *Replica) WhileUnused(call func() error) error {
+	return r.BetweenCommits(func() error {
+		defer r.HangDatabase()()
+		return call()
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"time"
+	"unsafe"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -129,4 +130,11 @@ func OpenAfter(node *config.Node, meanwhile func()) (found error) {
 	}
 	e.stop()
 	return found
+}
+
+// Reveal gives the replica that Start is making, even if that fails.
+func Reveal(made **Replica) Option {
+	return func(s *settings) {
+		*made = (*Replica)(unsafe.Add(unsafe.Pointer(s), -int(unsafe.Offsetof(Replica{}.settings))))
+	}
 }

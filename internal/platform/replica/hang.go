@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -44,8 +45,12 @@ func (r *Replica) probeDisk() {
 }
 
 // outpaced returns an error while the disk keeps this replica waiting, and another member that is fit to lead has a prompt one.
+// So it does once the replica has retired.
 func (r *Replica) outpaced() error {
 	what, waited := r.delays.waiting()
+	if r.retired.Load() {
+		return errHung(cmp.Or(what, "a write"))
+	}
 	if waited < placement.DiskPatience {
 		return nil
 	}

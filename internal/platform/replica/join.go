@@ -102,11 +102,14 @@ func (r *Replica) survey(ctx context.Context, evidence rejoin.Evidence) (rejoin.
 }
 
 func (r *Replica) inspectDisk() error {
+	end := r.delays.begin(disk.ReadingFiles)
 	dir, err := disk.Open(r.node.DataDir, r.group)
+	end()
 	r.unopened.Store(isFaultOfDisk(err))
 	if err != nil {
 		return err
 	}
+	dir.ReadThrough(r.delays.begin)
 	image, err := dir.Inspect()
 	if errors.Is(err, disk.ErrUnusable) {
 		r.log.Warn("this replica needs the group's state", "cause", err)
@@ -133,6 +136,7 @@ func (r *Replica) inspectAgain() {
 	if r.held.Load().Database == "" || time.Since(r.inspected) < r.settings.upkeepInterval {
 		return
 	}
+	r.dir.ReadThrough(r.delays.begin)
 	if _, err := r.dir.Inspect(); errors.Is(err, disk.ErrUnusable) {
 		r.fail(err)
 	}

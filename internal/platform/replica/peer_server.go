@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -122,13 +121,14 @@ func (r *Replica) serveOverride(http.ResponseWriter, *http.Request) error {
 }
 
 func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) error {
+	if r.unopened.Load() || r.isUnreadable() {
+		return json.NewEncoder(w).Encode(r.reportLost())
+	}
 	if held := r.held.Load(); held != nil {
 		return json.NewEncoder(w).Encode(r.reportHeld(*held))
 	}
-	if r.unopened.Load() {
-		report := r.report(rejoin.Blank, disk.Log{})
-		report.Life += "-unopened" // A waiting member's report stays the same for a life, and the disk may come back.
-		return json.NewEncoder(w).Encode(report)
+	if r.retired.Load() {
+		return json.NewEncoder(w).Encode(r.reportRetired())
 	}
 	e := r.etcd.Load()
 	if e == nil {
@@ -189,7 +189,9 @@ func (r *Replica) snapshot(e *etcd) (disk.Log, backend.Snapshot, error) {
 func (r *Replica) serveTransfer(w http.ResponseWriter, _ *http.Request) error {
 	r.files.RLock()
 	defer r.files.RUnlock()
-	if e := r.etcd.Load(); e != nil {
+	if e := r.etcd.Load(); e != nil && r.retired.Load() {
+		return r.sendRetired(w, e)
+	} else if e != nil {
 		log, database, err := r.snapshot(e)
 		if err != nil {
 			return err
@@ -205,10 +207,5 @@ func (r *Replica) serveTransfer(w http.ResponseWriter, _ *http.Request) error {
 	if held == nil || held.Database == "" {
 		return errors.New("no state to send")
 	}
-	database, err := os.Open(held.Database)
-	if err != nil {
-		return err
-	}
-	defer database.Close()
-	return disk.Send(w, held.Log, database)
+	return disk.Send(w, held.Log, disk.Timed(disk.File(held.Database), r.delays.begin))
 }

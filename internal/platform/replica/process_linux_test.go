@@ -126,6 +126,7 @@ func serve(file string) error {
 	handle("/damage-root-and-read-storage-version", func(context.Context, string, []byte) ([]byte, error) {
 		return nil, r.ReadStorageVersionAfter(func() error { return flipRootPageNumber(node.DataDir) })
 	})
+	handle("/read-from-hung-pages", func(ctx context.Context, _ string, _ []byte) ([]byte, error) { return nil, readFromHungPages(ctx, r) })
 	handle("/flip/{key...}", func(_ context.Context, key string, part []byte) ([]byte, error) {
 		return nil, r.BetweenCommits(func() error { return disktest.Flip(node.DataDir, key, disktest.Part(part)) })
 	})

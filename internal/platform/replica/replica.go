@@ -51,6 +51,7 @@ type Replica struct {
 	damage       atomic.Pointer[error]
 	suspected    atomic.Bool // another member has had trouble with a copy of the database
 	unopened     atomic.Bool // the data directory cannot be opened, through a fault of the disk
+	retired      atomic.Bool // see retire
 	delays       delays
 	abandoned    atomic.Int64 // the calls that have been given up, and still wait for the disk
 	adoptedTrust atomic.Int64 // the revision of the stored trust file that a read last took up
@@ -66,8 +67,9 @@ type Replica struct {
 type settings struct {
 	quotaBytes      int64
 	upkeepInterval  time.Duration
-	slackBytes      int64  // the free space in a database that is worth a defragmentation
-	snapshotEntries uint64 // how many entries etcd applies before it moves the beginning of its log on
+	lostAfter       time.Duration // see isUnreadable
+	slackBytes      int64         // the free space in a database that is worth a defragmentation
+	snapshotEntries uint64        // how many entries etcd applies before it moves the beginning of its log on
 	abort           func(cause error)
 	failedBefore    bool
 	wallClock       func() time.Time
@@ -92,6 +94,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 		settings: settings{
 			quotaBytes:      node.Store.QuotaBytes(),
 			upkeepInterval:  10 * time.Second,
+			lostAfter:       30 * time.Second,
 			slackBytes:      64 << 20,
 			snapshotEntries: 512,
 			wallClock:       time.Now,
@@ -120,13 +123,13 @@ func (r *Replica) run(ctx context.Context) {
 	defer background.Wait()
 	background.Go(func() { r.keepTrust(ctx) })
 	background.Go(func() { r.keepPlacement(ctx) })
+	background.Go(func() { r.keepTime(ctx) })
+	background.Go(func() { r.watchForHangs(ctx) })
 	e := r.join(ctx)
 	if e == nil {
 		return
 	}
-	background.Go(func() { r.keepTime(ctx) })
 	background.Go(func() { r.watchDatabase(ctx, e) })
-	background.Go(func() { r.watchForHangs(ctx) })
 	background.Go(func() { r.answerSuspicions(ctx, e) })
 	background.Go(func() { r.keepRepaired(ctx, e) })
 	_ = r.wait(errors.New("catching up, which needs a majority of the group"))
@@ -168,6 +171,9 @@ func (r *Replica) Ready() error {
 	case <-r.caughtUp:
 		return nil
 	default:
+		if err := r.Hung(); err != nil {
+			return r.errWaiting(err)
+		}
 		return r.errWaiting(*r.waitingFor.Load())
 	}
 }

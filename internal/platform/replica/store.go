@@ -193,7 +193,11 @@ func (r *Replica) await(ctx context.Context, use func(context.Context, *etcd) er
 			result <- err
 			return
 		}
-		result <- use(ctx, r.etcd.Load())
+		err := use(ctx, r.etcd.Load())
+		if r.retired.Load() { // since the call began
+			err = errRetired
+		}
+		result <- err
 	}()
 	select {
 	case err := <-result:

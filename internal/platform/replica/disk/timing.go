@@ -19,6 +19,7 @@ const (
 	WritingSnapshot = "a write of a snapshot"
 	WritingDatabase = "a write to its database"
 	Reading         = "a read of its database"
+	ReadingFiles    = "a read of its files"
 	Probing         = "a test write"
 )
 

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"tieline/internal/platform/replica/disk"
+	"tieline/internal/platform/replica/rejoin"
+	"tieline/internal/protocol/placement"
+)
+
+// Members that have restarted without a leader wait for every other's report, and for a copy of the latest state. This
+// file is how a replica whose disk hangs gives those. It cannot start again to do so: the kernel neither replaces nor
+// ends a process while one of its threads waits for a disk.
+
+var errRetired = errors.New("its disk has hung, and it will start again once that answers")
+
+// retire has a running replica answer the other members from its files, and answer nobody else any more. If it
+// led, it may yet count an acknowledgement that a restarted member has forgotten, and must tell no one of that write.
+func (r *Replica) retire(cause error) {
+	if !r.retired.Swap(true) {
+		r.log.Error("the other replicas have restarted and wait for this one, which will start again once its disk answers", "cause", cause)
+	}
+}
+
+// restartIfDiskAnswers ends a retirement.
+func (r *Replica) restartIfDiskAnswers() {
+	if _, waited := r.delays.waiting(); waited < placement.DiskPatience/2 {
+		r.fail(errRetired)
+	}
+}
+
+// isUnreadable reports whether a single step in reading the replica's files has taken so long that its disk counts as
+// lost. A large store takes many steps, each of them short.
+func (r *Replica) isUnreadable() bool {
+	_, waited := r.delays.waiting(disk.ReadingFiles)
+	return waited >= r.settings.lostAfter && (r.etcd.Load() == nil || r.retired.Load())
+}
+
+// reportLost has a life of its own, since a waiting member's report stays the same for a life, and the disk may come back.
+func (r *Replica) reportLost() rejoin.Report {
+	return rejoin.Report{Member: r.node.Name, Life: r.life + "-lost", State: rejoin.Blank}
+}
+
+// reportRetired uses none of etcd's locks.
+func (r *Replica) reportRetired() rejoin.Report {
+	log, err := r.readLogTimed()
+	if err != nil || r.Damage() != nil {
+		return r.reportLost()
+	}
+	var identity string // which says that it cannot tell
+	if known := r.identity.Load(); known != nil {
+		identity = string(*known)
+	}
+	return rejoin.Report{
+		Member: r.node.Name, Life: r.life, State: rejoin.Voting, Identity: identity,
+		Generation: log.Generation, Term: log.Term, Last: log.Last(),
+	}
+}
+
+// sendRetired writes nothing to the disk. It sends what a power cut would leave there.
+func (r *Replica) sendRetired(w io.Writer, e *etcd) error {
+	log, err := r.readLogTimed()
+	if err != nil {
+		return fmt.Errorf("reading its log: %w", err)
+	}
+	return disk.Send(w, log, disk.Timed(disk.LastCommit(e.server), r.delays.begin))
+}
+
+func (r *Replica) readLogTimed() (disk.Log, error) {
+	defer r.delays.begin(disk.ReadingFiles)()
+	return r.readLiveLog()
+}

@@ -1,0 +1,78 @@
+package replica_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"tieline/internal/platform/replica"
+)
+
+// hangReads puts a pipe in the place of a member's log. To open it is to wait, until it is released.
+func hangReads(t *testing.T, m *member) (release func()) {
+	logs, _ := filepath.Glob(filepath.Join(m.DataDir, "member/wal/*.wal"))
+	pipe := logs[0]
+	must(t, os.Rename(pipe, pipe+".tmp"))
+	must(t, syscall.Mkfifo(pipe, 0o600))
+	var released atomic.Bool
+	return func() {
+		if released.Swap(true) {
+			return
+		}
+		writer, err := os.OpenFile(pipe, os.O_RDWR, 0)
+		must(t, errors.Join(err, os.Rename(pipe+".tmp", pipe), writer.Close()))
+	}
+}
+
+func TestAColdGroupComesBackThoughOneDiskHangsInItsFirstInspection(t *testing.T) {
+	g := startGroup(t, 3, replica.LostAfter(2*time.Second))
+	g.put("version", "1")
+	g.crash(g.members...)
+	release := hangReads(t, g.members[0])
+	defer release()
+	g.start(g.members...)
+	g.expect("version", "1", g.members[1:]...)
+	g.awaitHung(g.members[0])
+	release()
+	g.expect("version", "1", g.members[0])
+}
+
+// neverRestarts stands for a restart in place, which a thread that waits for a disk holds up for as long as it waits.
+var neverRestarts = replica.AbortWith(func(error) {})
+
+// Only the member that hangs still has the write, so the others must copy its state.
+func TestRestartedMembersCopyFromOneWhoseDiskHangsWithoutItsRestart(t *testing.T) {
+	for name, hang := range hangs {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, 3, neverRestarts)
+			hung, _, rest := g.roles()
+			g.crash(rest[0])
+			rollBack := copyDisk(t, rest[1].DataDir)
+			g.put("version", "1")
+			g.expect("version", "1", hung)
+			writer := hung.Replica
+			defer hang(writer)()
+			go func() { _, _ = writer.Write(t.Context(), put("uncommitted", "1")) }()
+			g.crash(rest[1])
+			rollBack()
+			g.start(rest...)
+			g.expect("version", "1", rest...)
+		})
+	}
+}
+
+func TestRestartedMembersGoOnWithoutOneThatCannotEvenRead(t *testing.T) {
+	g := startGroup(t, 3, replica.LostAfter(2*time.Second), neverRestarts)
+	g.put("version", "1")
+	hung, _, rest := g.roles()
+	g.expect("version", "1", rest...)
+	g.crash(rest...)
+	defer hung.HangDatabase()()
+	defer hangReads(t, hung)()
+	g.start(rest...)
+	g.expect("version", "1", rest...)
+}

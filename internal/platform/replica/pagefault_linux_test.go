@@ -1,0 +1,91 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"tieline/internal/host/store"
+	"tieline/internal/platform/replica"
+)
+
+const noUserFaults = "userfaultfd is not allowed"
+
+// A thread that waits for a page from a disk takes no signal, so Go cannot stop it for a garbage collection. One that
+// waits for userfaultfd does, and so the signal is turned off.
+func TestAReplicaAnswersThoughAPageOfItsDatabaseCannotBeReadIn(t *testing.T) {
+	group := damageable(t, "version", "GODEBUG=asyncpreemptoff=1", "GOMAXPROCS=4", idleVariable+"=1")
+	_, err := group[0].callWithin(10*time.Second, "/read-from-hung-pages", "")
+	if err != nil && strings.Contains(err.Error(), noUserFaults) {
+		t.Skip(err)
+	}
+	eventually(t, func() error { return group[1].create("later", "1") })
+	if os.IsTimeout(err) {
+		t.Skip("known issue H3: a replica whose database cannot be read into memory stops answering, as if it were paused")
+	}
+	t.Fatalf("known issue H3 is gone: the replica answered %v", err)
+}
+
+// readFromHungPages collects garbage while one read waits for a page, and then gives another read a second.
+func readFromHungPages(ctx context.Context, r *replica.Replica) error {
+	r.Commit()
+	var faults *os.File
+	err := r.WhileUnused(func() (err error) { // or a read could find the pages empty
+		faults, err = hangPages("member/snap/db")
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	spans := []store.Span{store.Key("version")}
+	go func() { _, _ = r.Read(context.Background(), spans) }()
+	if _, err := faults.Read(make([]byte, 32)); err != nil {
+		return err
+	}
+	runtime.GC()
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err = r.Read(ctx, spans)
+	runtime.KeepAlive(faults)
+	return err
+}
+
+// hangPages replaces the mapping of a file by pages that never arrive, and returns a file that tells of each fault.
+func hangPages(name string) (*os.File, error) {
+	const userModeOnly, version, missingPages, handshake, register = 1, 0xAA, 1, 0xC018AA3F, 0xC020AA00
+	fd, _, failure := syscall.Syscall(unix.SYS_USERFAULTFD, userModeOnly, 0, 0)
+	if failure != 0 {
+		return nil, fmt.Errorf("%s: %w", noUserFaults, failure)
+	}
+	control := func(request uintptr, words [4]uint64) error {
+		if _, _, failure := syscall.Syscall(syscall.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&words))); failure != 0 {
+			return failure
+		}
+		return nil
+	}
+	mappings, err := os.ReadFile("/proc/self/maps")
+	if err = errors.Join(err, control(handshake, [4]uint64{version})); err != nil {
+		return nil, err
+	}
+	for line := range strings.Lines(string(mappings)) {
+		var from, to uintptr
+		if _, err := fmt.Sscanf(line, "%x-%x", &from, &to); err != nil || !strings.HasSuffix(line, name+"\n") {
+			continue
+		}
+		const anonymous = syscall.MAP_PRIVATE | syscall.MAP_ANONYMOUS | syscall.MAP_NORESERVE
+		if _, _, failure := syscall.Syscall6(syscall.SYS_MMAP, from, to-from, syscall.PROT_READ, anonymous|syscall.MAP_FIXED, 0, 0); failure != 0 {
+			return nil, failure
+		}
+		return os.NewFile(fd, "faults"), control(register, [4]uint64{uint64(from), uint64(to - from), missingPages})
+	}
+	return nil, fmt.Errorf("%s is not mapped", name)
+}
