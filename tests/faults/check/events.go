@@ -23,11 +23,7 @@ func passedHours(h *history, complain complain) {
 			continue
 		}
 		opens, plannedUntil := h.plansFrom(r), before.Start.Add(2*h.Setup.Day.Length)
-		chosenBy := r.Submitted
-		if h.choseAgain(r) {
-			chosenBy = r.Decided
-		}
-		if opens.Before(r.Submitted) && opens.Before(plannedUntil) || r.FromPeriod > 0 && opens.Sub(chosenBy) > h.period()+skew {
+		if opens.Before(r.Submitted) && opens.Before(plannedUntil) || r.FromPeriod > 0 && opens.Sub(h.chosenBy(r)) > h.period()+skew {
 			complain("%s, submitted at %s, plans from %s", r, clock(r.Submitted), clock(opens))
 		} else if over := opens.Add(h.period()); opens.Before(plannedUntil) && r.Deadline.After(over) {
 			complain("%s is due at %s, but its first open period is over at %s", r, clock(r.Deadline), clock(over))
@@ -35,19 +31,32 @@ func passedHours(h *history, complain complain) {
 	}
 }
 
-// choseAgain reports whether a plain run was overtaken, and was accepted with another first period than
-// it had in the end, or at least not seen with that one before the other run ended.
-func (h *history) choseAgain(r *run) bool {
-	if !r.request.Plain || !h.overtaken(r, r.known.End) {
-		return false
+// chosenBy is the latest time at which a plain run can have chosen the past that it had in the end. That is
+// its submission, unless it was overtaken before any reply showed that past.
+func (h *history) chosenBy(r *run) time.Time {
+	shown := r.Decided
+	if i := slices.IndexFunc(r.calls, r.showsItsLastPast); i >= 0 && r.calls[i].End.Before(shown) {
+		shown = r.calls[i].End
 	}
-	first := r.calls[slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.ID != "" })]
-	return !first.Run.Start.Equal(r.Start) || first.Run.FromPeriod != r.FromPeriod || h.overtaken(r, first.End)
+	if h.overtaken(r, shown) {
+		return shown
+	}
+	return r.Submitted
 }
 
-// broughtForward reports whether a reply came before the run chose its past again, and so had a later deadline.
-func (h *history) broughtForward(r *run, heard record.Run) bool {
-	return heard.Outcome == "" && heard.Deadline.After(r.Deadline) && h.choseAgain(r) && h.dueWithItsFirstPeriod(r)
+func (r *run) showsItsLastPast(call record.Call) bool {
+	return call.Op != record.Command && call.Run.ID != "" && call.Run.Start.Equal(r.Start) && call.Run.FromPeriod == r.FromPeriod
+}
+
+// broughtForward reports whether a reply rightly has a later deadline than its run had in the end: it has
+// the one that was asked for, and is from before the run was overtaken and chose its past again.
+func (h *history) broughtForward(r *run, call record.Call) bool {
+	asAsked := (call.Run.Deadline.Sub(r.Submitted) - r.request.Deadline).Abs() <= time.Millisecond
+	outdated := slices.ContainsFunc(r.calls, func(earlier record.Call) bool {
+		return earlier.End.Before(call.Start) && earlier.Run.Deadline.Equal(r.Deadline)
+	})
+	return call.Run.Outcome == "" && asAsked && !outdated && !r.showsItsLastPast(call) &&
+		h.dueWithItsFirstPeriod(r) && h.overtaken(r, r.known.End)
 }
 
 // dueWithItsFirstPeriod reports whether the service has brought a plain run's deadline forward, as it may.

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -90,5 +91,45 @@ func TestDoctoredEventsBreakExactlyTheirPromises(t *testing.T) {
 			s.add(record.Call{Span: span(21, 22), Op: record.DeleteScenario, Scenario: "old"})
 		}, []string{"deleted"}},
 		{"a scenario is lost before its deletion", func(s *story) { s.first(record.DeleteScenario).Span = span(95, 96) }, []string{"survives"}},
+	})
+}
+
+// overtakenPlainRun has the plain run "2" accepted at second 12, a moment before run "1" commits. It then
+// keeps no period, and has the deadline that it asked for. By second 20.1 it has chosen again.
+func overtakenPlainRun() *story {
+	s := faithfulEvents()
+	s.again(0, span(12, 12.1))
+	for i := range s.Calls {
+		if call := &s.Calls[i]; call.Request.Key == "2" {
+			call.Run.Submitted = at(12)
+		}
+	}
+	accepted := s.acceptance()
+	accepted.Run.FromPeriod, accepted.Run.Deadline = 0, at(12).Add(record.Patient)
+	return s
+}
+
+func (s *story) acceptance() *record.Call {
+	return &s.Calls[slices.IndexFunc(s.Calls, func(c record.Call) bool { return c.Request.Key == "2" && c.Start.Equal(at(12)) })]
+}
+
+func TestAnOvertakenRunIsExcusedOnlyForChoosingItsPastAgain(t *testing.T) {
+	expect(t, overtakenPlainRun, []doctoring{
+		{"nothing", func(*story) {}, nil},
+		{"its first deadline is not the one asked for", func(s *story) { s.acceptance().Run.Deadline = at(500) }, []string{"one outcome"}},
+		{"its first deadline comes back", func(s *story) {
+			stale := *s.acceptance()
+			stale.Span = span(20.5, 20.6)
+			s.add(stale)
+		}, []string{"one outcome"}},
+		{"its deadline changes without its past", func(s *story) {
+			s.again(0, span(13, 13.1)).Run.Deadline = at(12).Add(record.Patient)
+		}, []string{"one outcome"}},
+		{"it keeps a period that had not begun when it chose", func(s *story) {
+			accepted := *s.acceptance()
+			s.makePlain(3, 40)
+			*s.acceptance() = accepted
+			s.again(0, span(14, 14.1))
+		}, []string{"passed hours"}},
 	})
 }

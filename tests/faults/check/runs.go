@@ -30,7 +30,7 @@ func oneOutcome(h *history, complain complain) {
 			heard, full := call.Run, call.Op != record.Command
 			switch {
 			case heard.ID == "":
-			case heard.ID != r.ID, full && !heard.Deadline.Equal(r.Deadline) && !h.broughtForward(r, heard):
+			case heard.ID != r.ID, full && !heard.Deadline.Equal(r.Deadline) && !h.broughtForward(r, call):
 				complain("%s returned run %s due at %s, not %s", describe(call), heard.ID, clock(heard.Deadline), r)
 			case heard.Outcome == "":
 				if r.Outcome != "" && call.Start.After(r.known.End) {
