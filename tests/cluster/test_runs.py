@@ -113,6 +113,13 @@ def test_a_cancelled_run_is_refused(rig: Rig) -> None:
         assert run.wait().json(3)["refusal"] == "cancelled"
 
 
+def test_cancelling_a_committed_run_changes_nothing(rig: Rig) -> None:
+    report, before = rig.run().json(), rig.schedule()
+    assert rig("cancel", report["run"]).status == 3
+    assert rig.schedule() == before
+    assert rig("follow", report["run"], "--json").json()["version"] == report["version"]
+
+
 @pytest.mark.parametrize("refusal", ["deadline", "no_agreement"])
 def test_a_refusal_keeps_the_version_in_every_area(rig: Rig, refusal: str) -> None:
     before, out = rig.schedule(), rig.new_result()
