@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
 .PHONY: install wheel demo docs test simulate fuzz chains faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
-	faults-hold faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies planted ablations lint format bench bench-failover proto requirements page-libraries clean go
+	faults-hold faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips planted ablations lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -117,6 +117,10 @@ faults-copies: install ## A day with events, in which requests that were answere
 	rm -rf build/faults-copies
 	go run ./tests/faults run build/faults-copies --late-copies --storm 2 --faults 40 --versions 30 \
 		--stories every-leader,blackout $(ARGS)
+
+faults-flips: install ## Flipped bits alone, with one worker an area for both publishing runs and what-ifs
+	rm -rf build/faults-flips
+	go run ./tests/faults run build/faults-flips --workers 1 --faults 121 --versions 165 --stories flipped-bits $(ARGS)
 
 faults-chains: install ## Random chains of rolls, trips, holds and restores, with leaders that fail in every run
 	rm -rf build/faults-chains

@@ -36,6 +36,15 @@ where 0.004 MW was lacking, `--back-to` in a study without times, and a race bet
 *One outcome* and *passed hours* forbade that, and failed the first day with events. They now allow it for such a run alone. In return
 *survives* no longer excuses `horizon_moved` for a what-if, nor for a slot or a plain run that had a period left, which breaks it 16 times in one run at 5489f1a.
 
+**A second reader found that replacement less strict than it had to be.** Once a plain run had been overtaken, *one outcome* took any number of later
+deadlines from it, in any order, even with an unchanged past. *Passed hours* let it keep every period up to its decision, whenever it had chosen.
+Now the only other deadline is the one asked for, in replies with another past, and never after the new one was shown. The choice is judged by the first reply that shows it.
+`TestAnOvertakenRunIsExcusedOnlyForChoosingItsPastAgain` has four doctored records that the first replacement passed, and this one fails.
+What is still excused is what B14 requires. The choice that a run gives up is not judged.
+
+**Still blind,** with no test that marks it: the ties of `make faults-events` have no ramps, which only the chains and the review's recorder have beside outages.
+*Resumes* still lets an overtaken what-if with a past return to pricing, which hid that it lost its checkpoint at each failover (since fixed).
+
 **Attempts that failed.** Unmounting an archive that already had versions did no harm at 5489f1a, and nor did holds beside an integer-only area with the usual stories.
 
 **Cost.** A central solve for each result with a past, about 1.3 s of processor time each. `make test` plays four chains, of about 30 s of processor time each.

@@ -69,6 +69,16 @@ func TestHeuristicsThatMakeSchedulesCheaper(t *testing.T) {
 	})
 }
 
+func TestStiffeningKeptPeriodsMakesSchedulesCheaper(t *testing.T) {
+	day := lumpyDay
+	day.moves = 8
+	gain := heuristic{"kept-stiffness", day, 80, func(s *Settings) { s.Improve.KeptStiffness = 1 }}.meanGain(t, costGain)
+	if gain > 1e-4 { // The sign of a smaller one changes by chance.
+		t.Fatalf("known issue T5 is gone: it gains %g%%, so its case belongs with the other heuristics", 100*gain)
+	}
+	t.Skipf("known issue T5: stiffening the periods that a move keeps gains %g%% on modelled areas", 100*gain)
+}
+
 func TestHeuristicsThatMakeRunsShorter(t *testing.T) {
 	wantGains(t, timeGain, []heuristic{
 		{"over-relaxation", ordinaryDay, 20, func(s *Settings) { s.Price.Step = admmStep }},
@@ -110,14 +120,19 @@ func wantGains(t *testing.T, gain func(with, without outcome) float64, heuristic
 	for _, h := range heuristics {
 		t.Run(h.name, func(t *testing.T) {
 			t.Parallel()
-			with, without, mean := testSettings(), testSettings(), 0.0
-			h.switchOff(without)
-			for seed := range h.seeds {
-				mean += gain(h.day.play(t, seed, *with), h.day.play(t, seed, *without)) / float64(h.seeds)
-			}
+			mean := h.meanGain(t, gain)
 			if t.Logf("it gains %.3f%%", 100*mean); !(mean > 0) {
 				t.Error("the method does as well without it")
 			}
 		})
 	}
+}
+
+func (h heuristic) meanGain(t *testing.T, gain func(with, without outcome) float64) (mean float64) {
+	with, without := testSettings(), testSettings()
+	h.switchOff(without)
+	for seed := range h.seeds {
+		mean += gain(h.day.play(t, seed, *with), h.day.play(t, seed, *without)) / float64(h.seeds)
+	}
+	return mean
 }
