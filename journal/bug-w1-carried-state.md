@@ -36,7 +36,7 @@ not in any multiplier that crosses the border.
 - `Brief.starting_flows`, `Brief.rolled`, `Brief.rolled_from_version` and `PlanKey.back_to_version` cross the border. They say only what the area has been told before. `Basis.carried` is stored. The plan's format is unchanged.
 - An area whose past differs from the schedule by more than 0.001 MW builds a second model, and proves each bound twice.
 - After an upgrade or a restore, the leader reads back through the versions of the present horizon, until a new one is committed.
-  If some are archived, the archive is out of reach, and protocol 3 recorded no flows, runs wait for the archive.
+  If some are archived, the archive is out of reach, and protocol 3 recorded no flows, a run from period 0 that does not roll is refused. Other runs go on.
 - After a roll, a worker also gets and reads its area's plan from before the roll. From that it corrects a unit's state that an earlier
   build has bent. If that plan has been archived, or lost in a restore, the record stays as it is.
 - The rule holds fully once the coordinator, the gateways and the workers are upgraded.

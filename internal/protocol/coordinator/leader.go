@@ -208,8 +208,8 @@ func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Bas
 	if s.agenda, err = ledger.Agenda(ctx); err != nil {
 		return s, err
 	}
-	if s.latest = latest; latest.Version == nil || latest.Version.Number != s.agenda.LatestVersion {
-		if s.latest, err = ledger.Continuable(ctx, s.agenda.LatestVersion); err != nil {
+	if s.latest = latest; latest.Version == nil || latest.Version.Number != s.agenda.LatestVersion || latest.LacksCarried() {
+		if s.latest, err = ledger.Continuable(ctx, s.agenda.LatestVersion); err != nil && !errors.Is(err, publish.ErrCarriedArchived) {
 			return s, err
 		}
 	}
@@ -256,7 +256,8 @@ func (l *Leader) adopt(s snapshot) {
 
 // learn notes a version, unless the leader knows a later one.
 func (l *Leader) learn(base publish.Base) {
-	if l.latest.Version == nil || base.Version.Number > l.latest.Version.Number {
+	completes := l.latest.LacksCarried() && !base.LacksCarried() && base.Version.Number == l.latest.Version.Number
+	if l.latest.Version == nil || base.Version.Number > l.latest.Version.Number || completes {
 		l.latest = base
 	}
 }

@@ -160,6 +160,9 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 		return false
 	}
 	past := continued(r.backTo, base)
+	if past.LacksFlowsBefore(r.horizon(), int(r.Request.FromPeriod)) {
+		return false
+	}
 	negotiation, err := l.Method.Restore(checkpoint.Negotiation)
 	if err == nil {
 		r.grid, err = gridAfter(r.submittedGrid, int(r.Request.FromPeriod), past)
@@ -178,6 +181,10 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 // negotiate starts a negotiation from the latest version, in place of any earlier one.
 func (l *Leader) negotiate(r *run, warmStart []byte) {
 	from, past := int(r.Request.FromPeriod), l.pastOf(r)
+	if past.LacksFlowsBefore(r.horizon(), from) {
+		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, publish.ErrCarriedArchived.Error()+": keep a period, or roll the horizon")
+		return
+	}
 	grid, err := gridAfter(r.submittedGrid, from, past)
 	if err == nil && l.outgrown(grid) {
 		err = errJoinedMeanwhile

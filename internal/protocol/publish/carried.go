@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -31,13 +32,30 @@ func (b Base) StartingFlows(ties []*pb.Tie, h Horizon, from int) (flows []*pb.Fl
 }
 
 // CarriedInto returns the record of the period before a horizon, for a version that continues this one.
-// It lists the ties of that time, whichever ties the new version has.
+// It lists the ties of that time, whichever ties the new version has. It is nil if that is yet to be found.
 func (b Base) CarriedInto(h Horizon) *records.Carried {
+	if b.LacksFlowsBefore(h, 0) {
+		return nil
+	}
 	if shift, leadsIn := b.Shift(h); leadsIn && b.before(shift) != nil {
 		return b.before(shift)
 	}
 	return &records.Carried{}
 }
+
+// LacksCarried reports whether the version has a place in time, but no record of the period before its horizon.
+func (b Base) LacksCarried() bool {
+	return b.Basis.GetCarried() == nil && StartOf(b.Version.GetKey()) != nil && b.Basis.GetGrid().GetPeriodMinutes() > 0
+}
+
+// LacksFlowsBefore reports whether a run would have to start from that record.
+func (b Base) LacksFlowsBefore(h Horizon, from int) bool {
+	shift, leadsIn := b.Shift(h)
+	return b.LacksCarried() && leadsIn && shift+from == 0
+}
+
+// ErrCarriedArchived comes with a version that is complete but for that record. Most runs can do without it.
+var ErrCarriedArchived = errors.New("the flows before the horizon are only in the archive, which cannot be read")
 
 // RollsInto reports whether a version covered the period before a horizon that continues this one.
 func (b Base) RollsInto(h Horizon) bool {
@@ -88,11 +106,14 @@ func (l Ledger) Continuable(ctx context.Context, number uint64) (Base, error) {
 }
 
 func (l Ledger) withCarried(ctx context.Context, base Base) (Base, error) {
-	if base.Basis.GetCarried() != nil || StartOf(base.Version.GetKey()) == nil || base.Basis.GetGrid().GetPeriodMinutes() <= 0 {
+	if !base.LacksCarried() {
 		return base, nil
 	}
 	carried, err := l.findCarried(ctx, base)
-	if err != nil && len(base.Basis.GetCarriedFlows()) > 0 && l.isArchiving(ctx) {
+	if err != nil && l.isArchiving(ctx) {
+		if len(base.Basis.GetCarriedFlows()) == 0 {
+			return base, fmt.Errorf("version %d: %w: %w", base.Version.Number, ErrCarriedArchived, err)
+		}
 		carried, err = carriedByProtocol3(base.Basis), nil // No run should wait for the archive.
 	}
 	if err != nil {

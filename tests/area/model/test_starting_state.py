@@ -98,6 +98,12 @@ def test_a_unit_that_has_been_on_for_ever_can_roll() -> None:
     assert area.file.thermal_generators["g"].time_up_t0 == 2**31 - 1
 
 
+def test_a_minimum_up_time_of_for_ever_reaches_the_solvers_as_one_beyond_the_horizon() -> None:
+    (unit,) = build_problem(timed(0, RUNNING | {"time_up_minimum": 2**31 - 1})).units
+    assert unit.min_up_periods == PERIODS + 1
+    assert unit.must_be_on.all()
+
+
 @pytest.mark.parametrize(
     ("own_mw", "flows_mw"),
     [

@@ -78,7 +78,8 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         ramp_down_mw=generator.ramp_down_limit,
         startup_limit_mw=generator.ramp_startup_limit,
         shutdown_limit_mw=generator.ramp_shutdown_limit,
-        min_up_periods=max(generator.time_up_minimum, 1),
+        # Solvers make arrays of this length, and any time beyond the horizon binds alike.
+        min_up_periods=min(max(generator.time_up_minimum, 1), len(past.on) + 1),
         min_down_periods=_rest_periods(generator),
         curve_mw=curve_mw,
         curve_cost=curve_cost,
