@@ -19,3 +19,5 @@ The stand-in method of `TestARunThatUrgentOnesKeepOvertakingInheritsTheirDeadlin
 answer came first. It now chooses at whichever comes first, as the real method does.
 
 **Cost.** A checkpoint takes one more read, for which no round waits. An open run's `start`, `from_period` and deadline can change.
+
+**A second reader** read the fix, and ran its stories in the simulator. A neighbouring case is under [B17](bug-b17-what-ifs-began-again.md).

@@ -13,3 +13,6 @@ But a what-if stays with its version, as it does when no leader fails.
 **The test.** `TestAWhatIfResumesOnItsOwnVersionThoughAnotherHasCommitted`, with and without a roll.
 
 **The cost.** One more read for each such what-if after a failover.
+
+**A second reader** found that the fix brought back a refusal of B14. If a what-if had a checkpoint that could not be used, as after an upgrade, and the horizon had rolled, it was refused.
+It now begins again on its own version: `TestAWhatIfThatCannotResumeAfterARollBeginsAgainOnItsOwnVersion`.

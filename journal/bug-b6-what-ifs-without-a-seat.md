@@ -11,3 +11,5 @@
 **The test.** `TestWhatIfsGetAShareOfWorkersThatAreNeverIdle`, with six open runs on one worker and twelve on two.
 
 **The cost.** One publishing run fewer can use the pauses of the most urgent one, and the documented share of the what-ifs now slows such a queue too.
+
+**A second reader** read the fix, also for a worker with one seat, and found nothing. Its test only gained cases.

@@ -12,3 +12,5 @@ period. The validator saw a unit that stayed on and broke its ramp, and rejected
 **The test.** The cases with `time_down_minimum` 0 in `tests/area/model/test_trips.py`.
 
 **The cost.** None.
+
+**A second reader** saw the cases with `time_down_minimum` 0 fail at 5489f1a, and read the fix. Nothing was found.

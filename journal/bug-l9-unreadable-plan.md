@@ -11,3 +11,5 @@ Only a run from period 0 in a study without times goes on, because it takes noth
 
 **Tests:** `test_a_huge_number_is_rejected_but_can_be_read_if_it_was_published`, `test_a_base_plan_that_cannot_be_read_stops_a_run_with_times`.
 **Cost:** an engine that writes infinity as 1e20 or 1e30 in its plan must write a smaller number.
+
+**A second reader** read the fix, and found nothing.

@@ -23,3 +23,5 @@ Every limit in the harness, the what-if's deadline among them, and its workload 
 **The test.** B6's, for the cause. The limit itself has none.
 
 **The cost.** A fault test that hangs is ended after 30 minutes instead of ten.
+
+**A second reader** finds the test as strict. Only Go's limit for the whole package has changed, which no promise names, and the change touches nothing in the harness.

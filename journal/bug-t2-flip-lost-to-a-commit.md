@@ -15,3 +15,5 @@ copied the record to a new page, so only a dead page was damaged. A copy of the 
 **Not chosen.** Pausing the process leaves a gap, since a commit that is paused may already hold its copy of the page in memory.
 
 **The cost.** None.
+
+**A second reader** finds the test as strict. The same bit is flipped by the same function, and the assertions are unchanged. The flip can now only be surer to reach the live record.

@@ -42,3 +42,12 @@ not in any multiplier that crosses the border.
 - The rule holds fully once the coordinator, the gateways and the workers are upgraded.
 - An end whose own flow is up to 0.25 MW beyond a descent that is exactly tight takes a first step that is longer by as much.
   No plan could keep both its ramp and the limit.
+
+**A second reader** played shortened chains, with the same judge, in settings that `tests/chains` lacks. All of these passed: 26 that began under 5489f1a and 10 under eb95a54,
+and were upgraded after a roll and further events; 29 with `--bids-only`; 12 with the plain solver; 8 with networks and reactances, but no loop; 3 with a slow area; and 3 with Egret.
+Egret rejected the chains' two start-up categories in most chains, so two of the three had one. Areas that join or leave were only read. Two bugs were found by reading, and fixed:
+
+- Case n remained for own solvers. After a roll and a version without a PyPSA generator, its output before the horizon was lost, and the next plan ramped from 0 MW and not from 100.
+  `series_before` now keeps every series: `test_a_version_that_lacks_a_unit_does_not_change_what_it_did_before_the_roll`.
+- After a restore or an upgrade, an archive that was out of reach stopped every run. Now only a run that needs the archived flows is refused, and the record is completed
+  when the archive is back: `TestOnlyARunThatNeedsTheFlowsBeforeItsHorizonMissesTheArchive`. An archive that hangs instead of failing was not tried.

@@ -16,3 +16,5 @@ The second and third were found by solving a few hundred random studies with emp
 The random chains found it. `test_a_unit_that_is_lost_may_stop_from_its_minimum_however_slow_its_ramp` now covers it.
 
 **The cost.** None.
+
+**A second reader** saw the five tests fail at 5489f1a, and read the changes to the unit model. Nothing was found.

@@ -9,3 +9,5 @@ A kept plan is now published with the `initial` against which the validator chec
 A held area's plan needs no such care, since its files must be unchanged.
 
 **Test:** `test_a_kept_plan_is_published_with_the_initial_conditions_that_it_was_checked_for`. **Cost:** such a plan is written out again.
+
+**A second reader** read the fix, and played the chains listed under [W1](bug-w1-carried-state.md), whose events include a corrected initial state. Nothing was found.

@@ -21,3 +21,6 @@ finds no plan while such a trip lies ahead, where it used to get the wrong probl
 
 **Not chosen.** Splitting the unit in two needs no new field, but pglib-uc's ramp also holds across a stop, so the first half
 could not trip either.
+
+**A second reader** saw the new tests fail at 5489f1a, read every use of a unit's shut-down limit in the solvers, and played the chains listed under [W1](bug-w1-carried-state.md),
+which have outages across rolls, also with the plain solver and `--bids-only`. Nothing was found. The changed case in `test_rolling.py` is as strict: it still fixes every period.

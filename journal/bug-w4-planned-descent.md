@@ -10,3 +10,5 @@ margin, an engine's rounding would have caused the same trip. An end whose own f
 see [W1](bug-w1-carried-state.md).
 
 **Tests:** `TestADescentThatIsExactlyOnTimeIsNoTrip`, `test_a_tie_that_is_ramping_down_for_an_outage_goes_on_doing_so`. **Cost:** none.
+
+**A second reader** read the fix, and played the chains listed under [W1](bug-w1-carried-state.md), whose events include outages of ramped ties. Nothing was found.
