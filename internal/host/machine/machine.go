@@ -71,7 +71,7 @@ func (l *Loop) Do(event func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.ctx.Err() == nil {
-		defer l.Watch("")()
+		defer l.Watch("", 0)()
 		began := time.Now()
 		if cause := Catch(event); cause != nil {
 			l.end(cause)

@@ -7,14 +7,16 @@ import (
 	"time"
 )
 
-// Work is stuck once it has had stuckAfter. That is not measured by the clock alone, because a machine that is paused
-// or overloaded has not given the work that time. Each beat of the watchdog counts for the processor time that the
-// process used in it, or for idleShare of a beat if that is more. So work that spins is given up after 15 s, and
-// work that waits, or is starved, after a minute.
+// Work is stuck once it has had stuckAfter, and whatever more its size calls for. That is not measured by the clock, because
+// a machine that is paused or overloaded has not given the work that time. Each beat of the watchdog counts for the processor
+// time that the process used in it, or for idleShare of what it could have used if that is more. So work that spins is
+// given up after 15 s, work that waits after a minute, and work that is starved only once it has had its time.
 const (
 	stuckAfter   = 15 * time.Second
 	watchdogBeat = 500 * time.Millisecond
 	idleShare    = 0.25
+	// probeTime is several of the slices for which a scheduler favours a thread that has just woken.
+	probeTime = 25 * time.Millisecond
 )
 
 // Stuck says that some work has not ended.
@@ -30,40 +32,52 @@ func (s *Stuck) Error() string {
 	return "the leader's work on " + s.Subject + " does not end"
 }
 
-// Watch says that an event or an effect begins to calculate for a subject, until it calls done.
-func (l *Loop) Watch(subject string) (done func()) { return l.watched.begin(subject) }
-
-type watchdog struct {
-	mu sync.Mutex
-	// had is the time that each piece of work has had.
-	had map[*Stuck]time.Duration
+// Watch says that an event or an effect begins to calculate for a subject, until it calls done. The work is
+// allowed so much more processor time than usual.
+func (l *Loop) Watch(subject string, more time.Duration) (done func()) {
+	return l.watched.begin(subject, more)
 }
 
-func (w *watchdog) begin(subject string) (done func()) {
-	work := &Stuck{subject}
-	w.note(func() { w.had[work] = 0 })
-	return func() { w.note(func() { delete(w.had, work) }) }
+type watchdog struct {
+	mu    sync.Mutex
+	works map[*work]struct{}
+}
+
+type work struct {
+	subject      string
+	had, allowed time.Duration
+}
+
+func (w *watchdog) begin(subject string, more time.Duration) (done func()) {
+	begun := &work{subject: subject, allowed: stuckAfter + more}
+	w.note(func() { w.works[begun] = struct{}{} })
+	return func() { w.note(func() { delete(w.works, begun) }) }
 }
 
 // note also counts as progress of the event, which may be working for many subjects in turn.
 func (w *watchdog) note(change func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.had == nil {
-		w.had = map[*Stuck]time.Duration{}
+	if w.works == nil {
+		w.works = map[*work]struct{}{}
 	}
 	change()
-	for work := range w.had {
-		if work.Subject == "" {
-			w.had[work] = 0
+	for each := range w.works {
+		if each.subject == "" {
+			each.had = 0
 		}
 	}
 }
 
 func (w *watchdog) keepWatch(ctx context.Context) error {
 	for before := processorTime(); AwaitBeat(ctx, watchdogBeat); {
-		now := processorTime()
-		if stuck := w.beat(now - before); stuck != nil {
+		now, share := processorTime(), 1.0
+		used := now - before
+		if w.lingers() && float64(used) < idleShare*float64(watchdogBeat) {
+			share = processorShare()
+			now = processorTime()
+		}
+		if stuck := w.beat(used, share); stuck != nil {
 			return stuck
 		}
 		before = now
@@ -71,17 +85,48 @@ func (w *watchdog) keepWatch(ctx context.Context) error {
 	return nil
 }
 
-// beat returns the work that is stuck, if any. It prefers that for a subject to the event that contains it.
-func (w *watchdog) beat(used time.Duration) (stuck *Stuck) {
+// lingers reports whether some work has outlasted a beat.
+func (w *watchdog) lingers() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for work := range w.had {
-		w.had[work] += min(max(used, time.Duration(idleShare*float64(watchdogBeat))), watchdogBeat)
-		if w.had[work] >= stuckAfter && (stuck == nil || work.Subject != "") {
-			stuck = work
+	for each := range w.works {
+		if each.had > 0 {
+			return true
 		}
 	}
+	return false
+}
+
+// beat returns the work that is stuck, if any. The process could have had the given share of a processor.
+// An event may take as long as the work for a subject that it contains, and that work is then the one to blame.
+func (w *watchdog) beat(used time.Duration, share float64) (stuck *Stuck) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var event *work
+	inTime := false
+	for each := range w.works {
+		each.had += min(max(used, time.Duration(idleShare*share*float64(watchdogBeat))), watchdogBeat)
+		switch {
+		case each.subject == "":
+			event = each
+		case each.had >= each.allowed:
+			stuck = &Stuck{each.subject}
+		default:
+			inTime = true
+		}
+	}
+	if stuck == nil && !inTime && event != nil && event.had >= event.allowed {
+		return &Stuck{}
+	}
 	return stuck
+}
+
+// processorShare tells work that waits from work that is starved, by spinning for a moment.
+func processorShare() float64 {
+	began, before := time.Now(), processorTime()
+	for processorTime()-before < probeTime {
+	}
+	return min(float64(probeTime)/float64(time.Since(began)), 1)
 }
 
 func processorTime() time.Duration {

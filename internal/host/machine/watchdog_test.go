@@ -9,21 +9,21 @@ import (
 func beatsUntilStuck(w *watchdog, used time.Duration, between func()) (beats int, stuck *Stuck) {
 	for ; stuck == nil && beats < 1000; beats++ {
 		between()
-		stuck = w.beat(used)
+		stuck = w.beat(used, 1)
 	}
 	return beats, stuck
 }
 
 func TestWorkIsStuckOnlyOnceItHasHadItsTime(t *testing.T) {
 	for name, c := range map[string]struct{ used, want time.Duration }{
-		"it spins":                    {watchdogBeat, 15 * time.Second},
-		"other threads are busy too":  {30 * watchdogBeat, 15 * time.Second},
-		"it has half of a processor":  {watchdogBeat / 2, 30 * time.Second},
-		"it waits, or it is starving": {0, time.Minute},
+		"it spins":                   {watchdogBeat, 15 * time.Second},
+		"other threads are busy too": {30 * watchdogBeat, 15 * time.Second},
+		"it has half of a processor": {watchdogBeat / 2, 30 * time.Second},
+		"it waits":                   {0, time.Minute},
 	} {
 		var w watchdog
-		w.begin("")
-		w.begin("run 7")
+		w.begin("", 0)
+		w.begin("run 7", 0)
 		if beats, stuck := beatsUntilStuck(&w, c.used, func() {}); time.Duration(beats)*watchdogBeat != c.want || stuck.Subject != "run 7" {
 			t.Errorf("%s: after %d beats: %v", name, beats, stuck)
 		}
@@ -32,8 +32,8 @@ func TestWorkIsStuckOnlyOnceItHasHadItsTime(t *testing.T) {
 
 func TestALongEventThatMakesProgressIsNotStuck(t *testing.T) {
 	var w watchdog
-	w.begin("")
-	if _, stuck := beatsUntilStuck(&w, watchdogBeat, func() { w.begin("one of many runs")() }); stuck != nil {
+	w.begin("", 0)
+	if _, stuck := beatsUntilStuck(&w, watchdogBeat, func() { w.begin("one of many runs", 0)() }); stuck != nil {
 		t.Fatal(stuck)
 	}
 	if _, stuck := beatsUntilStuck(&w, watchdogBeat, func() {}); stuck == nil || stuck.Subject != "" {
@@ -43,8 +43,31 @@ func TestALongEventThatMakesProgressIsNotStuck(t *testing.T) {
 
 func TestAnEffectIsStuckAlthoughEventsGoOn(t *testing.T) {
 	var w watchdog
-	w.begin("a what-if")
-	if _, stuck := beatsUntilStuck(&w, watchdogBeat, func() { w.begin("")() }); stuck == nil || stuck.Subject != "a what-if" {
+	w.begin("a what-if", 0)
+	if _, stuck := beatsUntilStuck(&w, watchdogBeat, func() { w.begin("", 0)() }); stuck == nil || stuck.Subject != "a what-if" {
 		t.Errorf("got %v", stuck)
+	}
+}
+
+func TestWorkThatIsStarvedIsStuckOnlyOnceItHasHadItsProcessorTime(t *testing.T) {
+	var w watchdog
+	w.begin("", 0)
+	w.begin("run 7", 0)
+	const share = 0.02
+	had, used := time.Duration(0), time.Duration(share*float64(watchdogBeat))
+	for had += used; w.beat(used, share) == nil; {
+		had += used
+	}
+	if had != stuckAfter {
+		t.Errorf("it was given up after %v of processor time", had)
+	}
+}
+
+func TestLargeWorkAndItsEventGetTheTimeThatItWasAllowed(t *testing.T) {
+	var w watchdog
+	w.begin("", 0)
+	w.begin("run 7", time.Minute)
+	if beats, stuck := beatsUntilStuck(&w, watchdogBeat, func() {}); time.Duration(beats)*watchdogBeat != 75*time.Second || stuck.Subject != "run 7" {
+		t.Errorf("after %d beats: %v", beats, stuck)
 	}
 }

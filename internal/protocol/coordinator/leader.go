@@ -46,8 +46,9 @@ type Term struct {
 	Missed func()
 	// Mismatch, if set, says who must upgrade if that is why an area cannot answer. Only events call it.
 	Mismatch func(area string) error
-	// Watch, if set, is told when an event or an effect begins to calculate for a run. See RefuseStuck.
-	Watch func(run string) (done func())
+	// Watch, if set, is told when an event or an effect begins to calculate for a run, and how much more
+	// time than usual the run's size may call for. See RefuseStuck.
+	Watch func(run string, more time.Duration) (done func())
 	// Random returns 64 random bits.
 	Random func() uint64
 	// Secret is drawn for this term, and no area can guess it. See publish.SecretOf.

@@ -37,6 +37,8 @@ type run struct {
 
 	// submittedGrid is the scenario's grid, and grid the one being negotiated: see gridAfter.
 	submittedGrid, grid *pb.Grid
+	// longestStep is for the watchdog. It is set when the run is taken up, so effects may read it.
+	longestStep time.Duration
 	// past is the version that the negotiation continues, which for a what-if may no longer be the latest.
 	past          publish.Base
 	startingFlows []*pb.Flow
@@ -93,7 +95,7 @@ func (l *Leader) guard(r *run, event func()) {
 
 func (l *Leader) panics(r *run, work func()) (panicked bool) {
 	if l.Watch != nil {
-		defer l.Watch(r.Id)()
+		defer l.Watch(r.Id, r.longestStep)()
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -134,6 +136,7 @@ func (l *Leader) takeUp(r *run, work *publish.Work) {
 	r.enter(negotiating)
 	r.submittedGrid, r.grid, r.backTo = work.Grid, work.Grid, work.BackTo
 	r.gridReadAfter, r.firstBase = work.GridReadAfter, l.latest.Version.Number
+	r.longestStep = method.LongestStep(work.Grid, max(r.Deadline.AsTime().Sub(r.Submitted.AsTime()), 0))
 	r.pagedLines = work.Checkpoint.GetPagedLines()
 	l.Log.Info("taking up a run", "run", r.Id, "round", r.progress.GetRound())
 	l.guard(r, func() { l.resume(r, work) })
