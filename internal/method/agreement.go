@@ -50,7 +50,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 			found.FlowsMW = slices.Concat(baseMW, found.FlowsMW[len(baseMW):])
 		}
 	}
-	if !b.deliverable(m, found.FlowsMW) {
+	if !b.deliverable(m, found.FlowsMW) || refutesPrices(b) {
 		return false
 	}
 	if !holding(b) {

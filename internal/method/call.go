@@ -67,6 +67,10 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 			b.learnLineCheck(a, answer)
 			break
 		}
+		if c, ok := b.Stage.(*confirming); ok && open.Task.task.GetCertify() != nil { // The area's plan stays as it is.
+			c.Certificate.learn(a, answer)
+			break
+		}
 		a.State = answer.GetState()
 		r.noteRise(a, open.Task.task, answer)
 		a.noteResidual(open.Task.task, answer)

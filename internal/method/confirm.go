@@ -31,6 +31,9 @@ type confirming struct {
 	// MissedMW is the mismatch that the last round of such calls left.
 	MissedMW    float64
 	PinnedRound int
+	// Stalls counts the rounds of such calls in a row that left no less. Certificate is set while a proof is tried for that reason.
+	Stalls      int
+	Certificate *certificate
 }
 
 func startConfirming(b *branch) stage {
@@ -41,12 +44,15 @@ func startConfirming(b *branch) stage {
 func (*confirming) name() stageName { return confirmStage }
 
 func (c *confirming) step(b *branch) event {
-	m := b.Market
+	m, certificate := b.Market, c.Certificate
+	if c.Certificate = nil; certificate.proves(b) {
+		return infeasible
+	}
 	if b.StageRounds > 0 {
 		if m.every(confirmed) && m.mismatchMW() <= toleratedMW && b.run.consider(b, m) && closeEnough(b) {
 			return finished
 		}
-		if len(b.Calls) > 0 { // The areas are checking their lines.
+		if len(b.Calls) > 0 || b.Stage == nil { // The areas are checking their lines, or the run has started over.
 			return pending
 		}
 		if worthResuming(b) {
@@ -56,7 +62,9 @@ func (c *confirming) step(b *branch) event {
 			return stuck
 		}
 		if c.PinnedRound == b.StageRounds {
-			c.MissedMW = m.totalMismatchMW()
+			if c.noteMiss(m.totalMismatchMW()); c.triesAProof(b) {
+				return pending
+			}
 		}
 		c.Pump.stroke(b)
 	}
@@ -169,5 +177,6 @@ func (c *confirming) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 		c.Pump.Rerouting.learnCuts(b.Market, a, multipliers, c.Pump.Misses)
 	}
 	b.run.Equilibrium.notePlansPrices(a)
+	a.MarginalCosts = a.Latest.Multipliers
 	a.Latest.Multipliers, a.Confirmed = multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
 }

@@ -37,6 +37,25 @@ func startFeasibilityCheck(b *branch) stage {
 	return f
 }
 
+func (c *confirming) noteMiss(mw float64) {
+	if c.Stalls++; c.MissedMW == 0 || mw < c.MissedMW-toleratedMW/2 {
+		c.Stalls = 0
+	}
+	c.MissedMW = mw
+}
+
+// triesAProof asks for the same guess in the middle of an attempt, once in a run, if two dear calls in a row have closed
+// nothing. To wait for the attempt's end would take most of the time.
+func (c *confirming) triesAProof(b *branch) bool {
+	r := b.run
+	if c.Stalls < 2 || r.Best != nil || r.Guessed || !b.isMain() || holding(b) || !r.Budget.anySlow() {
+		return false
+	}
+	r.Guessed, c.Certificate = true, askAlong(b, c.Pump.unbalancedZones(b))
+	b.StageRounds-- // It is no round of the pump.
+	return true
+}
+
 // unbalancedZones guesses the direction in which the multipliers would run away, from the periods that the pump could
 // not close. It is the same on every tie of the areas that could still have passed the mismatch among themselves.
 func (p *pump) unbalancedZones(b *branch) table.Table {

@@ -21,7 +21,9 @@ type market struct {
 	FlowsMW      table.Table
 	// RampRents are those of the latest clearing.
 	RampRents table.Table
-	Areas     []*area
+	// LeastWeights, unless it is nil, has a floor for each period's weights on net export: see refute.go.
+	LeastWeights []float64
+	Areas        []*area
 }
 
 // An area is all that a market knows of one. Its tables are signed as its exports.
@@ -60,6 +62,8 @@ type area struct {
 	BoundMultipliers table.Table
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
+	// MarginalCosts are the multipliers of the last plan that it was asked to confirm: see refute.go.
+	MarginalCosts table.Table
 
 	// Known says that its curve comes from an answer of its own, in this run or an earlier one.
 	Known bool

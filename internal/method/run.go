@@ -40,7 +40,10 @@ type shared struct {
 	// NoOffer marks the areas that have declined to make an offer.
 	NoOffer            []bool
 	FeasibilityChecked bool
+	Guessed            bool
 	Surveyed           bool
+	// Refutations counts the agreements that have sent the run back to pricing.
+	Refutations int
 	// Rises says, by area, how much its answers have raised the prices: see blame.go.
 	Rises []float64
 

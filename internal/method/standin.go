@@ -87,7 +87,7 @@ func (m *market) borrowWeights(a *area, others []*area) {
 // steepest limits a slope by the price that it starts from. Weights that have grown while a price was
 // stuck are far above any true slope, and a slow area would then move only a few MW with each call.
 func (m *market) steepest(a *area, multipliers table.Table, t int) float64 {
-	return m.usualPrice(a, multipliers, t) / max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, m.noiseMW(a))
+	return max(m.usualPrice(a, multipliers, t)/max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, m.noiseMW(a)), m.leastWeight(t))
 }
 
 // usualPrice adds the size of an area's mean price in a period to the typical one, so that it is never zero.
@@ -117,7 +117,7 @@ func plansAreNear(b *branch) bool {
 		limit = m.settings.SlowAreas.FirstDistance * m.valueTraded()
 	}
 	return m.every(func(a *area) bool { return called(a) || a.Plan != nil }) &&
-		m.distance() <= limit && plansHaveSettled(b) &&
+		m.distance() <= limit && plansHaveSettled(b) && m.strainedPricesAgree(standIn) &&
 		m.estimatedGap(func(a *area) bool { return a.ByRounds && !a.IntegerOnly }) <= m.settings.IntegerOnly.RoundsShare*limit
 }
 

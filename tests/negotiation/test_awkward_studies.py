@@ -59,15 +59,11 @@ def study(folder: Path, ties: list[str], limit_mw: float, **areas: Document) -> 
     return load_study(folder)
 
 
-def play(
-    study: Study, negotiator: Path, slow: str = "", engines: str = "", deadline_s: float = 900
-) -> Rehearsal:
+def play(study: Study, negotiator: Path, slow: str = "", engines: str = "") -> Rehearsal:
     def floor(area: str, _seconds: float) -> float:
         return 40 if area in slow else 2
 
-    setting = Setting(
-        negotiator, deadline_s=deadline_s, floor=floor, bids_only=tuple(engines), improve_for_s=0
-    )
+    setting = Setting(negotiator, floor=floor, bids_only=tuple(engines), improve_for_s=0)
     return rehearse(study, setting)
 
 
@@ -92,6 +88,17 @@ def test_engines_go_on_while_the_price_of_a_scarce_hour_is_climbing(
     assert excess_cost(scarce, play(scarce, negotiator, engines="ab")) < 2e-3
 
 
+@pytest.mark.parametrize(("slow", "engines"), [("a", "a"), ("", "a"), ("a", "")])
+def test_no_load_is_shed_for_want_of_asking_the_area_that_has_spare_units(
+    slow: str, engines: str, negotiator: Path, tmp_path: Path
+) -> None:
+    north = area([10000, 4400, 4200, 4800, 10000, 10000], unit(10000, 20), unit(2000, 1000, rise=0))
+    demand_mw = [10010, 6200, 7100, 6300, 10010, 10010]
+    south = area(demand_mw, unit(10000, 30), shedding_price=20000)
+    scarce = study(tmp_path, ["ab"], 2000, a=north, b=south)
+    assert excess_cost(scarce, play(scarce, negotiator, slow, engines)) < 5e-3
+
+
 def test_a_shortage_beside_a_slow_area_is_proved(negotiator: Path, tmp_path: Path) -> None:
     demands_mw = {"a": [400, 400], "b": [600, 600], "c": [500, 1250], "d": [500, 1050]}
     areas = {name: area(mw, unit(1000, mw[0] / 15)) for name, mw in demands_mw.items()}
@@ -108,14 +115,16 @@ def test_a_proof_names_the_period_in_which_an_engines_area_is_short(
     assert str(run.reason).endswith(": b is short in period 0; tie ab0 in period 0")
 
 
-@pytest.mark.parametrize(("ties", "slow", "engines"), [(9, "", ""), (2, "b", ""), (2, "", "ab")])
+@pytest.mark.parametrize(
+    ("ties", "slow", "engines"), [(9, "", ""), (2, "b", ""), (2, "", "ab"), (2, "ab", "ab")]
+)
 def test_a_small_shortage_is_proved(
     ties: int, slow: str, engines: str, negotiator: Path, tmp_path: Path
 ) -> None:
     exporter = area([1000] * 4, unit(2000, 20))
     importer = area([1500, 1500, 3003, 1500], unit(2000, 50))
     short = study(tmp_path, ["ab"] * ties, 1800 / ties, a=exporter, b=importer)
-    run = play(short, negotiator, slow, engines, deadline_s=1800)
+    run = play(short, negotiator, slow, engines)
     assert "no agreement exists" in str(run.reason)
     assert str(run.reason).endswith("period 2")
 

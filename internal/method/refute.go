@@ -1,0 +1,93 @@
+package method
+
+import (
+	"math"
+	"slices"
+)
+
+// The stopping test values a mismatch at the present prices. So a few MW that are lacking in a scarce hour pass it, and
+// only confirming shows what they cost: one area gives in at a hundred times the price, as by shedding load. Areas that
+// are all called in every round bid that up against each other. One with a stand-in is not called often enough, and
+// may have had the power to spare. Such an agreement refutes the prices, so the run takes them up again from there.
+
+// refutesPrices reports whether the agreement in the branch's market does, and then starts the run over.
+func refutesPrices(b *branch) bool {
+	r, e, s := b.run, b.run.Equilibrium, b.run.Settings.SlowAreas
+	if holding(b) || r.Best != nil && !r.Best.Held || r.Refutations >= s.MostRefutations || e.Market.every(called) ||
+		r.within(b.Market.gap(), s.RefutingGap) {
+		return false
+	}
+	refuted, m := false, e.Market.copy()
+	for i, a := range m.Areas {
+		refuted = m.learnStrain(a, b.Market.Areas[i], e.Market) || refuted
+	}
+	if refuted {
+		r.Refutations++
+		m.stiffen(1) // This raises the weights to their new floors.
+		held := r.Best
+		e.Market = m
+		if r.startOver(); held != nil { // The base version's flows remain to be compared, as in negotiate.
+			r.Best, held.Areas = held, nil
+		}
+	}
+	return refuted
+}
+
+// learnStrain moves an area's supply curve to what it confirmed, in the periods in which it had to leave its last
+// answer at far more than the usual price. It reports whether there were any.
+func (m *market) learnStrain(a, confirmed *area, priced *market) bool {
+	if confirmed.MarginalCosts == nil || a.Ties == 0 {
+		return false
+	}
+	was, now := a.Latest, point{confirmed.Latest.ExportsMW, confirmed.MarginalCosts}
+	slopes := make([]float64, m.coupling.Periods)
+	for t := range slopes {
+		movedMW := now.ExportsMW[:a.Ties].Net(t) - was.ExportsMW[:a.Ties].Net(t)
+		rise := (was.Multipliers[:a.Ties].Net(t) - now.Multipliers[:a.Ties].Net(t)) / float64(a.Ties)
+		if math.Abs(movedMW) > toleratedMW && priced.leftOpen(t, movedMW) && rise*movedMW > 0 && math.Abs(rise) > m.settings.Fix.TemperedPrices*m.usualPrice(a, was.Multipliers, t) {
+			slopes[t] = rise / movedMW
+		}
+	}
+	strained := func(t int) bool { return slopes[t] > 0 }
+	a.Curve = point{splice(strained, now.ExportsMW, a.Curve.ExportsMW), splice(strained, now.Multipliers, a.Curve.Multipliers)}
+	a.Latest = point{splice(strained, now.ExportsMW, was.ExportsMW), splice(strained, now.Multipliers, was.Multipliers)}
+	if slices.Max(slopes) == 0 {
+		return false
+	}
+	for t, slope := range slopes {
+		slopes[t] = max(m.settings.SlowAreas.StrainShare*slope, m.leastWeight(t))
+	}
+	m.LeastWeights = slopes
+	return true
+}
+
+// leastWeight keeps the weights of such a period stiff. Under soft ones the same mismatch would pass the test again.
+func (m *market) leastWeight(t int) float64 {
+	if m.LeastWeights == nil {
+		return 0
+	}
+	return m.LeastWeights[t]
+}
+
+// strainedPricesAgree tests the dual residual in each of those periods. Stiff weights keep an area at its target whatever
+// its own price is, and a mean over all periods would hide that.
+func (m *market) strainedPricesAgree(chosen func(*area) bool) bool {
+	tolerance := m.settings.Price.MostLeniency * m.settings.IntegerOnly.DualTolerance
+	return !m.anywhere(func(a *area, t int) bool {
+		if m.leastWeight(t) == 0 || a.Ties == 0 || !chosen(a) {
+			return false
+		}
+		off := (a.Latest.Multipliers[:a.Ties].Net(t) - a.Terms.Multipliers[:a.Ties].Net(t)) / float64(a.Ties)
+		return math.Abs(off) > tolerance*m.usualPrice(a, a.Terms.Multipliers, t)
+	})
+}
+
+// leftOpen reports whether pricing ended with much of that move still lacking in a period. Otherwise whole
+// units have caused it since, and no price would mend that.
+func (m *market) leftOpen(t int, movedMW float64) bool {
+	lackingMW := 0.0
+	for _, a := range m.Areas {
+		lackingMW -= a.Latest.ExportsMW[:a.Ties].Net(t)
+	}
+	return lackingMW/movedMW > 0.5
+}
