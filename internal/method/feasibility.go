@@ -20,9 +20,10 @@ type feasibilityCheck struct {
 }
 
 // feasibilityInDoubt waits for a second failure in a real network, whose relaxations take minutes to agree exactly.
+// Beside a stand-in the check is one call, so there is nothing to wait for.
 func feasibilityInDoubt(b *branch) bool {
 	r := b.run
-	waits := r.Budget.ManyTies && r.Budget.dear() && b.Attempt.Number == 0
+	waits := r.Budget.ManyTies && r.Budget.dear() && b.Attempt.Number == 0 && b.Market.every(called)
 	return r.Best == nil && !r.FeasibilityChecked && !r.Budget.hurried() && !waits &&
 		r.Settings.Price.FeasibilityRounds > 0
 }

@@ -137,7 +137,7 @@ func startReplanning(b *branch) stage {
 // rescaleMoney sets the money scale from the first plans, where no area could quote.
 func (m *market) rescaleMoney() {
 	if price := m.quotedPrice(); price > 0 {
-		m.TypicalPrice = price
+		m.TypicalPrice, m.Unquoted = price, false
 	}
 	m.openPenalties()
 }

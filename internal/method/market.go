@@ -18,7 +18,9 @@ type market struct {
 
 	// TypicalPrice sets the money scale. It is zero until the first answers are in.
 	TypicalPrice float64
-	FlowsMW      table.Table
+	// Unquoted says that it only holds the place of one, because no area quoted any price.
+	Unquoted bool
+	FlowsMW  table.Table
 	// RampRents are those of the latest clearing.
 	RampRents table.Table
 	// LeastWeights, unless it is nil, has a floor for each period's weights on net export: see refute.go.

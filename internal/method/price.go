@@ -59,6 +59,9 @@ func (p *pricing) step(b *branch) event {
 	chooseStandIns(b)
 	m.clear()
 	priced := p.Rounds > 0 && test == nil && certificate == nil && m.every(func(a *area) bool { return a.StandIn || p.Heard[a.Index] })
+	if priced {
+		p.adoptScale(b)
+	}
 	testable := priced && p.Rounds >= p.NextTest && p.worthTesting(b)
 	// Prices can converge on a shortfall, since it is only a cost. Short of that, a slow call is too dear, until
 	// the prices are beyond any scarcity.

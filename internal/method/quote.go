@@ -42,7 +42,7 @@ func (*quoting) step(b *branch) event {
 		return pending
 	}
 	if m.TypicalPrice = m.quotedPrice(); m.TypicalPrice == 0 {
-		m.TypicalPrice = 1 // Nothing has a price, so any scale serves.
+		m.TypicalPrice, m.Unquoted = 1, true // Any scale serves until something has a price.
 	}
 	m.openPenalties()
 	chooseStandIns(b)
@@ -53,6 +53,18 @@ func (*quoting) step(b *branch) event {
 func (*quoting) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 	b.Market.record(a, answer)
 	a.Curve, a.Known = a.Latest, true
+}
+
+// adoptScale takes the money scale from the prices at which the flows first meet, if they are far above its placeholder.
+// The tests would otherwise ask for more digits than any solver has.
+func (p *pricing) adoptScale(b *branch) {
+	m := b.Market
+	if !m.Unquoted {
+		return
+	}
+	if price := m.quotedPrice(); price > m.settings.Price.ValuationRange*m.TypicalPrice && p.flowsMeet(b) && !m.anywhere((*area).shortIn) {
+		m.TypicalPrice, m.Unquoted = price, false
+	}
 }
 
 func (m *market) openPenalties() {

@@ -116,7 +116,8 @@ def test_a_proof_names_the_period_in_which_an_engines_area_is_short(
 
 
 @pytest.mark.parametrize(
-    ("ties", "slow", "engines"), [(9, "", ""), (2, "b", ""), (2, "", "ab"), (2, "ab", "ab")]
+    ("ties", "slow", "engines"),
+    [(9, "", ""), (2, "b", ""), (9, "b", ""), (2, "", "ab"), (2, "ab", "ab")],
 )
 def test_a_small_shortage_is_proved(
     ties: int, slow: str, engines: str, negotiator: Path, tmp_path: Path
@@ -146,11 +147,6 @@ def test_engines_agree_across_a_tie_without_a_limit(negotiator: Path, tmp_path: 
     assert excess_cost(unlimited, play(unlimited, negotiator, engines="ab")) < 0.01
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue H19: a slow area's price can need more calls than the deadline allows",
-)
 def test_a_price_of_shedding_is_found_beside_a_slow_area(negotiator: Path, tmp_path: Path) -> None:
     def windy(demand_mw: float, wind_mw: float, shedding_price: float) -> Document:
         wind = {"w": {"power_output_minimum": 0, "power_output_maximum": [wind_mw]}}
@@ -158,3 +154,22 @@ def test_a_price_of_shedding_is_found_beside_a_slow_area(negotiator: Path, tmp_p
 
     dark = study(tmp_path, ["ab"], 100, a=windy(21, 5.7, 10000), b=windy(19.2, 5, 20))
     assert excess_cost(dark, play(dark, negotiator, slow="b")) < 0.01
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue H19: an engine whose plans alternate at any price is refused",
+)
+def test_an_engine_agrees_although_no_price_balances_its_whole_units(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    def block(mw: float) -> Document:
+        return unit(mw, 0, mw) | {"must_run": 0, "piecewise_production": [{"mw": mw, "cost": 0}]}
+
+    lumpy = area([240.9], block(87.37), block(156.79))
+    spare = unit(188.34, 20, 98.63, rise=0)
+    other = area([133.5], unit(118.57, 0, 64.4), spare)
+    alternating = study(tmp_path, ["ab"], 95, a=lumpy, b=other)
+    run = play(alternating, negotiator, engines="a")
+    assert run.result, run.reason
