@@ -1,6 +1,6 @@
 # B8: with nine ties a small shortage was never proved
 
-**State:** fixed.
+**State:** partly fixed. If every area takes 40 s a call, the run is refused at its deadline without a proof.
 
 **How it showed.** A lack of 3 MW was proved across eight ties. Across nine the run used its whole time, and named no period.
 
@@ -12,5 +12,8 @@ and among engines too, which cannot take its rounds. There one proof is now trie
 **Test.** `test_a_small_shortage_is_proved`.
 
 **Cost.** A feasible run on a real network whose attempts fail spends up to 40 rounds on the question, once. Beside a slow area it spends one call.
-That one guess can miss, and a run that is short of time spends its last calls on another attempt instead. It is then refused at its deadline,
-as the test's study is with its importer at 40 s, the other area at 2 s and 900 s in all.
+That guess can miss.
+
+**A second reader** found that the test's 1,800 s hid a failure: with the importer at 40 s, the usual 900 s gave no proof. The guess is now also tried in the middle of an attempt, once
+two slow calls in a row have closed nothing, and a network with many ties no longer waits for a second failure before it. The test has 900 s, and two more cases that failed. A feasible run
+that stalls so loses one slow call. With nine ties and both areas at 40 s there are only 22 rounds, which end before any proof is tried. That case is expected to fail.

@@ -20,10 +20,19 @@ a side branch made attempt after attempt in no time. A plan stage that found no 
    run's calculation refuses nothing.
 
 The watchdog counts its own beats, each for the processor time that the process used in it, and for at least a quarter of its
-length. So work that spins is stuck after 15 s, work that waits or is starved after a minute, and a pause of any length is one beat.
+length. So work that spins is stuck after 15 s, work that waits after a minute, and a pause of any length is one beat.
 
 **Tests.** `standstill_test.go` in `internal/method` (all three hang on the old code), `watchdog_test.go`, and
 `TestACalculationWithoutEndCostsItsOwnRunAlone`, which plants an endless loop in real daemons.
 
-**Cost.** In the last resort other runs pause for 15 s and a failover. One step of a sound run that needs over 15 s of processor time
-would be refused. Go cannot recover from a stack overflow or a lack of memory, so these still end the process.
+**Cost.** In the last resort other runs pause for 15 s and a failover. Go cannot recover from a stack overflow or a lack of memory, so these still end the process.
+
+**A second reader** made the watchdog condemn sound work in two ways, and fixed both.
+
+- **A large grid.** With ramps and reactances on every tie, one clearing took 0.15 s with 30 ties and 48 periods, but 15 to 25 s with 150 and 96. Without
+  reactances, the terms for a slow area with 100 ties took 25 s. `method.LongestStep` now adds an allowance for the grid's size, up to the length of the run.
+  An endless loop on such a grid holds the other runs up for that much longer: 37 s in all with 30 ties that have reactances.
+- **A busy machine.** A process that got 2% of a core was called stuck after a minute, with 1.1 s of processor time. The watchdog now spins for 25 ms to see
+  what share it could have had, and counts idle time by that. The same trial then ran to its end at 100 s, and work that slept was still given up, after 95 s on a busy core.
+
+The tests are `TestALargeGridIsAllowed...`, `TestLargeWorkAndItsEventGetTheTime...` and `TestWorkThatIsStarvedIsStuckOnly...`. The review's odd answers passed on 600 fresh seeds.

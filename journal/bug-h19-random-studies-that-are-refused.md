@@ -6,10 +6,14 @@
 - **A slow area.** While a scarce price climbs, each call looks like a setback. After four the run waited for the slow area in every round, although
   only a dozen rounds then fitted before the deadline. It now does so only if there is time for 20. Of the five refused studies that we looked at, two then committed, and none of
   13 others changed. `TestARunWaitsForEveryAnswerOnlyIfItHasTheTime` shows it.
-  **The review's own study stays open.** Its price climbs from 1 to 10,000 in eight calls, and the weights are then so stiff that its error only halves with each
-  further call. The 22 calls that fit are too few. `test_a_price_of_shedding_is_found_beside_a_slow_area` is expected to fail.
+  The review's own study had another cause. No area quoted a price, so the money scale stayed at its placeholder of 1 while the price was 10,000, and the test asked for more digits
+  than the solver has. The scale is now taken from the prices at which the flows first meet. All three of its runs commit, and `test_a_price_of_shedding_is_found_beside_a_slow_area` shows it.
 - **An engine. This stays open.** The review's study commits twice, and its third run is refused. The engine's plans alternate between two, so its residuals never
-  pass. To force an agreement there would publish prices that have not converged.
+  pass. To force an agreement there would publish prices that have not converged. To let its weights grow without a limit after 30 calls did not help.
+  `test_an_engine_agrees_although_no_price_balances_its_whole_units` is expected to fail.
+- **A scarce hour between a slow area and an engine. This is open too.** Such runs used to [shed load](bug-w17-engines-stop-too-soon.md), and now run out of calls.
+  `test_a_scarce_hour_is_priced_in_time_between_a_slow_area_and_an_engine` is expected to fail.
+- **`case3022_goc`** has no test, since it takes 770 s to show.
 
 In the open cases the refusal's reason is true, and the last schedule is kept.
 

@@ -1,6 +1,6 @@
 # W17: with integer-only engines the stopping test passed too soon
 
-**State:** fixed.
+**State:** fixed, at the price of some refusals: see [H19](bug-h19-random-studies-that-are-refused.md).
 
 **How it showed.** A schedule shed load beside spare units, and was 1.8 to 6.1% too dear, with most of the run's time unused.
 
@@ -19,3 +19,15 @@ days with all engines at 40 s, five runs took 480 to 720 s and two were refused.
 **Cost.** On seven generated days with 3 to 6 engines at 40 s, the first agreement took 400 to 560 s where it had taken 280 to 440 s. None was refused, and
 they cost up to 0.2% less. The scarce study at 40 s takes 720 s of its 900. Of 26 tiny random studies with engines and a slow area, one more
 was refused, with its prices still rising. Of 35 with quick engines, none was.
+
+**A second reader** drew 130 variants of the study, with 5 to 600 MW lacking and every mix of engines and slow areas. 23 were published more than 0.5% too dear, and up
+to 31%. The new test covers only engines that plan by rounds. A lone engine, or a slow area with a relaxation, was often called once, and its neighbour then shed load to follow that plan.
+
+No test at the present prices can see how dear the last MW will be, but confirming shows it. So `refute.go` withholds a first agreement that has lost over 4% of the value traded, if an area
+closed what pricing had left open at over four usual prices. Pricing starts again from that answer, with a floor under those periods' weights and a test of each one's dual residual. Of the 23,
+14 now cost at most 0.25% too much, and three cost 0.5 to 1.4%. Six are refused at their deadline, all with calls of 40 s.
+`test_no_load_is_shed_for_want_of_asking_the_area_that_has_spare_units` has three cases, each of which was 18% too dear.
+
+Such a run takes one to six minutes longer at 40 s a call. A loss under 4% of the value traded is not noticed, and a third agreement is accepted. These attempts failed: to go on pricing while
+an area is stuck changed almost nothing; without the floor, the same prices passed again; without the dual test, one schedule was 37% too dear; and to refute on any dear move
+lost three of about 50 random studies whose loss came from whole units.

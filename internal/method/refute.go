@@ -44,7 +44,7 @@ func (m *market) learnStrain(a, confirmed *area, priced *market) bool {
 	for t := range slopes {
 		movedMW := now.ExportsMW[:a.Ties].Net(t) - was.ExportsMW[:a.Ties].Net(t)
 		rise := (was.Multipliers[:a.Ties].Net(t) - now.Multipliers[:a.Ties].Net(t)) / float64(a.Ties)
-		if math.Abs(movedMW) > toleratedMW && priced.leftOpen(t, movedMW) && rise*movedMW > 0 && math.Abs(rise) > m.settings.Fix.TemperedPrices*m.usualPrice(a, was.Multipliers, t) {
+		if math.Abs(movedMW) > max(toleratedMW, m.noiseMW(a)) && priced.leftOpen(t, movedMW) && rise*movedMW > 0 && math.Abs(rise) > m.settings.Fix.TemperedPrices*m.usualPrice(a, was.Multipliers, t) {
 			slopes[t] = rise / movedMW
 		}
 	}

@@ -115,9 +115,19 @@ def test_a_proof_names_the_period_in_which_an_engines_area_is_short(
     assert str(run.reason).endswith(": b is short in period 0; tie ab0 in period 0")
 
 
+ALL_SLOW = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue B8: a small shortage is not proved in time if every area takes 40 s a call",
+)
+
+
 @pytest.mark.parametrize(
     ("ties", "slow", "engines"),
-    [(9, "", ""), (2, "b", ""), (9, "b", ""), (2, "", "ab"), (2, "ab", "ab")],
+    [
+        *[(9, "", ""), (2, "b", ""), (9, "b", ""), (2, "", "ab"), (2, "ab", "ab")],
+        pytest.param(9, "ab", "", marks=ALL_SLOW),
+    ],
 )
 def test_a_small_shortage_is_proved(
     ties: int, slow: str, engines: str, negotiator: Path, tmp_path: Path
@@ -173,3 +183,18 @@ def test_an_engine_agrees_although_no_price_balances_its_whole_units(
     alternating = study(tmp_path, ["ab"], 95, a=lumpy, b=other)
     run = play(alternating, negotiator, engines="a")
     assert run.result, run.reason
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue H19: a scarce hour between a slow area and an engine needs too many calls",
+)
+def test_a_scarce_hour_is_priced_in_time_between_a_slow_area_and_an_engine(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    north = area([10000, 4400, 4200, 4800, 10000, 10000], unit(10000, 20), unit(2000, 5000, rise=0))
+    demand_mw = [10010, 6200, 7100, 6300, 10010, 10010]
+    south = area(demand_mw, unit(10000, 30), shedding_price=20000)
+    scarce = study(tmp_path, ["ab"], 2000, a=north, b=south)
+    assert excess_cost(scarce, play(scarce, negotiator, slow="a", engines="b")) < 5e-3
