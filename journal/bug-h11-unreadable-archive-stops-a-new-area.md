@@ -12,3 +12,5 @@ The outcomes of runs are read from the store alone. To call those versions absen
 **Test.** `TestAnAreaJoinsAlthoughAnArchivedVersionCannotBeRead`.
 
 **Cost.** `Inquiry.archived` and `Version.unread`, which say nothing of an area's model. A gateway needs the coordinator for each version that it passed over. It holds once that gateway and the coordinator have upgraded.
+
+**A second reader** read the change and reran its test, and found nothing. No new case was run.

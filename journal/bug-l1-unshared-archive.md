@@ -1,6 +1,6 @@
 # L1: An archive that is not shared lost versions
 
-**State:** fixed.
+**State:** partly fixed. A group of one takes an empty mount point that `/etc/fstab` does not list for a new archive.
 
 **How it showed.** With an empty mount point on each machine, the leader moved old versions to its own disk and deleted them from the store. Losing that one machine lost them.
 
@@ -13,4 +13,12 @@ Every replica also looks at its folder every 5 s. What is wrong shows in the log
 **Tests.** `TestAVersionLeavesTheStoreOnlyForAFolderThatTheReplicasShare`, `TestLeadersThatTakeTurnsDoNotMakeTheirOwnDisksPassForASharedFolder`.
 
 **Cost.** One call to each other replica for each archived version, outside any run. `StoreHealth` has a new field. During an upgrade a new leader archives nothing, and warns, until
-a majority has the new release, and a leader of the old release still has the bug. A group of one is its own majority, so it cannot tell an empty mount point from an empty archive until its first version has moved.
+a majority has the new release, and a leader of the old release still has the bug.
+
+**A second reader** ran a coordinator and a gateway of three processes each through folders that were unshared under each leader in turn, shared by two, shared, unmounted, swapped between the groups, and
+damaged in the newest file. A version left the store only while a majority shared the right folder, `status` named each fault, every run committed, and all ten versions were readable at the end. An unwritable folder was not
+tried, since the trial ran as root. The changed tests are as strict as before.
+
+A group of one is its own majority. It now refuses a folder under a mount point that `/etc/fstab` lists, and that is on its parent's device (`TestAMountPointWithoutItsFileSystemIsNoArchive`). Without that entry, and
+before the first move, the folder is just what a new archive looks like, and such a group must archive to one. The versions are then on the machine that held the store's only copy, backups include them, and `status` warns once a mount
+hides them. `TestAGroupOfOneKnowsAnEmptyMountPointThatNoTableLists` shows it. Damage to an older file shows only when it is read or backed up.

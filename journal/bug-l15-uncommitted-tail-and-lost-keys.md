@@ -14,3 +14,5 @@ Each version now carries its *origin* to the areas: a digest of its key, its fir
 
 **Cost.** `Version.origin` crosses the border, with nothing that an operator cannot read in the run. Versions that an earlier release committed have none, so their keys are still lost. If the uncommitted decision is
 that of version 1, nothing shows that the backup is this system's, and it is refused as another group's. It has no committed version to lose.
+
+**A second reader** read the recovery and reran its tests, and found one gap in the comparison, which is under [L4](bug-l4-group-identity.md).

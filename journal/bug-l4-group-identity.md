@@ -1,6 +1,6 @@
 # L4: Nothing said which group an archive, a disk or a backup belongs to
 
-**State:** fixed, except that two disks which both predate the fix cannot be told apart.
+**State:** partly fixed. Another system's backup of the same party passes if this system has no version yet, or on a new machine if the backup has none.
 
 **How it showed.** (a) Another system's archived flows were served as version 1, and a gateway served another area's plan. (b) One foreign disk with a longer log overwrote two good ones.
 (c) A coordinator that was restored from another system's backup served that system's versions.
@@ -12,7 +12,7 @@
 - **Archives.** Each file's gzip header names its party and the first run that the group archived, and the store keeps that name. A file without one, or a store that does not know it yet, is matched by history:
   the folder must have the newest run that left the store, and a plan must name this area. Nothing is written beside another group's file, and a plan is never taken in place of a different one.
 - **Disks.** The first leader stores a random identity, and reports carry it. A member whose identity is not the leader's or the majority's counts as blank, says so, and leaves its disk alone. With no majority for
-  any identity, all wait. A group of one notes its identity beside its trust file.
+  any identity, all wait. Each replica also notes its identity beside its trust file.
 - **Backups.** `restore` refuses another party's, and one that contradicts the archive. A restored coordinator compares its last two versions with every area's, and a restored gateway its last with the coordinator's.
   Callers are told why the group stays unreconciled.
 
@@ -24,5 +24,21 @@ The archive does not use the disks' identity. A backup of an earlier release has
 **Cost.** New keys in the store, a comment in each archived file, `Identity` in reports, and `Recollection.earlier`, which repeats what the coordinator told the area. Each start scans the database once more, as far as the identity.
 A read of an earlier release's file reads at least one more. A folder that lacks the group's newest archived run no longer serves such files, so folders that L1 scattered must be merged.
 
-**Limits.** A disk gets its identity only once a leader of this release has run on it. A foreign disk without one never overwrites disks that have one, but is itself replaced once the group's log has passed it.
-Areas of an earlier release send no versions to compare. A backup without versions contradicts nothing, and neither does any backup in a system that has none.
+**A second reader** upgraded a running cluster from 5489f1a one replica at a time, with failovers and power cuts in the mixed groups. Stores, archives and backups of eb95a54 (three replicas) and 5489f1a (one) were upgraded
+and restored. `tieline up` runs `init` on each replica, and gave one identity. The changed tests are as strict as before. Six things were found and fixed:
+
+| What was wrong | Fix | Test |
+|---|---|---|
+| In a mixed group, an old leader finished a move that a new one had begun. The next new leader chose another name, and **that version was refused as another group's for good.** | The name is always that of the group's first run. | `TestLeadersOfTwoReleasesThatTakeTurnsLeaveEveryFileReadable` |
+| Among disks of 5489f1a, a foreign one still overwrote two good ones. | Reports carry *landmarks*, checksums of the 128 oldest records. One generation never has two records at one revision. | `TestDisksDifferByTheirRecordsAlone`, `TestDecide` |
+| A foreign disk won beside two that had just been founded. One without an identity won beside a good one and a blank or overridden one. | They all wait, and say why. | `TestDecide` |
+| A group that was given another's disks all at once served them. | Every replica keeps the note that a group of one kept, and reports itself blank if its disk differs. | `TestAGroupKnowsThatAllItsDisksAreAnotherGroups` |
+| A foreign backup passed if the versions that the areas had were in its archive. | A voter that is too far behind to have voted for the last version shows it. | `TestTheBackupOfAnOlderSystemIsNeverServedWithoutItsArchive` |
+| A foreign backup without versions passed. | `restore` refuses it if the replica's note names another group. | `TestAnotherGroupsBackupWithoutVersionsIsRefused` |
+
+That adds up to 3 KB to a report, and a file beside each replica's trust file. A group in which `init` was wrongly run on two lost disks now waits, where it used to copy the third.
+
+**Limits.** A system without versions cannot tell another's backup from its own after it has been founded again, which the runbook allows. Nor can a new machine judge a backup without versions:
+`TestARecoveryKnowsAnotherSystemsBackupWithoutVersions`. A foreign backup that `restore` lets through to the comparison has by then put its files in an empty archive, which `status` reports.
+Areas of an earlier release send no versions to compare, and its replicas no landmarks. A foreign disk of an earlier release with a shorter log is replaced, and not left alone, by a group
+that has been restored, or has not restarted since it was founded. A majority of such disks is not noticed.

@@ -14,3 +14,5 @@ taken part in another version.
 **What is left.** An area that is cut off sees the same whether or not it has been expelled, and it promises to answer in the one case. A lease would take that promise from every area, and waiting for the area would make expelling useless.
 
 **Cost.** After any refusal of its certificate, a gateway needs the coordinator for the latest version until the next one commits.
+
+**A second reader** reran the tests, and agrees that what is left has no fix while an area that is cut off must answer. No new case was run.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -115,13 +116,32 @@ func notedIdentity(node *config.Node) []byte {
 	return nil
 }
 
+// checkBackup cannot go by the note alone, since a group may have been founded anew before it is restored.
+func checkBackup(node *config.Node, image disk.Image, doubts []func(store.Store) error) error {
+	identity, err := image.StoredIdentity()
+	if err = cmp.Or(err, checkParty(node, identity)); err != nil || !differsFromNote(node, identity) {
+		return err
+	}
+	for _, doubt := range doubts {
+		if err := image.View(doubt); err != nil {
+			return fmt.Errorf("it belongs to another group than %s names, and %w. If it is the right backup, remove that file", identityFile(node), err)
+		}
+	}
+	return nil
+}
+
+func differsFromNote(node *config.Node, identity []byte) bool {
+	noted := notedIdentity(node)
+	return identity != nil && noted != nil && !bytes.Equal(noted, identity)
+}
+
 // checkOwnDisk refuses a disk that this replica can tell by itself to be another group's.
 func (r *Replica) checkOwnDisk() error {
 	identity := r.storedIdentity()
 	if err := checkParty(r.node, identity); err != nil {
 		return fmt.Errorf("this replica's disk cannot be used: %w", err)
 	}
-	if noted := notedIdentity(r.node); identity != nil && noted != nil && !bytes.Equal(noted, identity) {
+	if differsFromNote(r.node, identity) {
 		return fmt.Errorf("this replica's disk belongs to another group than %s names: give it its own data_dir back, or an empty one",
 			identityFile(r.node))
 	}

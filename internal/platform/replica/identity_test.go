@@ -8,9 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"tieline/internal/host/store"
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/rejoin"
 	"tieline/internal/platform/replica/replicatest"
+	"tieline/internal/protocol/publish"
 )
 
 func TestAnotherGroupsDiskChangesNothing(t *testing.T) {
@@ -96,6 +98,28 @@ func TestDisksDifferByTheirRecordsAlone(t *testing.T) {
 	if strangers, err := rejoin.Strangers(heard, 3); err != nil || !slices.Equal(strangers, []string{"c"}) {
 		t.Errorf("the strangers among %+v are %v: %v", heard, strangers, err)
 	}
+}
+
+func TestAnotherGroupsBackupWithoutVersionsIsRefused(t *testing.T) {
+	g, trial := startGroup(t, 1), &group{t: t}
+	trial.adopt(replicatest.Coordinator(t, g.authorities, 1))
+	trial.start(trial.members...)
+	backupOf := func(g *group) []byte {
+		eventually(t, func() error { _, err := os.Stat(g.members[0].TLS.Trust + ".group"); return err })
+		g.stop(g.members...) // So that the identity is in the database, and not only in the log.
+		g.start(g.members...)
+		g.awaitReady(g.members...)
+		defer g.stop(g.members...)
+		return g.backup()
+	}
+	ours, theirs, lone := backupOf(g), backupOf(trial), g.members[0]
+	wipe(t, lone.DataDir)
+	doubt := func(backup store.Store) error { return publish.CheckComparable(t.Context(), backup) }
+	err := replica.Restore(lone.Node, bytes.NewReader(theirs), doubt)
+	if left, _ := os.ReadDir(lone.DataDir); err == nil || !strings.Contains(err.Error(), "another group") || len(left) > 0 {
+		t.Fatalf("the restore left %v: %v", left, err)
+	}
+	must(t, replica.Restore(lone.Node, bytes.NewReader(ours), doubt))
 }
 
 func TestAnotherPartysBackupIsRefused(t *testing.T) {

@@ -72,12 +72,13 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(st
 
 // Restore writes a backup to the empty data directory of one member of a stopped
 // group. The others copy it when they start, and store.RestoredKey is then present.
-func Restore(node *config.Node, backup io.Reader) error {
+// If the backup is not of the group in which this member last ran, each of `doubts` may refuse it.
+func Restore(node *config.Node, backup io.Reader, doubts ...func(store.Store) error) error {
 	dir, err := disk.Open(node.DataDir, groupOf(node))
 	if err != nil {
 		return err
 	}
-	ours := func(identity []byte) error { return checkParty(node, identity) }
+	ours := func(image disk.Image) error { return checkBackup(node, image, doubts) }
 	if err = dir.Restore(backup, time.Now(), ours); err == nil {
 		err = forgetIdentity(node)
 	}

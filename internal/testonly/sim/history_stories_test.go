@@ -84,7 +84,8 @@ func TestTheBackupOfAnOlderSystemIsNeverServedWithoutItsArchive(t *testing.T) {
 	s.wantLatest(2, s.groups()...)
 }
 
-func TestAnotherSystemsBackupWithoutVersionsIsRefused(t *testing.T) {
+// The simulator has no note of a group's identity, like a machine on which no replica has run.
+func TestARecoveryKnowsAnotherSystemsBackupWithoutVersions(t *testing.T) {
 	trial, s := newStory(t, 2), newStory(t, 1)
 	trial.runFor(5 * time.Second)
 	s.commit(1, 1)
@@ -93,7 +94,7 @@ func TestAnotherSystemsBackupWithoutVersionsIsRefused(t *testing.T) {
 	if s.do(func() { _, err = s.schedule(s.coordinator, 1) }); err != nil {
 		t.Fatal("known issue L4 is gone: another system's backup without versions is no longer accepted: ", err)
 	}
-	t.Skip("known issue L4: another system's backup of the same party is accepted if it, or this system, has no version to compare")
+	t.Skip("known issue L4: another system's backup of the same party is accepted if this system has no version yet, or on a new machine if the backup has none")
 }
 
 func TestAnotherAreasBackupIsNeverServed(t *testing.T) {

@@ -31,8 +31,8 @@ func (d *Dir) Found() error {
 }
 
 // Restore starts a new generation from a backup. Its first entry puts
-// store.RestoredKey, so no read can see the old state without that mark. `accept` judges its identity.
-func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(identity []byte) error) error {
+// store.RestoredKey, so no read can see the old state without that mark. `accept` may refuse it.
+func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(Image) error) error {
 	if err := d.checkEmpty(); err != nil {
 		return err
 	}
@@ -40,8 +40,7 @@ func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(identity []by
 	if err != nil {
 		return fmt.Errorf("the backup cannot be read: %w", err)
 	}
-	identity, err := image.StoredIdentity()
-	if err = cmp.Or(err, accept(identity)); err != nil {
+	if err := accept(image); err != nil {
 		return errors.Join(err, d.finishInstall())
 	}
 	mark, err := proto.Marshal(&etcdserverpb.InternalRaftRequest{

@@ -1,0 +1,32 @@
+# Limits that have no fix
+
+A review argued that three limits cannot be removed. A second reader checked each argument, by reasoning and against the code.
+
+## A paused leader publishes late
+
+**The argument holds.** `Ledger.Publish` stores the proposal, reads the clocks, and then writes the decision. A process can be paused between any reading and the write that follows it, and so can the
+write itself, on its way to a majority's disks. Reading the clocks again afterwards only moves the gap: whichever write makes the version final comes after the last reading. What can be promised is that the agreement was durable before the
+deadline, and [the guarantees](../docs/guarantees.md) promise just that. If the pause lasts long enough for an election, the old leader's write fails on its epoch.
+
+## One replica is dead, and another has crashed
+
+**The argument holds.** Call the replicas A, B and C. A is dead, B has restarted, and C has run all along. Compare two histories:
+
+1. A and B acknowledged a write that C never got. B's disk was then replaced by a copy from just before that write.
+2. There was no such write, and B merely crashed.
+
+B and C have the same disks and memory in both. To go on is right in the second, and loses an acknowledged write in the first, in which only one disk is bad. So they must wait in both.
+`TestBareEtcdLosesAnAcknowledgedWrite` and `TestReplicasWaitInsteadOfLosingIt` show the two choices. The ways out each change the premise. Writes could wait for all three replicas, and then no single failure
+would be survived. A counter that cannot be rolled back needs hardware. A group of five goes on, and after an orderly stop C can vouch for B's disk.
+
+**[Network faults](../docs/partitions.md) promises more:** that a run can commit as long as a majority of every group can reach each other. B and C are such a majority. That sentence is true only of replicas that have
+rejoined their group, and it cannot be made true of B without breaking the promise that one bad disk loses nothing.
+
+## A majority of wrong clocks, or of old disks
+
+**The argument holds, from inside the group.** Two clocks that are wrong alike and one that is right look the same as two that are right and one that is wrong, which the group must survive. If the disks that had a write
+are all replaced by earlier copies, the group is in a state in which it really once was, and from which it had to go on.
+
+It does not hold for the system as a whole, since other groups remember. A gateway tells a coordinator that has gone back that it knows a later epoch or version, and runs are then refused. A group of one asks another
+group before it names the latest version. A larger group could ask too, but then could not answer alone after a power cut, so that is a choice and not an impossibility. Nor does the argument cover disks of
+*another* group, which [each replica now recognises by itself](bug-l4-group-identity.md).
