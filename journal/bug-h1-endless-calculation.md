@@ -35,4 +35,8 @@ length. So work that spins is stuck after 15 s, work that waits after a minute, 
 - **A busy machine.** A process that got 2% of a core was called stuck after a minute, with 1.1 s of processor time. The watchdog now spins for 25 ms to see
   what share it could have had, and counts idle time by that. The same trial then ran to its end at 100 s, and work that slept was still given up, after 95 s on a busy core.
 
-The tests are `TestALargeGridIsAllowed...`, `TestLargeWorkAndItsEventGetTheTime...` and `TestWorkThatIsStarvedIsStuckOnly...`. The review's odd answers passed on 600 fresh seeds.
+Endless recursion or allocation would still have ended one leader after another. Work is now also stuck once 64 MB of stacks or 2 GB in all have been added under it.
+A planted recursion was caught after 1 to 1.5 s (with the limit at 128 MB), and overflowed at about 2 s, which leaves the time to store the refusal. That replica may still die and
+need its supervisor. This was tried in the loop alone, not in a cluster, and a machine with less than 2 GB to spare runs out of memory first.
+
+The tests are `TestWorkIsStuckAtOnceIfTheMemory...`, `TestALargeGridIsAllowed...`, `TestLargeWorkAndItsEventGetTheTime...` and `TestWorkThatIsStarvedIsStuckOnly...`. The review's odd answers passed on 600 fresh seeds.

@@ -46,6 +46,8 @@ type watchdog struct {
 type work struct {
 	subject      string
 	had, allowed time.Duration
+	// found is the memory that was in use at its first beat.
+	found memory
 }
 
 func (w *watchdog) begin(subject string, more time.Duration) (done func()) {
@@ -77,12 +79,26 @@ func (w *watchdog) keepWatch(ctx context.Context) error {
 			share = processorShare()
 			now = processorTime()
 		}
+		w.noteMemory(memoryInUse())
 		if stuck := w.beat(used, share); stuck != nil {
 			return stuck
 		}
 		before = now
 	}
 	return nil
+}
+
+// noteMemory ends the time of any work under which the memory has run away.
+func (w *watchdog) noteMemory(now memory) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for each := range w.works {
+		if each.had == 0 {
+			each.found = now
+		} else if now.hasRunAwayFrom(each.found) {
+			each.allowed = 0
+		}
+	}
 }
 
 // lingers reports whether some work has outlasted a beat.

@@ -71,3 +71,18 @@ func TestLargeWorkAndItsEventGetTheTimeThatItWasAllowed(t *testing.T) {
 		t.Errorf("after %d beats: %v", beats, stuck)
 	}
 }
+
+func TestWorkIsStuckAtOnceIfTheMemoryRunsAwayUnderIt(t *testing.T) {
+	for grown, want := range map[memory]bool{{256 << 20, 256 << 20}: true, {0, 3 << 30}: true, {16 << 20, 1 << 30}: false} {
+		var w watchdog
+		w.begin("", 0)
+		w.begin("run 7", time.Minute)
+		before := memoryInUse()
+		w.noteMemory(before)
+		w.beat(watchdogBeat, 1)
+		w.noteMemory(memory{before.stacks + grown.stacks, before.total + grown.total})
+		if stuck := w.beat(watchdogBeat, 1); (stuck != nil) != want || want && stuck.Subject != "run 7" {
+			t.Errorf("after %v more bytes: %v", grown, stuck)
+		}
+	}
+}
