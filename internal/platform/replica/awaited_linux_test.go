@@ -50,8 +50,11 @@ func TestRestartedMembersCopyFromOneWhoseDiskHangsWithoutItsRestart(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			g := startGroup(t, 3, neverRestarts)
 			hung, _, rest := g.roles()
-			g.crash(rest[0])
+			g.crash(rest[1]) // A copy of a disk in use might be damaged, and not just old.
 			rollBack := copyDisk(t, rest[1].DataDir)
+			g.start(rest[1])
+			g.awaitReady(rest[1])
+			g.crash(rest[0])
 			g.put("version", "1")
 			g.expect("version", "1", hung)
 			writer := hung.Replica

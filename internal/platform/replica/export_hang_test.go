@@ -45,8 +45,10 @@ func (r *Replica) CommitInterval() time.Duration {
 	return time.Duration(private(reflect.ValueOf(r.etcd.Load().server.Backend()), "batchInterval").Int())
 }
 
-// WhileUnused calls a function while no write or new read of the database can begin.
+// WhileUnused calls a function while nothing reads or writes the database.
 func (r *Replica) WhileUnused(call func() error) error {
+	r.calls.Lock()
+	defer r.calls.Unlock()
 	return r.BetweenCommits(func() error {
 		defer r.HangDatabase()()
 		return call()

@@ -68,7 +68,7 @@ func hangPages(name string) (*os.File, error) {
 	}
 	control := func(request uintptr, words [4]uint64) error {
 		if _, _, failure := syscall.Syscall(syscall.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(&words))); failure != 0 {
-			return failure
+			return fmt.Errorf("%s: %w", noUserFaults, failure)
 		}
 		return nil
 	}
