@@ -18,3 +18,13 @@
 In the open cases the refusal's reason is true, and the last schedule is kept.
 
 **Cost.** A run whose stand-ins fail, and that lacks the time to wait, keeps them to its deadline.
+
+**A second reader** found the cause in the slow area's study, and ran the review's differential check on fresh seeds of all thirteen kinds, with 8 to 12 s of processor time for a run.
+
+| Build | Runs | Invalid, false bound, false proof or crash | Refused | Unfinished |
+|---|---|---|---|---|
+| Before the second reader's changes | 486 | 0 | 3 | 6 |
+| During them, partly on the slow and engine kinds alone | 521 | 0 | 8 | 11 |
+| After them | 191 | 0 | 0 | 3 |
+
+Every refusal had an area at 40 s. Two of the last three unfinished runs were given more time, and committed. This falls short of the 3,000 runs that were asked for, and 5489f1a was not run beside it.

@@ -11,3 +11,5 @@
 **Test.** `TestARunWithAnEngineCanBeRestoredAfterItsAgreement`, which panics on the old code.
 
 **Cost.** None.
+
+**A second reader** ran the review's odd answers, which restore runs from their checkpoints, on 600 fresh seeds without a panic.

@@ -13,3 +13,5 @@ multiplied the work of every round.
 **Test.** `TestRepeatedClearingsEndAtTheBestFlowsOnARampWithAReactance`. From zero multipliers the flows stay 4 to 6 MW off.
 
 **Cost.** One more table in a checkpoint while a ramp binds. A checkpoint without it begins from zero once.
+
+**A second reader** reran the review's script, and 93 random runs of the kind with reactances. None was refused, and the one that reached the limit of processor time committed when it was given more.

@@ -11,3 +11,5 @@
 **Test.** `TestTheFlowsLeaveASlowAreasPlanThatAQuickEngineCannotMeet`.
 
 **Cost.** None is known.
+
+**A second reader** made no attack of its own on this fix. Random studies with a slow area and engines are counted in the file of H19.

@@ -15,3 +15,5 @@ proved infeasible misses its deadline and blames nobody. (b) Such an area names 
 
 **Cost.** An engine's area solves one more relaxation for each proof. The reason of (b) is right once that area has upgraded. A proof that rests on several
 periods names them all, although fewer might do.
+
+**A second reader** found no false proof and no blamed solver in 1,198 random runs. The periods that a reason names were not checked there.

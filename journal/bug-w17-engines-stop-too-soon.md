@@ -31,3 +31,5 @@ closed what pricing had left open at over four usual prices. Pricing starts agai
 Such a run takes one to six minutes longer at 40 s a call. A loss under 4% of the value traded is not noticed, and a third agreement is accepted. These attempts failed: to go on pricing while
 an area is stuck changed almost nothing; without the floor, the same prices passed again; without the dual test, one schedule was 37% too dear; and to refute on any dear move
 lost three of about 50 random studies whose loss came from whole units.
+
+On 100 further variants, which had no part in the tuning, 25 schedules were more than 0.5% too dear before this change, by up to 17%, and one run was refused. After it four were, by up to 1.6%, and five were refused.
