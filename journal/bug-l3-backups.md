@@ -19,3 +19,7 @@ At 2c1d22f the same test took and restored **1,000 backups** with etcd's usual s
 writes of 20 KB in 20 minutes. No backup failed, every one was restored, and no replica was called damaged.
 
 **Cost.** None. Until the leader has upgraded, a backup can fail with a clear error where it was silently bad.
+
+**A second reader** took and restored over 1,000 more with the commands `tielined backup` and `restore`, now that a backup includes the archive. They were of the coordinator and the gateways of
+a local cluster, with 110 to 290 archived versions, each restored to an empty store and an empty archive. At least 443 were at 0c0c32e, and 573 with the later fixes to hung disks. Runs committed meanwhile, and
+the coordinator took 25 to 60 other writes a second. A gateway did so too for about 100 of its backups. None failed, and no replica was called damaged. That load is lighter than the test's.

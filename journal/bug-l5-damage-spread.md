@@ -16,3 +16,12 @@ anything. Inspection also refuses an entry that is marked as a bucket, and a key
 
 **Cost.** Each start writes the database once more and reads it twice more. A rejoin needs room for three copies where it needed two, and a start from
 the replica's own state for two where it needed one. That is within the documented allowance. The format is unchanged.
+
+**A second reader** flipped 500 random bits in and just after the headers and elements of a database's pages. Inspection refused 334, and the other 166 were rebuilt with the same records.
+
+The reader also upgraded three groups of three from 5489f1a one node at a time under runs and reads, with archiving, and went back. That was done with normal stops, and again with kills and emptied disks. All 56
+publishing runs committed, no read was stale, and each version read the same at every replica. One what-if, which had yielded to those runs, missed its deadline. Stores of eb95a54 opened after a kill, with
+their archives. Its backups of a coordinator and of a gateway were restored, and a run committed after each.
+
+With 1 GB stored, a killed follower answered again after 19.4 s, against 19.9 s at 5489f1a (`BenchmarkRestart`, medians of three, on a busy machine). So the rebuild's cost was lost in the noise of that
+machine's disk. A start from the replica's own state was not timed apart.
