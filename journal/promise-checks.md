@@ -1,0 +1,82 @@
+# The check of the promises, before and after the review's fixes
+
+Readers who had written none of the code recorded what clients sent and got back while nodes failed under load, and judged each record
+against [the list of promises](../tests/faults/PROMISE-LIST.md). Every node was its own process, on one machine that had other work on its other cores.
+A witness on the run's cores noted any wake-up, and in the later runs any sync of a file, that took over 0.25 s. It noted none. It runs at normal priority, so it cannot show that
+a what-if's solver, which gets only idle time, was starved.
+
+These are all their runs, the failed ones too. `faults run` is `go run ./tests/faults run FOLDER`. `recorder` is the review's own recorder,
+which shares no code with the harness and is not in this repository. Its switch `--fixed` makes it expect what W3 and L6 have changed.
+
+## At 5489f1a
+
+These show that the checks can see the known bugs.
+
+| Command | Cores | Verdict |
+|---|---|---|
+| `recorder --timed --events --hold --workers 1 --remove-ties --seconds 200` | 6 | **Failed.** P65: a what-if was late, probably by B6. P26: the recorder's own mistake. |
+| `recorder --replicas 5 --day priced-shortage --events --flips --seconds 200` | 6 | **Failed.** P72: a replica exited (H13). |
+| `recorder --timed --trips --events --period-seconds 15 --seconds 200` | 6 | All kept. |
+| `faults run --hanging-disks --storm 0 --faults 1 --versions 1 --stories hung-leader-disk,hung-follower-disks` | 6 | **Failed:** *atomic*, *one outcome*, *available* (H3). |
+| `faults run --day --storm 0 --faults 5 --versions 1 --stories absent-archive` | 6 | **Failed:** *prompt*, by one read of 5.7 s, beside a build on the same cores. |
+| `faults run --day --unmounted-archive --storm 0 --faults 1 --versions 1 --stories absent-archive` | 3 | **Failed:** *atomic*, *archived* (L1). It was stopped while it read back. |
+| `faults run --late-copies --storm 2 --faults 20 --versions 15 --stories every-leader,blackout` | 3 | **Failed:** *carried* (W1), *outages* (L2). |
+| `faults run --hold --bids-only --storm 1 --faults 20 --versions 10 --stories held-under-load,held-between-runs,every-leader` | 3 | All kept, so the kind got a new story. |
+| `faults run --hold --bids-only --storm 0 --faults 1 --versions 1 --stories failover-before-decision` | 3 | **Failed:** *survives* (H5). |
+| `python -m tests.chains --seeds 0:30 --jobs 2 --deadline 20` | 6, shared | **Failed:** 24 of 30, one of them only for want of processor time. |
+
+## With the fixes
+
+| | Commit | Command | Cores | Verdict |
+|---|---|---|---|---|
+| | unfinished fixes | `python -m tests.chains --seeds 0:66 --deadline 20`, in two parts | | **Failed:** 6 of 66, two by bugs in the fixes and four by the chains' own. |
+| | 8ca28e5 | `python -m tests.chains --seeds 0:200 --jobs 5 --deadline 30` | 3 | **Failed:** 3 of 200. See [T4](bug-t4-blind-spots.md). |
+| 1 | 8ca28e5 | `faults run --late-copies --storm 2 --faults 20 --versions 15 --stories every-leader,blackout` | 3 | **Failed:** *one outcome*, *passed hours*. They forbade what B14 requires, and were [replaced](bug-t4-blind-spots.md). The record passes the new ones. |
+| 2 | 8ca28e5 | `faults run --hanging-disks --storm 0 --faults 1 --versions 1 --stories hung-leader-disk,hung-follower-disks` | 3 | All kept, in 56 versions. |
+| 3 | 8ca28e5 | `faults run --day --unmounted-archive --storm 0 --faults 3 --versions 1 --stories absent-archive` | 3 | All kept, in 40 versions. |
+| 4 | ea6acef | `go test ./tests/faults` | 3 | Passed. |
+| | ea6acef | `python -m tests.chains --faults --seeds 1000:1003 --jobs 1` | 3 | All three passed. |
+| 5 | ea6acef | `recorder --fixed --timed --trips --events --remove-ties --period-seconds 15 --seconds 180` | 3 | **Failed.** P65: two what-ifs were late. They began again at each failover, which is B17 and has been fixed. |
+| 6 | ea6acef | `recorder --fixed --replicas 5 --day priced-shortage --events --flips --offers --seconds 150` | 3 | **Failed.** P65: two what-ifs were late. See below. |
+| 7 | ea6acef | `faults run --hold --bids-only --storm 0 --faults 1 --versions 1 --stories held-under-load,held-between-runs,failover-before-decision` | 3 | All kept, in 38 versions. |
+| | 509f417 | `python -m tests.chains --seeds 96,127,130,0,1,2,3 --jobs 4` | 3 | All seven passed. |
+| 8 | cd0ad02 | As run 5 | 6 | All kept: 7,144 calls, 142 faults, 27 versions. B17 was not yet fixed, and one what-if took 120 s of its 150. |
+| 9 | f3cda17 | As run 6 | 6 | All kept: 12,153 calls, 151 faults, 53 versions. |
+| 10 | 33625b9 | `make faults-events` | 6 | **Failed:** *feasible*, *bounded*, *deadline*, *survives*. See below. 148,481 calls, 362 faults, 245 versions. |
+| 11 | ec7a9b6 | `make faults` | 6 | It had not ended when this was written. |
+
+Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores.
+
+### Why run 6 made six versions
+
+The recorder has two dispatchers, and each waits for its run. Within the first 12 s both had started a what-if, and those had only 4 and 8 rounds when their 150 s were over.
+Solver calls that usually take 0.05 s took up to 33 s. That fits solvers which get only idle time, on three cores that twenty replicas also used, but no witness shows it, so the run counts
+as failed. In run 9 no what-if took over 20 s. A what-if has no share of a machine that is never idle.
+
+### The day with events
+
+All four failures come from B14, which the harness had not fully learnt.
+
+- ***Feasible* and *bounded*:** the horizon had rolled past three what-ifs while they were queued, so each took its past from the version that was the latest at its submission.
+  The harness audited them against `base_version`, and ignored `back_to_version`. That accounts for all 22 violations and the false bound. Audited again against the
+  version of their submission, all three are valid and their bounds hold. The record lacks the field, so that version was worked out from the times.
+- ***Deadline* and *survives*:** four plain runs were accepted with a deadline at the end of their first open period, and then chose their past again after a roll. They kept that
+  deadline, which no longer was the end of their first open period, and three missed it. No deadline changed. The check now allows this, and the record then passes both. It would be kinder to give such a
+  run more time, but a client could then not rely on the deadline that it was told.
+
+**The day has not been run again with the corrected harness.** One what-if in it, submitted before the first version, took 509 s of its 600.
+
+## Each promise
+
+*Kept* means that the runs with the fixes put the promise to the test and found nothing, within the limits that the list gives for its checks. Those runs were
+made while fixes were still landing, so it is true of their commits only.
+
+| Verdict | Promises |
+|---|---|
+| **Broken** by an open bug, which has a test that is expected to fail. No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off (W13). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P38 and P108, for an own `Solver` that cannot ignore its costs (W10). P99, for a group of one on an unlisted mount point (L1). |
+| **Broken** in runs 5 and 6, on three cores, and kept on six | P65 for what-ifs, and P66 until B17 was fixed |
+| **Kept** under faults and load | P1 to P5, P7, P8, P12, P13, P16 to P22, P24, P26 to P37, P45 to P47, P49, P51, P52, P54, P57 to P60, P68 to P72, P75, P82, P89 to P91, P95, P112, P128, P136, P137, P147, P155 and P156. So were P6, P23, P38, P99 and P108, outside the cases above. For P32 and P33, see run 10. |
+| **Kept** in the chains, which have no load | P53, P55 for ties, P63, P97, P109 to P111, P115 |
+| **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P81, P83 to P88, P92 to P94, P96, P98, P100 to P107, P113, P114, P116 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
+
+These readers did not run any other `make faults*` target in full, nor `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.
