@@ -42,9 +42,7 @@ Now the only other deadline is the one asked for, in replies with another past, 
 `TestAnOvertakenRunIsExcusedOnlyForChoosingItsPastAgain` has four doctored records that the first replacement passed, and this one fails.
 What is still excused is what B14 requires. The choice that a run gives up is not judged.
 
-**The first full day with events failed on two more things that the harness did not know of B14** ([the run](promise-checks.md#the-day-with-events)).
-It now audits a what-if against `back_to_version` where its areas name one. And *deadline* lets an overtaken plain run keep the shortened deadline that it was accepted with.
-These two changes have had no second reader.
+**The first full day with events found two more bugs** in the fix of B14: see [the run](promise-checks.md#the-day-with-events).
 
 **Still blind,** with no test that marks it: the ties of `make faults-events` have no ramps, which only the chains and the review's recorder have beside outages.
 *Resumes* still lets an overtaken what-if with a past return to pricing, which hid that it lost its checkpoint at each failover (since fixed).

@@ -55,16 +55,16 @@ as failed. In run 9 no what-if took over 20 s. A what-if has no share of a machi
 
 ### The day with events
 
-All four failures come from B14, which the harness had not fully learnt.
+The four failures come from two bugs in the fix of B14.
 
 - ***Feasible* and *bounded*:** the horizon had rolled past three what-ifs while they were queued, so each took its past from the version that was the latest at its submission.
-  The harness audited them against `base_version`, and ignored `back_to_version`. That accounts for all 22 violations and the false bound. Audited again against the
-  version of their submission, all three are valid and their bounds hold. The record lacks the field, so that version was worked out from the times.
-- ***Deadline* and *survives*:** four plain runs were accepted with a deadline at the end of their first open period, and then chose their past again after a roll. They kept that
-  deadline, which no longer was the end of their first open period, and three missed it. No deadline changed. The check now allows this, and the record then passes both. It would be kinder to give such a
-  run more time, but a client could then not rely on the deadline that it was told.
+  But their inputs named a later version as `base_version`, with a `back_to_version` that nobody had asked for. That accounts for all 22 violations and the false bound. Audited again against the
+  version of their submission, all three plans are valid and their bounds hold.
+- ***Deadline* and *survives*:** four plain runs were accepted with a deadline at the end of their first open period, and then chose their past again after a roll. They gave up that period
+  but kept its deadline, and three missed it.
 
-**The day has not been run again with the corrected harness.** One what-if in it, submitted before the first version, took 509 s of its 600.
+The harness was first changed to excuse both (9da54e4). That was undone, since it is the system that should change.
+**The day had not been run again when this was written.** One what-if in it, submitted before the first version, took 509 s of its 600.
 
 ## Each promise
 
@@ -73,10 +73,11 @@ made while fixes were still landing, so it is true of their commits only.
 
 | Verdict | Promises |
 |---|---|
-| **Broken** by an open bug, which has a test that is expected to fail. No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off (W13). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P38 and P108, for an own `Solver` that cannot ignore its costs (W10). P99, for a group of one on an unlisted mount point (L1). |
+| **Broken** by an open bug, which has a test that is expected to fail. No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off (W13). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P38 and P108, for an own `Solver` that cannot ignore its costs (W10). P99, for a group of one on an unlisted mount point (L1). |
 | **Broken** in runs 5 and 6, on three cores, and kept on six | P65 for what-ifs, and P66 until B17 was fixed |
-| **Kept** under faults and load | P1 to P5, P7, P8, P12, P13, P16 to P22, P24, P26 to P37, P45 to P47, P49, P51, P52, P54, P57 to P60, P68 to P72, P75, P82, P89 to P91, P95, P112, P128, P136, P137, P147, P155 and P156. So were P6, P23, P38, P99 and P108, outside the cases above. For P32 and P33, see run 10. |
-| **Kept** in the chains, which have no load | P53, P55 for ties, P63, P97, P109 to P111, P115 |
-| **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P81, P83 to P88, P92 to P94, P96, P98, P100 to P107, P113, P114, P116 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
+| **Broken** in run 10 | P112, and P65 with it, for a plain run that a roll overtakes. P122, for the version that a what-if names. |
+| **Kept** under faults and load | P1 to P5, P7, P8, P12, P13, P16 to P22, P24, P26 to P37, P45 to P47, P49, P51, P52, P54, P57 to P60, P68 to P72, P75, P82, P89 to P91, P95, P128, P136, P137, P147, P155 and P156. So were P6, P23, P38, P99 and P108, outside the cases above. For P32 and P33, see run 10. |
+| **Kept** in the chains, which have no load | P53, P55 for ties, P63, P97 otherwise, P109 to P111, P115 |
+| **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P81, P83 to P88, P92 to P94, P96, P98, P100 to P107, P113, P114, P116 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
 
 These readers did not run any other `make faults*` target in full, nor `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.

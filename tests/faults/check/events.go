@@ -60,16 +60,8 @@ func (h *history) broughtForward(r *run, call record.Call) bool {
 }
 
 // dueWithItsFirstPeriod reports whether the service has brought a plain run's deadline forward, as it may.
-// A deadline never moves later, so a run that chooses its past again keeps the one that it was accepted with.
 func (h *history) dueWithItsFirstPeriod(r *run) bool {
-	if !r.request.Plain || r.Deadline.Sub(r.Submitted) >= r.request.Deadline {
-		return false
-	}
-	due := func(heard record.Run) bool {
-		return r.Deadline.Equal(heard.Start.Add(time.Duration(heard.FromPeriod+1) * h.period()))
-	}
-	accepted := r.calls[slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.ID != "" })].Run
-	return due(r.Run) || due(accepted) && accepted.Deadline.Equal(r.Deadline) && h.overtaken(r, r.known.End)
+	return r.request.Plain && r.Deadline.Equal(h.plansFrom(r).Add(h.period())) && r.Deadline.Sub(r.Submitted) < r.request.Deadline
 }
 
 // nothingLeftToPlan reports whether a plain run was rightly turned away: every period of a version

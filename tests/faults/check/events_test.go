@@ -114,16 +114,8 @@ func (s *story) acceptance() *record.Call {
 }
 
 func TestAnOvertakenRunIsExcusedOnlyForChoosingItsPastAgain(t *testing.T) {
-	acceptedWith := func(fromPeriod uint32, due float64) func(*story) {
-		return func(s *story) {
-			s.makePlain(3, due)
-			s.acceptance().Run.FromPeriod = fromPeriod
-		}
-	}
 	expect(t, overtakenPlainRun, []doctoring{
 		{"nothing", func(*story) {}, nil},
-		{"it keeps the deadline of its first choice", acceptedWith(2, 30), nil},
-		{"it keeps a deadline that fits neither choice", acceptedWith(1, 30), []string{"deadline"}},
 		{"its first deadline is not the one asked for", func(s *story) { s.acceptance().Run.Deadline = at(500) }, []string{"one outcome"}},
 		{"its first deadline comes back", func(s *story) {
 			stale := *s.acceptance()

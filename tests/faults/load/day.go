@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"math/rand/v2"
@@ -212,9 +211,7 @@ func (l *Load) readInputs(area string, r record.Request, run record.Run) {
 	l.atAny(area, record.Call{Op: record.ReadInputs, Request: r}, func(ctx context.Context, node *testbed.Node, call *record.Call) error {
 		reply, err := node.Gateway.GetPlan(ctx, request)
 		if err == nil {
-			// A what-if that the horizon has rolled past goes back to an earlier version for its past.
-			brief := reply.Inputs.GetBrief()
-			call.Body, call.Base = l.log.Keep(reply.Inputs.GetAreaJson()), cmp.Or(brief.GetBackToVersion(), brief.GetBaseVersion())
+			call.Body, call.Base = l.log.Keep(reply.Inputs.GetAreaJson()), reply.Inputs.GetBrief().GetBaseVersion()
 		}
 		return err
 	})
