@@ -6,7 +6,7 @@
 
 - A slot's run, or one that names no period, now has them chosen again when a version outdates them (`caughtUp`). That is stored in the write that
   already renews an overtaken run's grid, so it survives a failover. The run has a warning.
-- A what-if that the horizon has rolled past stays with its version. If it was queued, or loses its leader, it goes back to the version that was
+- A what-if that the horizon has rolled past stays with its version. If it was queued, or loses its leader, it stays with the version that was
   the latest when it was submitted.
 - A publishing run that itself named hours of the old horizon is still refused, since to follow would be to answer another request.
 
@@ -21,3 +21,14 @@ answer came first. It now chooses at whichever comes first, as the real method d
 **Cost.** A checkpoint takes one more read, for which no round waits. An open run's `start`, `from_period` and deadline can change.
 
 **A second reader** read the fix, and ran its stories in the simulator. A neighbouring case is under [B17](bug-b17-what-ifs-began-again.md).
+
+**The fault run with events** (at 33625b9) found two mistakes in this fix.
+
+- A what-if that was taken up only after a roll named the latest version as its `base_version`, and the one that it really continued as a `back_to_version` that nobody had asked for.
+  Judged against the base that they named, one what-if was infeasible and another had a false bound. If there had been no version at its submission, nothing named the right past, and it was
+  given a later horizon's plan. Its base is now the version that it continues: `TestAWhatIfThatWasQueuedThroughARollNamesTheVersionThatItContinues`.
+- A run whose deadline had been brought forward to the end of its first open period gave that period up when it followed a roll, but kept the deadline. It now keeps the period, as it does when there is no
+  roll (`plansFrom`): `TestARunThatFollowsARollKeepsTheHourByWhoseEndItIsDue`. To move the deadline later would have broken what the client was told. So it also stays if the new horizon begins after that period.
+
+Next to these, a run that had to begin again after such a deadline was refused as `horizon_moved`, although the horizon had not moved:
+`TestARunThatFindsNoLeaderUntilItsHourIsOverHasMissedItsDeadline`. All three tests failed first. The check was not changed.

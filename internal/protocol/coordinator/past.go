@@ -61,6 +61,9 @@ func checkKeepsWhatHasBegun(run *pb.Run, h publish.Horizon, latest publish.Base,
 	if run.Slot != nil {
 		kept = begun(h, latest, run.Slot.Closes.AsTime())
 	} else if run.FromPeriodChosen {
+		if deadline := run.Deadline.AsTime(); now.After(deadline) {
+			now = deadline // What passes after that is no reason for a refusal: the deadline is.
+		}
 		kept = max(begun(h, latest, run.Submitted.AsTime()), begun(h, latest, now.Add(-h.Period)))
 	}
 	if int(run.Request.FromPeriod) < kept {
@@ -93,7 +96,7 @@ func caughtUp(run *pb.Run, grid *pb.Grid, latest publish.Base, now time.Time) *p
 		moved.Request.Start, moved.Request.FromPeriod = moved.Start, uint32(from)
 	} else if err == nil {
 		moved.Request.FromPeriod = 0
-		err = keepWhatHasBegun(moved, grid, latest, now)
+		err = keepWhatHasBegun(moved, grid, latest, plansFrom(run, h, now))
 	}
 	if err != nil || moved.Request.FromPeriod >= grid.Periods {
 		return run
@@ -101,6 +104,16 @@ func caughtUp(run *pb.Run, grid *pb.Grid, latest publish.Base, now time.Time) *p
 	warn(moved, "version %d was committed first, so the run now begins at %s and keeps %d periods",
 		latest.Version.Number, moved.Start.AsTime().Format(time.RFC3339), moved.Request.FromPeriod)
 	return moved
+}
+
+// plansFrom is the time from which a run plans when it chooses its past again. A deadline never moves later, so a
+// run that is due by the end of its first open period does not give that period up, although it may have begun.
+func plansFrom(run *pb.Run, h publish.Horizon, now time.Time) time.Time {
+	opens := h.Start.Add(time.Duration(run.Request.FromPeriod) * h.Period)
+	if opens.Before(run.Submitted.AsTime()) || run.Deadline.AsTime().After(opens.Add(h.Period)) {
+		return now
+	}
+	return opens
 }
 
 // warnOfDroppedScenario notes that a run would undo a scenario, which may stand for a real event.

@@ -28,7 +28,7 @@ const (
 func isWhatIf(r *run) bool { return r.Request.WhatIf }
 
 // rolledPast reports whether a version begins later than a what-if. The what-if then stays with the version that
-// it was continuing, or goes back to the latest when it was submitted. It publishes nothing, so that undoes nothing.
+// it was continuing, or with the latest when it was submitted, and has that as its base. It publishes nothing, so that undoes nothing.
 func rolledPast(run *pb.Run, grid *pb.Grid, version publish.Base) bool {
 	shift, _ := version.Shift(publish.HorizonOf(grid, run.Start))
 	return run.Request.WhatIf && shift < 0
@@ -68,22 +68,22 @@ func (l *Leader) admit() {
 		outdated := func(by publish.Base) bool {
 			return len(works) > 0 && rolledPast(works[0].Run, works[0].Grid, continued(works[0].BackTo, by))
 		}
-		var checkpointed publish.Base
+		var past publish.Base
 		if len(works) > 0 {
-			checkpointed = baseOfCheckpoint(ctx, l.Ledger, works[0], latest)
+			past = baseOfCheckpoint(ctx, l.Ledger, works[0], latest)
 		}
-		if err == nil && outdated(continued(checkpointed, latest)) {
-			works[0].BackTo, err = l.Ledger.Continuable(ctx, works[0].GridReadAfter)
+		if err == nil && outdated(continued(past, latest)) {
+			past, err = l.Ledger.Continuable(ctx, works[0].GridReadAfter)
 		}
 		return func() {
 			switch {
 			case err != nil:
 				l.Log.Warn("cannot read a what-if", "run", next.Id, "error", err)
 			case len(works) == 0 || next.phase != queued: // The next refresh drops it.
-			case outdated(l.latest) && l.latest.Version != latest.Version:
+			case outdated(continued(past, l.latest)) && l.latest.Version != latest.Version:
 				l.admit()
 			default:
-				next.past = checkpointed
+				next.past = past
 				l.takeUp(next, works[0])
 				l.admit()
 			}

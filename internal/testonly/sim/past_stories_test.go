@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -221,4 +222,71 @@ func TestAnOvertakenRunDoesNotPutATrippedTieBackInService(t *testing.T) {
 			t.Errorf("version 2 rests on %v, %v", latest.Basis, err)
 		}
 	})
+}
+
+func TestARunThatFollowsARollKeepsTheHourByWhoseEndItIsDue(t *testing.T) {
+	s := newPools(t, 5, 2, 10*ms)
+	s.wantCommitted(s.submit(startingAt(dawn.Add(-time.Hour))), 1)
+	s.runFor(time.Hour - time.Minute)
+	submitted := s.submit(s.slowPlain(30*time.Second, 3*time.Hour))
+	s.runFor(90 * time.Second)
+	s.wantCommitted(s.submit(startingAt(dawn)), 2)
+	run := s.wantCommitted(submitted, 3)
+	if !run.Start.AsTime().Equal(dawn) || run.Request.FromPeriod != 1 || !run.Deadline.AsTime().Equal(dawn.Add(2*time.Hour)) {
+		t.Errorf("the run was to plan from the hour that ends at its deadline: %v", run)
+	}
+}
+
+func TestARunThatFindsNoLeaderUntilItsHourIsOverHasMissedItsDeadline(t *testing.T) {
+	s := newPools(t, 5, 2, 10*ms)
+	s.method.Restore = func([]byte) (coordinator.Negotiation, error) { return nil, errors.New("it is of another build") }
+	s.limit(coordinator.Limits{})
+	s.wantCommitted(s.submit(startingAt(dawn)), 1)
+	submitted := s.submit(s.slowPlain(time.Second, 3*time.Hour))
+	s.until(ordersRound(1), func(*leader) { s.loseMajority(s.coordinator, 2*time.Hour) })
+	s.runFor(2 * time.Hour)
+	if run := s.await(submitted); run.GetRefusal() != pb.Run_REFUSAL_DEADLINE {
+		t.Errorf("got %v", run)
+	}
+}
+
+// slowPlain is a publishing run that says nothing of its horizon or its past.
+func (s *story) slowPlain(solveTime, deadline time.Duration) *pb.SubmitRunRequest {
+	request := s.slowScenario(solveTime, deadline)
+	request.WhatIf = false
+	return request
+}
+
+func TestAWhatIfThatWasQueuedThroughARollNamesTheVersionThatItContinues(t *testing.T) {
+	for name, before := range map[string]uint64{"a version": 1, "no version": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := newPools(t, 20, 2, 10*ms)
+			s.limit(coordinator.Limits{RunningWhatIfs: 1})
+			if before > 0 {
+				s.wantCommitted(s.submit(startingAt(dawn)), 1)
+			}
+			request := s.slowScenario(time.Second, time.Hour)
+			request.Start = timestamppb.New(dawn)
+			ahead := s.submit(request)
+			s.runFor(time.Second)
+			queued := s.submit(proto.CloneOf(request))
+			s.runFor(time.Second)
+			s.wantCommitted(s.submit(startingAt(dawn.Add(time.Hour))), before+1)
+			s.await(ahead)
+			s.until(ordersRound(10), s.usurpFor(time.Second))
+			run := s.await(queued)
+			var briefs []*pb.Brief
+			for _, worker := range s.workers {
+				for _, inputs := range worker.inputs {
+					if inputs.Brief.Run == run.Id {
+						briefs = append(briefs, inputs.Brief)
+					}
+				}
+			}
+			misleads := func(brief *pb.Brief) bool { return brief.BaseVersion != before || brief.BackToVersion != 0 }
+			if run.Outcome != pb.Run_OUTCOME_EVALUATED || len(briefs) == 0 || slices.ContainsFunc(briefs, misleads) {
+				t.Errorf("%v had the briefs %v", run, briefs)
+			}
+		})
+	}
 }
