@@ -1,6 +1,6 @@
 # B15: a moved gateway of one, `load` with a bad scenario, and `validate` with a short file
 
-**State:** fixed, except that the workers of a gateway whose only machine is lost must be enrolled again.
+**State:** partly fixed: the workers of a gateway whose only machine is lost must be enrolled again.
 
 **A gateway of one replica moved, and its workers did not find it.** They learn new addresses from their gateway, and
 `party move` offered the new trust file only at the new address. It now offers it to the old machine too. If that is lost,
@@ -13,3 +13,8 @@ Such a scenario is read twice, and must be mended or removed before the rest of 
 
 **`validate` passed a file whose `start` did not cover the horizon.** Only a run placed the files in time. If the grid has
 a `start`, `validate` now does too. `test_validate_rejects_a_file_that_does_not_cover_the_horizon` shows it.
+
+**A second reader** holds that the remainder breaks the runbook's "You do not need to restart or edit anything else", which had no
+exception before. A worker has no port on which it could be told, and dials only the addresses in its trust file. When all of those
+are dead, nothing can reach it, short of a new directory service. Giving the replica a host name that moves with it needs no `move`.
+The expected failure is `test_workers_find_a_gateway_of_one_whose_machine_was_lost`.

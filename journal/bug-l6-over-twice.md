@@ -1,13 +1,13 @@
 # L6: `tieline outage --over`, given twice, cancelled booked maintenance
 
-**State:** fixed.
+**State:** partly fixed: after a roll, `--over` can end a closure without an end that it spared before.
 
 **How it showed.** The first `--over` ended a trip and spared the maintenance. The same command again deleted it.
 
 **Cause.** If nothing was under way, `--over` cancelled every planned outage. That was the documented rule.
 
 **Fix.** A planned outage is cancelled only if `--from` names it. Otherwise the command lists what is booked and exits 2.
-Repeating `--over --until` succeeds and changes nothing. Before the horizon begins, and in a study without times, an outage
+Repeating `--over --until` succeeds and changes nothing. In a study without times, an outage
 that includes period 0 counts as under way.
 
 **Tests.** `test_over_spares_booked_maintenance_however_often_it_is_given`. One case in `tests/client/test_outages.py` and
@@ -20,3 +20,15 @@ begins after the horizon is now planned, and must be named (`test_over_spares_a_
 its twin on a cluster). One that begins within the horizon is still ended, since that is how a trip is recorded. The rule
 needs the new field `periods` of `ListTieOutages`, or a version in which the area has a tie. The two changed tests are as
 strict as before: each replaces the faulty rule by the new one, and the old form of the command is now checked to be refused.
+
+**A third reader** put a roll between the two commands. The second then deleted maintenance that began with the new horizon,
+or even before it, although its time had not come. In a study with times, only the clock now says whether an outage that has
+an end is under way (`test_over_spares_maintenance_that_a_roll_has_brought_to_period_0`), so one that lies ahead needs `--from`
+even if it includes period 0. An area without ties now takes the horizon's length from its accepted grid
+(`test_over_spares_a_distant_closure_in_an_area_without_ties`).
+
+**What remains.** A closure without an end is spared while it lies beyond the horizon. Once a roll has brought it into the
+horizon, a bare `--over` ends it. It is then stored exactly like a trip that was recorded from that period, which `--over` must
+end, so no rule on what is stored can tell them apart. Asking for `--from` for both would break the documented way to end a
+trip. A mark on each outage would do, in the area's file and in the API, and was not attempted. The expected failure is
+`test_over_spares_a_closure_that_a_roll_has_brought_into_the_horizon`.

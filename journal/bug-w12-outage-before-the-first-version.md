@@ -12,3 +12,8 @@
 
 **Cost.** Before version 1, an outage that names a period needs the coordinator and a loaded grid. One that is given by
 time, or that has neither a beginning nor an end, does not.
+
+**A second reader** found that before version 1 a study without times took a unit's outage by date, after which every run
+was refused until it was ended. The command now asks the coordinator for the grid, and exits 2
+(`test_a_study_without_times_takes_no_dated_outage_before_version_1`). It asks only if the area's file has no `start`. An outage
+by time must not depend on the coordinator, so without an answer in 5 s, or without a grid, it is still recorded.

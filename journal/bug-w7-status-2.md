@@ -27,3 +27,9 @@ still exits 2, and leaves its record of that refusal.
 Status 2 left nothing but an empty lock file, or the record of a refused run. A file that is too large for its gateway
 is found only when it is sent, so that `load` exits 4, and the next repairs it. The changes to `tests/cluster/test_runs.py`
 keep every earlier assertion, and add two.
+
+**A third reader** mended that. `load`, `up` and `run --scenario` now check each file's and patch's size with the rest of the
+study (`client/sizes.py`, `test_a_file_that_is_too_large_changes_nothing`). Python's compressor is not Go's: on seven kinds of
+file Go's gave from 3% less to 5% more. So the command's limit is 6% below the gateway's, and a gateway tries a tighter level
+before it refuses (`TestAFileThatIsOnlyJustTooLargeForTheFastestLevelIsTaken`). The cost is that `load` rejects a file of
+between 5 and 5.33 MiB when compressed, which it took before.

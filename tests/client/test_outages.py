@@ -1,6 +1,7 @@
 """Which outages a command ends, and which a new file keeps."""
 
 import json
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -86,3 +87,34 @@ def test_a_scenario_ends_no_recorded_outage(recorded: object) -> None:
     patch = json.dumps({"recorded_outages": recorded}).encode()
     area = parse_area("north", Brief(periods=24), base, patch)
     assert isinstance(area, AreaFile) and area.out("g")[8:].all()
+
+
+def _tomorrow() -> Periods:
+    return Periods(datetime.now(UTC).replace(microsecond=0) + timedelta(hours=24), 60, 24)
+
+
+@pytest.mark.parametrize(("begins", "ends"), [(-4, -2), (-4, 6), (0, 6)])
+def test_over_spares_maintenance_that_a_roll_has_brought_to_period_0(
+    begins: int, ends: int
+) -> None:
+    rolled = _tomorrow()
+    booked = [{"from": rolled.moment(begins), "until": rolled.moment(ends)}]
+    today = Periods(datetime.now(UTC), 60, 24)
+    assert Change(over=True).applied("g", Change().applied("g", booked, today), today) == booked
+    with pytest.raises(BadRequestError, match="give its --from"):
+        Change(over=True).applied("g", booked, rolled)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue L6: --over takes a closure without an end for a trip once the horizon "
+    "has reached it",
+)
+def test_over_spares_a_closure_that_a_roll_has_brought_into_the_horizon() -> None:
+    rolled, today = _tomorrow(), Periods(datetime.now(UTC), 60, 24)
+    closure = Change(6).applied("g", [], rolled)
+    left = Change(over=True).applied("g", Change().applied("g", closure, today), today)
+    with suppress(BadRequestError):
+        left = Change(over=True).applied("g", left, rolled)
+    assert left == closure

@@ -2,9 +2,11 @@
 
 import json
 import shutil
+from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from random import Random
 from typing import Any
 
 import pytest
@@ -12,7 +14,7 @@ from tieline.cli import exits
 from tieline.client import BadRequestError, Coordinator, Gateway
 from tieline.common import changed
 from tieline.generate import Networks, Settings, generate
-from tieline.operations.cluster import Cluster, layout, lifecycle, loading
+from tieline.operations.cluster import Cluster, founding, layout, lifecycle, loading
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
 
@@ -175,3 +177,72 @@ def test_validate_rejects_a_file_that_does_not_cover_the_horizon(tmp_path: Path)
         for start, status in (("2030-01-01T00:00Z", 0), ("2030-01-02T00:00Z", 2)):
             with edited(study / AREA, start=start):
                 assert tieline("validate", study).status == status
+
+
+@pytest.mark.parametrize("file", [AREA, f"scenarios/large/{AREA}"])
+def test_a_file_that_is_too_large_changes_nothing(rig: Rig, tmp_path: Path, file: str) -> None:
+    area = json.loads((rig.study / AREA).read_bytes())
+    name, unit = min(area["thermal_generators"].items())
+    noise = b64encode(Random(1).randbytes(6_000_000)).decode()
+    large = area["thermal_generators"] | {name: unit | {"name": noise}}
+    grid = json.loads((rig.study / "grid.json").read_bytes())
+    wider = {name: tie | {"limit_mw": 5000} for name, tie in grid["ties"].items()}
+    before, own = logs(rig), rig.folder / "credentials/areas" / NORTH
+    write_json(rig.study / f"scenarios/large/{AREA}", {})
+    try:
+        with (
+            edited(rig.study / "grid.json", ties=wider),
+            edited(rig.study / file, thermal_generators=large),
+        ):
+            rig("load").assert_bad_input(file, "compressed")
+            tieline("load", rig.study, "--dir", own).assert_bad_input(file, "compressed")
+    finally:
+        shutil.rmtree(rig.study / "scenarios/large")
+    assert logs(rig) == before
+
+
+def test_a_study_without_times_takes_no_dated_outage_before_version_1(tmp_path: Path) -> None:
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        unit = min(json.loads((rig.study / AREA).read_bytes())["thermal_generators"])
+        dated = ("outage", unit, "--area", NORTH, "--from", "2100-01-01T00:00Z")
+        rig(*dated).assert_bad_input("no start time")
+        rig(*dated, "--until", "2100-01-02T00:00Z").assert_bad_input("no start time")
+        assert rig("outage", "--area", NORTH, "--json").json()["outages"] == {}
+
+
+def test_over_spares_a_distant_closure_in_an_area_without_ties(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    shutil.rmtree(rig.study / "scenarios")
+    grid, file = (json.loads((rig.study / name).read_bytes()) for name in ("grid.json", AREA))
+    write_json(rig.study / "grid.json", grid | {"start": "2100-01-01T00:00Z", "ties": {}})
+    with rig.running():
+        rig.run().json()
+        name = (min(file["thermal_generators"]), "--area", NORTH)
+        assert rig("outage", *name, "--from", PERIODS).status == 0
+        rig("outage", *name, "--over").assert_bad_input("give its --from")
+
+
+@pytest.mark.parametrize("file", ["cluster.json", "loaded.json"])
+def test_a_new_cluster_overwrites_nothing(tmp_path: Path, file: str) -> None:
+    (tmp_path / file).write_text("{}")
+    with pytest.raises(BadRequestError, match=file):
+        founding.found(tmp_path, layout.Settings("study", replicas=1), [NORTH], {})
+    assert [path.name for path in tmp_path.iterdir()] == [file]
+
+
+def test_adding_an_area_deletes_only_what_an_interrupted_attempt_left(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(*_: object) -> None:
+        raise InterruptedError
+
+    cluster = founding.found(tmp_path, layout.Settings("study", replicas=1), [NORTH], {})
+    write_json(key := cluster.organisation(BASIN) / "ca.key", "made by hand")
+    with pytest.raises(BadRequestError, match="already exists"):
+        founding.extend(cluster, [BASIN], {})
+    assert json.loads(key.read_bytes()) == "made by hand"
+    shutil.rmtree(key.parent)
+    with monkeypatch.context() as patched, pytest.raises(InterruptedError):
+        patched.setattr(founding, "_initialise", interrupt)
+        founding.extend(cluster, [BASIN], {})
+    assert founding.extend(cluster, [BASIN], {}).areas == [NORTH, BASIN]

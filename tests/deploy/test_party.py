@@ -218,3 +218,36 @@ def test_a_card_that_has_grown_too_large_can_be_admitted_again(
         north.revoke("old")
     sent = north.folder / "card.json"
     coordination.admit(read_card(sent), read_signatures(sent))
+
+
+@pytest.mark.parametrize("file", ["ca.pem", "card.json", "operator.key", "operator.pem"])
+def test_founding_a_party_overwrites_nothing(tmp_path: Path, file: str) -> None:
+    (tmp_path / file).write_text("the company's own")
+    with pytest.raises(BadRequestError, match=file):
+        Party.found(tmp_path, "north", ["a.example"])
+    assert contents(tmp_path) == {tmp_path / file: b"the company's own"}
+
+
+@pytest.mark.parametrize(("role", "name"), [("worker", "w"), ("gateway", "north-gateway-1")])
+def test_a_replicas_key_is_not_replaced_by_another_nodes(
+    north: Party, tmp_path: Path, role: str, name: str
+) -> None:
+    north.enrol(node := tmp_path / "node", "gateway", "north-gateway-0")
+    before = contents(tmp_path)
+    with pytest.raises(BadRequestError, match="north-gateway-0"):
+        north.enrol(node, role, name)
+    assert contents(tmp_path) == before
+    grant, key = north.sign(enrolment.request(node), role, name), node / "node.key"
+    with pytest.raises(BadRequestError, match="north-gateway-0"):
+        enrolment.accept(node, grant)
+    assert key.read_bytes() == before[key]
+
+
+def test_a_renewal_keeps_the_links_to_an_operators_files(north: Party, tmp_path: Path) -> None:
+    north.enrol(node := tmp_path / "node", "worker", "w")
+    (node / "node.json").rename(managed := tmp_path / "managed.json")
+    (node / "node.json").symlink_to(managed)
+    (node / "monitor.token").unlink()
+    (node / "monitor.token").symlink_to(tmp_path / "not mounted yet")
+    north.enrol(node, "worker", "w")
+    assert (node / "node.json").is_symlink() and (node / "monitor.token").is_symlink()

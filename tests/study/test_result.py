@@ -71,3 +71,12 @@ def test_an_export_replaces_its_file_in_one_step(tmp_path: Path) -> None:
         assert file.read_text() == "old"
     assert (file.read_text(), file.stat().st_mode & 0o777) == ("new", 0o600)
     assert link.is_symlink()
+
+
+@pytest.mark.parametrize("content", ['{"shift": "night"}', "[1]", "not JSON"])
+def test_a_result_deletes_nothing_but_plans(tmp_path: Path, content: str) -> None:
+    write_result(tmp_path, Result(1, {}, {"a": b"{}"}))
+    (notes := tmp_path / "dispatch/notes.json").write_text(content)
+    write_result(tmp_path, Result(2, {}, {"b": b"{}"}))
+    assert {path.name for path in notes.parent.iterdir()} == {"b.json", "notes.json"}
+    assert notes.read_text() == content

@@ -74,6 +74,9 @@ func pack(file string, document []byte) ([]byte, error) {
 		return nil, machine.InputErrorf("%s: is not a JSON object: %w", file, err)
 	}
 	compressed := compress(document)
+	if len(compressed) > maxFileGzipBytes { // A client's own compressor may have found that it fits.
+		compressed = compressTightly(document)
+	}
 	if len(compressed) > maxFileGzipBytes {
 		return nil, machine.InputErrorf("%s: takes more than %d bytes when compressed", file, maxFileGzipBytes)
 	}

@@ -26,6 +26,15 @@ func compress(document []byte) []byte {
 	return compressed.Bytes()
 }
 
+// compressTightly uses the next level only, because the higher ones take seconds for a large file.
+func compressTightly(document []byte) []byte {
+	var compressed bytes.Buffer
+	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed+1) // The level is valid.
+	_, _ = writer.Write(document)
+	_ = writer.Close()
+	return compressed.Bytes()
+}
+
 // decompress returns nothing for a document that is absent.
 func decompress(compressed []byte) ([]byte, error) {
 	if len(compressed) == 0 {

@@ -1,5 +1,6 @@
 """Recording, ending and listing outages: a unit's at its gateway, a tie's at the coordinator."""
 
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from typing import Self
@@ -19,6 +20,7 @@ from tieline.v1.coordinator_pb2 import Schedule, TieOutage
 Moment = int | datetime
 
 _GRID_PATIENCE_S = 10.0
+_GLANCE_PATIENCE_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -97,14 +99,15 @@ def _to_end(
 
 
 def _is_open_or_under_way(outage: Outage, periods: Periods) -> bool:
-    """Before the horizon begins, and in a study without times, the present is period 0.
+    """In a study without times, the present is period 0. Otherwise it is the clock's, because a
+    roll would make tomorrow's maintenance look like today's trip.
 
     A trip may be recorded from any period of the horizon, but what begins after that is planned.
     """
     if not isinstance(outage["from"], str):
         return outage.get("until") is None or outage["from"] == 0
     now = datetime.now(UTC)
-    has_begun = read_time(outage["from"]) <= max(now, periods.start or now)
+    has_begun = read_time(outage["from"]) <= now
     if outage.get("until") is not None:
         return has_begun and now < read_time(outage["until"])
     if has_begun or not (periods.start and periods.count):
@@ -148,10 +151,19 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
     The coordinator is asked only before the first version, when it alone knows the periods' times.
     """
     latest = _latest(gateway, change)
-    count = len(latest.flows[0].mw) if latest.flows else 0
+    count = _count_periods(gateway, latest) if change.over else 0
     periods = Periods(start_of(latest), latest.period_minutes, count)
     if not latest.version and change.needs_periods():
         periods = _first_periods(coordinator, change)
+
+    def lacks_times() -> bool:
+        if periods.minutes:
+            return not periods.start
+        # Only the grid can say, but an outage by time must not depend on the coordinator.
+        with suppress(UnavailableError):
+            grid = _grid_periods(coordinator, _GLANCE_PATIENCE_S)
+            return bool(grid and not grid.start)
+        return False
 
     def edit(file: Document) -> None:
         if "solver" in file:
@@ -162,7 +174,8 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
         if unit not in units and not change.over:
             raise BadRequestError(f"{unit}: is not a thermal unit{suggestion(unit, units)}")
         has_time = isinstance(change.since, datetime) or isinstance(change.until, datetime)
-        if has_time and latest.version and not (periods.start or file.get("start")):
+        is_checked = latest.version or not change.over  # An earlier mistake can still be ended.
+        if has_time and is_checked and not file.get("start") and lacks_times():
             raise BadRequestError("--from, --until: must be periods: the study has no start time")
         _change_in_file(file, unit, change, periods)
 
@@ -196,13 +209,26 @@ def _latest(gateway: Gateway, change: Change) -> Schedule:
         return Schedule()
 
 
+def _count_periods(gateway: Gateway, latest: Schedule) -> int:
+    """The schedule of an area without ties does not show them."""
+    if latest.flows:
+        return len(latest.flows[0].mw)
+    return max((f.periods for f in gateway.acceptance().files if not f.scenario), default=0)
+
+
+def _grid_periods(coordinator: Endpoint | None, patience_s: float) -> Periods | None:
+    if not coordinator:
+        return None
+    with Coordinator(coordinator, patience_s) as client:
+        periods = TieOutages.read(client).periods
+    return periods if periods.minutes else None
+
+
 def _first_periods(coordinator: Endpoint | None, change: Change) -> Periods:
     """The grid's. A period that was stored without its time would move with the horizon."""
     try:
-        if coordinator:
-            with Coordinator(coordinator, _GRID_PATIENCE_S) as client:
-                if (periods := TieOutages.read(client).periods).minutes:
-                    return periods
+        if periods := _grid_periods(coordinator, _GRID_PATIENCE_S):
+            return periods
         unknown: Exception = BadRequestError(
             "--from, --until: must be times until grid.json has been loaded at the coordinator"
         )

@@ -1,6 +1,7 @@
 """A result folder: the public schedule, and each area's private plan for the same version."""
 
 import json
+import re
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -16,6 +17,8 @@ from tieline.study.documents import Source, parse
 from tieline.study.errors import InputError
 from tieline.study.fields import Count, Model, Number, Time
 from tieline.study.times import time_text
+
+_WRITTEN_PLAN = re.compile(rb'\{"version": ?(null|\d+)(\}|, ?"area")')
 
 
 @dataclass(frozen=True)
@@ -56,10 +59,22 @@ def write_result(folder: Path, result: Result) -> None:
         for file, document in whole.items():
             replacements.enter_context(replacing(folder / file)).write_bytes(document + b"\n")
         # The schedule goes first and comes back last, so a folder that has one is whole.
-        for old in [folder / "schedule.json", *folder.glob("dispatch/*.json")]:
+        for old in [folder / "schedule.json", *filter(_is_plan, folder.glob("dispatch/*.json"))]:
             with suppress(FileNotFoundError):
                 old.unlink()
                 changed.note()
+
+
+def _is_plan(path: Path) -> bool:
+    """Anything else in dispatch/ is somebody's own, and stays."""
+    try:
+        content = path.read_bytes()
+        # Decoding every plan would take longer than writing the result.
+        if _WRITTEN_PLAN.match(content):
+            return True
+        return bool({"version", "area"} <= json.loads(content).keys())
+    except (OSError, ValueError, AttributeError):
+        return False
 
 
 def _with_version(plan: Source, version: int | None) -> bytes:

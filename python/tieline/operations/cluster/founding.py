@@ -1,5 +1,6 @@
 """Making a new cluster's folder: what docs/runbook.md has each party do, done for all."""
 
+import json
 import os
 import secrets
 import shutil
@@ -24,11 +25,12 @@ def found(folder: Path, settings: Settings, areas: list[str], solvers: dict[str,
     cluster = Cluster(folder.resolve(), settings, areas, _own_address())
     # The settings take their real name last, so an interrupted founding is known by this one.
     unfinished = folder / "settings.json.unfinished"
+    for file in ("cluster.json", "loaded.json"):
+        _check_absent(folder / file)
     for made in (folder / "nodes", folder / "credentials"):
         if unfinished.exists():
             shutil.rmtree(made, ignore_errors=True)
-        if made.exists():
-            raise BadRequestError(f"--dir: {made} already exists, but belongs to no cluster")
+        _check_absent(made)
     _save(cluster, unfinished)
     coordination = _found_party(cluster, None)
     _found_areas(cluster, areas, solvers)
@@ -41,9 +43,15 @@ def extend(old: Cluster, areas: list[str], solvers: dict[str, str]) -> Cluster:
     """Founds more areas, whether or not the others are running, and starts none of their nodes."""
     cluster = replace(old, areas=[*old.areas, *areas])
     coordination = Party(cluster.organisation(None))
-    for area in areas:  # An earlier attempt may have been interrupted.
-        nodes = [node.folder for node in cluster.nodes if node.area == area]
-        for made in (cluster.organisation(area), *nodes):
+    # Only what an interrupted attempt has left may be deleted, so each names its areas first.
+    unfinished = cluster.folder / "areas.unfinished"
+    begun = set(json.loads(unfinished.read_bytes()) if unfinished.exists() else ())
+    for area in sorted({*areas} - begun):
+        for made in _folders_of(cluster, area):
+            _check_absent(made)
+    files.write_json(unfinished, sorted({*begun, *areas}))
+    for area in areas:
+        for made in _folders_of(cluster, area):
             shutil.rmtree(made, ignore_errors=True)
         if coordination.trust.partner(area):
             coordination.expel(area)
@@ -51,7 +59,17 @@ def extend(old: Cluster, areas: list[str], solvers: dict[str, str]) -> Cluster:
     for replica in cluster.replicas(None):
         coordination.trust.write(replica.folder)
     _save(cluster, cluster.folder / "settings.json")
+    files.write_json(unfinished, sorted(begun - {*areas}))
     return cluster
+
+
+def _folders_of(cluster: Cluster, area: str) -> list[Path]:
+    return [cluster.organisation(area), *(n.folder for n in cluster.nodes if n.area == area)]
+
+
+def _check_absent(path: Path) -> None:
+    if path.exists():
+        raise BadRequestError(f"--dir: {path} already exists, but belongs to no cluster")
 
 
 def _save(cluster: Cluster, path: Path) -> None:

@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING
 
 from tieline.client import Access, BadRequestError, Coordinator, Gateway, accepting
 from tieline.client.results import ask_gateways
+from tieline.client.sizes import check_sizes
 from tieline.common import files
 from tieline.operations.cluster import leaving
 from tieline.operations.cluster.layout import Cluster
@@ -67,12 +68,19 @@ class CheckedStudy:
 
     @classmethod
     def read(cls, folder: Path, scenario: str | None = None) -> CheckedStudy:
-        from tieline.study import load_study
-
-        return cls(_digest(folder, scenario), load_study(folder, scenario))
+        return cls(_digest(folder, scenario), _loadable(folder, scenario))
 
     def areas_new_to(self, cluster: Cluster) -> list[str]:
         return [area for area in self.study.grid.areas if area not in cluster.areas]
+
+
+def _loadable(folder: Path, scenario: str | None, only: list[str] | None = None) -> Study:
+    """Reads and checks a study whose files are to be sent to gateways."""
+    from tieline.study import load_study
+
+    study = load_study(folder, scenario, only)
+    check_sizes(study.patch_json if scenario else study.area_json, scenario or "")
+    return study
 
 
 def changed_study(cluster: Cluster) -> CheckedStudy | None:
@@ -119,12 +127,12 @@ def check_grid(cluster: Cluster, study: Study) -> None:
 
 def check_scenarios(cluster: Cluster, *, study_changed: bool) -> None:
     """Raises the error of any scenario that is due to be loaded and is unusable."""
-    from tieline.study import load_study, scenario_names
+    from tieline.study import scenario_names
 
     folder, loaded = Path(cluster.settings.study), _Loaded.read(cluster)
     for name in scenario_names(folder):
         if study_changed or loaded.scenarios.get(name) != _digest(folder, name):
-            load_study(folder, name)
+            _loadable(folder, name)
 
 
 def _load_grid(cluster: Cluster, study: Study) -> None:
@@ -274,11 +282,11 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
     A group that was restored from a backup may publish again once it has its own files.
     """
     from tieline.client import revising
-    from tieline.study import load_study, scenario_names
+    from tieline.study import scenario_names
 
     # Bad input must be found before anything is loaded.
     names, areas = scenario_names(folder), access.areas if (folder / "areas").exists() else []
-    study, *scenarios = [load_study(folder, name, areas) for name in [None, *names]]
+    study, *scenarios = [_loadable(folder, name, areas) for name in [None, *names]]
     accepting.check_periods(access, study.grid.message())
     accepting.accept(access, {each.scenario: each.grid.message() for each in [study, *scenarios]})
     for area in areas:

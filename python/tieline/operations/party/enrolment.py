@@ -1,6 +1,7 @@
 """A holder's side of getting a certificate. Its key is made in its folder, and never leaves."""
 
 import json
+import os
 from dataclasses import asdict, dataclass
 from datetime import datetime
 from pathlib import Path
@@ -66,7 +67,7 @@ def accept(folder: Path, grant: Grant, **settings: object) -> None:
         raise BadRequestError(f"{folder}: the grant for {grant.name} answers another request")
     trust = Trust.parse(grant.trust.encode(), "the grant")
     held = Trust.read(folder) if (folder / FILE).exists() else trust
-    config = check_folder(folder, trust, grant.role)
+    config = check_folder(folder, trust, grant.role, grant.name)
     if trust.own.serial >= held.own.serial or _is_founded_anew(folder, held, trust, grant.role):
         trust.write(folder)
     files.write(stem.with_suffix(".pem"), grant.certificate.encode())
@@ -74,10 +75,11 @@ def accept(folder: Path, grant: Grant, **settings: object) -> None:
     (folder / REQUEST).unlink(missing_ok=True)
     if is_node:
         keep_or_write_token(folder, grant.monitor_token)
-        files.write_json(folder / "node.json", (config or _node_config(grant, trust)) | settings)
+        if (wanted := (config or _node_config(grant, trust)) | settings) != config:
+            files.write_json(folder / "node.json", wanted)
 
 
-def check_folder(folder: Path, trust: Trust, role: str) -> dict[str, object]:
+def check_folder(folder: Path, trust: Trust, role: str, name: str) -> dict[str, object]:
     """Raises an error if a party cannot enrol the folder. Returns its node.json, if it has one."""
     held = Trust.read(folder) if (folder / FILE).exists() else trust
     if held.own.area != trust.own.area:
@@ -86,14 +88,18 @@ def check_folder(folder: Path, trust: Trust, role: str) -> dict[str, object]:
         _is_founded_anew(folder, held, trust, role)  # for its errors
     path = folder / "node.json"
     try:
-        return {**json.loads(path.read_bytes())} if path.exists() else {}
+        config = {**json.loads(path.read_bytes())} if path.exists() else {}
     except (ValueError, TypeError) as error:
         raise BadRequestError(f"{path}: is not a JSON object: {error}") from None
+    # Only a replica's node.json has a role. A running replica would take up any certificate.
+    if role in NODE_ROLES and "role" in config and config.get("name") != name:
+        raise BadRequestError(f"{folder}: belongs to {config.get('name')}, not to {name}")
+    return config
 
 
 def keep_or_write_token(folder: Path, token: str) -> None:
     """A token that is there already may be the operator's own, which its monitoring has."""
-    if not (folder / "monitor.token").exists():
+    if not os.path.lexists(folder / "monitor.token"):
         files.write(folder / "monitor.token", token.encode(), mode=0o600)
 
 

@@ -49,13 +49,18 @@ class Party:
             raise BadRequestError(f"--replica: a group has 1, 3 or 5, not {len(addresses)}")
         if any((folder / name).exists() for name in (FILE, "ca.key")):
             raise BadRequestError(f"{folder}: already belongs to a party")
+        roles = ["operator"] if area else ["dispatcher", "reader"]
+        own = [f"{role}.{kind}" for role in roles for kind in ("pem", "key")]
+        for name in ["ca.pem", CARD, *own]:
+            if (folder / name).exists():
+                raise BadRequestError(f"{folder / name}: would be replaced: give another folder")
         replicas = tuple(_at(replica_name(area, i), at) for i, at in enumerate(addresses))
         _check_apart(replicas)
         party, first = cls(folder), Authority.new()
         authority.write_key(folder / "ca.key", first.key)
         enrolment.keep_or_write_token(folder, secrets.token_hex())
         party._sign_trust(Card(area, 0, (first.pem,), (), replicas), ())
-        for role in ["operator"] if area else ["dispatcher", "reader"]:
+        for role in roles:
             party.enrol(folder, role, role, days)
         return party
 
@@ -157,7 +162,7 @@ class Party:
         """Request, signature and acceptance at once, for a holder on this machine."""
         self._check_holder(self.trust.own, role, name, self.register.of(name))
         self._authorities(self.trust.own)
-        enrolment.check_folder(folder, self.trust, role)
+        enrolment.check_folder(folder, self.trust, role, name)
         enrolment.accept(folder, self.sign(enrolment.request(folder), role, name, days), **settings)
 
     def revoke(self, name: str) -> list[Issued]:
