@@ -11,3 +11,5 @@
 **Test.** `test_a_cancelled_run_counts_as_refused`.
 
 **Cost.** None.
+
+**A second reader** cancelled one of 200 open what-ifs four times at once, and deleted their scenario twice. The metric counted 200.

@@ -13,3 +13,6 @@ always be recorded.
 **Test.** `test_a_refused_command_has_changed_nothing` in `tests/cluster/test_loading.py`.
 
 **Cost.** A file that drops a tie must come with `load`, or after it.
+
+**A second reader** gave `revise` a patch that drops a tie's bus, one with an unknown bus, a scenario's patch without the bus, and a
+solver that cannot be loaded. Each exited 2.

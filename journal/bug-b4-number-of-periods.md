@@ -13,3 +13,5 @@ compares it with the accepted grid.
 **Test.** `test_an_operator_corrects_its_periods_before_the_first_run` in `tests/cluster/test_loading.py`.
 
 **Cost.** None.
+
+**A second reader** tried a file with other periods through `revise`, and after a version through `load`. Both exited 2.

@@ -11,3 +11,6 @@
 **Test.** `TestAKeyWhoseTwinTookTheLastPlaceGetsThatRun`.
 
 **Cost.** One more read for a rejected submission. The reverse order is part of [L2](bug-l2-late-copies.md).
+
+**A second reader** sent four copies of each of 201 keys at once to a coordinator of one replica. The copies of a key always got the
+same answer, at the last place too.

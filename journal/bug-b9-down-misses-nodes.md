@@ -12,3 +12,5 @@ path does not follow a renaming.
 **Test.** `test_down_finds_nodes_behind_a_link_and_in_a_renamed_folder`.
 
 **Cost.** None.
+
+**A second reader** renamed a running cluster's folder, moved `nodes` out of it, and gave `down` a link to it. Every node stopped.
