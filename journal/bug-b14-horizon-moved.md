@@ -32,3 +32,5 @@ answer came first. It now chooses at whichever comes first, as the real method d
 
 Next to these, a run that had to begin again after such a deadline was refused as `horizon_moved`, although the horizon had not moved:
 `TestARunThatFindsNoLeaderUntilItsHourIsOverHasMissedItsDeadline`. All three tests failed first. The check was not changed.
+
+After a restore, such a what-if also waited for an archive that it did not need, and held up the queue: `TestAWhatIfThatWasQueuedThroughARollDoesNotWaitForTheArchive`, which failed first too.

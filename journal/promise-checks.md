@@ -63,7 +63,7 @@ The four failures come from two bugs in the fix of B14.
 - ***Deadline* and *survives*:** four plain runs were accepted with a deadline at the end of their first open period, and then chose their past again after a roll. They gave up that period
   but kept its deadline, and three missed it.
 
-The harness was first changed to excuse both (9da54e4). That was undone, since it is the system that should change.
+The harness was first changed to excuse both (9da54e4). That was undone, since it is the system that should change. It did in baad947: see [B14](bug-b14-horizon-moved.md).
 **The day had not been run again when this was written.** One what-if in it, submitted before the first version, took 509 s of its 600.
 
 ## Each promise

@@ -44,6 +44,20 @@ def split_at_trips(file, network):
                 network["generator_bus"][twin] = network["generator_bus"][name]
 
 
+def rising_startups(unit):
+    """Egret wants lags that rise from the minimum down time, and costs that rise with them.
+
+    Any other category is left out. No start counts as dearer than the coldest, as in pglib-uc.
+    """
+    rest, coldest = unit["time_down_minimum"], unit["startup"][-1]["cost"]
+    costs = {max(each["lag"], rest): max(min(each["cost"], coldest), 0) for each in unit["startup"]}
+    kept = []
+    for lag, cost in sorted(costs.items()):
+        if not kept or cost > kept[-1]["cost"]:
+            kept.append({"lag": lag if kept else rest, "cost": cost})
+    return kept
+
+
 def add_units(elements, file, network):
     for name, unit in file["thermal_generators"].items():
         generator, least_mw = elements["generator"][f"{name}_T"], unit["power_output_minimum"]
@@ -96,6 +110,8 @@ def plan(request, folder):
     started, file, bids = time.monotonic(), request["file"], request["bids"]
     network = file.get("network", ONE_BUS)
     split_at_trips(file, network)
+    for unit in file["thermal_generators"].values():
+        unit["startup"] = rising_startups(unit)
     (folder / "area.json").write_text(json.dumps(file))
     data = create_model_data_dict(folder / "area.json")
     elements, buses = data["elements"], dict.fromkeys(bids, "copperplate") | network["tie_bus"]

@@ -18,7 +18,9 @@ from tieline.reference.audit import audit
 from tieline.reference.central import solve_central
 from tieline.study import load_study, read_result
 
+from tests.area.model.test_rolling import timed
 from tests.area.model.test_trips import with_outage
+from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import NORTH, Rig
 from tests.docs.markdown import ROOT
 
@@ -53,4 +55,30 @@ def test_a_unit_runs_until_its_outage_trips_it() -> None:
     no_bids = np.zeros((*planner.terms.shape, 2))
     made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
     assert made.thermal["g"].output_mw == pytest.approx([100, 100, 100, 100, 0, 100])
+    assert validate(area, made).valid
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+@pytest.mark.parametrize(
+    ("rest", "costs", "starts"),
+    [
+        (1, {1: 50, 3: 50, 5: 1e6}, False),  # two cost the same
+        (1, {1: 50, 3: 50, 20: 1e6}, True),
+        (4, {1: 50, 2: 60, 20: 1e6}, True),  # the first lag is not the minimum down time
+        (0, {1: 1e6, 20: 50}, True),  # a colder start is cheaper
+    ],
+)
+def test_start_up_categories_that_egret_would_reject(
+    rest: int, costs: dict[int, float], starts: bool
+) -> None:
+    startup = [{"lag": lag, "cost": cost} for lag, cost in costs.items()]
+    units = {
+        "g": unit_document(20, 100, 10, startup=startup, time_down_minimum=rest),
+        "spare": unit_document(0, 100, 99),
+    }
+    area = timed(0, demand=100, thermal_generators=units)
+    planner = OwnPlanner(replace(area, program=ExternalProgram(command=shlex.split(COMMAND))))
+    no_bids = np.zeros((*planner.terms.shape, 2))
+    made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
+    assert made.thermal["g"].on.any() == starts
     assert validate(area, made).valid

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -73,7 +74,7 @@ func (l *Leader) admit() {
 			past = baseOfCheckpoint(ctx, l.Ledger, works[0], latest)
 		}
 		if err == nil && outdated(continued(past, latest)) {
-			past, err = l.Ledger.Continuable(ctx, works[0].GridReadAfter)
+			past, err = earlierBase(ctx, l.Ledger, works[0].GridReadAfter)
 		}
 		return func() {
 			switch {
@@ -100,11 +101,20 @@ func baseOfCheckpoint(ctx context.Context, ledger publish.Ledger, work *publish.
 	case work.Checkpoint.BaseVersion == latest.Version.Number:
 		return latest
 	}
-	base, err := ledger.Continuable(ctx, work.Checkpoint.BaseVersion)
+	base, err := earlierBase(ctx, ledger, work.Checkpoint.BaseVersion)
 	if err != nil {
 		return publish.Base{}
 	}
 	return base
+}
+
+// earlierBase reads a version for a what-if to continue. The queue does not wait for the archive: see LacksFlowsBefore.
+func earlierBase(ctx context.Context, ledger publish.Ledger, number uint64) (publish.Base, error) {
+	base, err := ledger.Continuable(ctx, number)
+	if errors.Is(err, publish.ErrCarriedArchived) {
+		return base, nil
+	}
+	return base, err
 }
 
 // saveWhatIf checkpoints the what-if that has gone without for longest.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
 )
 
@@ -141,4 +142,34 @@ func TestOnlyARunThatNeedsTheFlowsBeforeItsHorizonMissesTheArchive(t *testing.T)
 	if carried := latest.Basis.GetCarried(); carried.GetVersion() != 1 {
 		t.Errorf("version 5 started from %v", carried)
 	}
+}
+
+func TestAWhatIfThatWasQueuedThroughARollDoesNotWaitForTheArchive(t *testing.T) {
+	s := newPools(t, 20, 2, 10*ms)
+	s.coordinator.shelf = shelf{}
+	s.limit(coordinator.Limits{RunningWhatIfs: 1})
+	restore := s.backUp(s.coordinator)
+	s.wantCommitted(s.submit(startingAt(dawn)), 1)
+	s.wantCommitted(s.submit(startingAt(dawn.Add(time.Hour))), 2)
+	s.wantCommitted(s.submit(startingAt(dawn.Add(time.Hour))), 3)
+	s.wantLatest(3, s.groups()...)
+	restore()
+	s.runFor(restoreTakes + 10*time.Second)
+	for moved := true; moved; {
+		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+	}
+	unmounted := maps.Clone(s.coordinator.shelf)
+	clear(s.coordinator.shelf)
+
+	request := s.slowScenario(time.Second, 2*time.Minute)
+	request.FromPeriod = 1
+	s.submit(request)
+	s.runFor(time.Second)
+	queued := s.submit(proto.CloneOf(request))
+	s.runFor(time.Second)
+	s.wantCommitted(s.submit(startingAt(dawn.Add(2*time.Hour))), 4)
+	if run := s.await(queued); run.Outcome != pb.Run_OUTCOME_EVALUATED {
+		t.Errorf("the what-if needs nothing from the archive, but: %s", run.Reason)
+	}
+	maps.Copy(s.coordinator.shelf, unmounted)
 }
