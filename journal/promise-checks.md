@@ -2,7 +2,7 @@
 
 Readers who had written none of the code recorded what clients sent and got back while nodes failed under load, and judged each record
 against [the list of promises](../tests/faults/PROMISE-LIST.md). Every node was its own process, on one machine that had other work on its other cores.
-A witness on the run's cores noted any wake-up, and in the later runs any sync of a file, that took over 0.25 s. It noted none. It runs at normal priority, so it cannot show that
+A witness on the run's cores noted any wake-up, and in the later runs any sync of a file, that took over 0.25 s. It noted only a few syncs of about 0.3 s, in run 11. It runs at normal priority, so it cannot show that
 a what-if's solver, which gets only idle time, was starved.
 
 These are all their runs, the failed ones too. `faults run` is `go run ./tests/faults run FOLDER`. `recorder` is the review's own recorder,
@@ -43,7 +43,7 @@ These show that the checks can see the known bugs.
 | 8 | cd0ad02 | As run 5 | 6 | All kept: 7,144 calls, 142 faults, 27 versions. B17 was not yet fixed, and one what-if took 120 s of its 150. |
 | 9 | f3cda17 | As run 6 | 6 | All kept: 12,153 calls, 151 faults, 53 versions. |
 | 10 | 33625b9 | `make faults-events` | 6 | **Failed:** *feasible*, *bounded*, *deadline*, *survives*. See below. 148,481 calls, 362 faults, 245 versions. |
-| 11 | ec7a9b6 | `make faults` | 6 | It had not ended when this was written. |
+| 11 | ec7a9b6 | `make faults` | 6 | **No verdict** when this was written: it had passed 350 of its 500 faults, and a record is judged only at the end. |
 
 Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores.
 
