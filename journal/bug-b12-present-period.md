@@ -23,3 +23,6 @@ The first test now lets the run of the first case commit at midnight, and requir
 has only its part after midnight in which to publish. `Brief.aligned_to_day` crosses the border, and a worker of protocol 3 ignores it, so files without a `start` are aligned
 only once all have upgraded. On such a horizon, an own solver whose file has no `start` cannot plan the periods before midnight, as a what-if from period 0 would.
 A restore of the coordinator forgets the mark until the next slot.
+
+**A third reader** read the alignment with the day, and added a test of it for own solvers, which passed. The changed test of the present period is as strict for every timetable with intraday slots.
+For a lone gate just after midnight it now relies on the coordinator's holding the run until midnight, which `TestADayAheadRunAcrossMidnightKeepsItsHorizonAndWaitsForIt` checks.

@@ -7,8 +7,10 @@ from pathlib import Path
 import pytest
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan, UnitPlan
+from tieline.common.solver_interface import Area
 from tieline.reference.audit import audit
-from tieline.study import Result, Study, load_study
+from tieline.study import Result, Study, load_study, own_file
+from tieline.study.errors import FieldError
 
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import write_json
@@ -47,3 +49,24 @@ def test_the_plan_says_how_to_check_it(study: Study, aligned: bool) -> None:
     text = Plan("a", {}, units, {}, start=EVENING, initial=inputs.initial).to_json()
     assert (b"aligned_to_day" in text) == aligned
     assert audit(study, Result(1, {}, {"a": text}, start=EVENING)).valid
+
+
+def test_an_own_solver_reads_its_file_from_midnight(
+    study: Study, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    told: list[Area] = []
+
+    class Listener:
+        typical_price = time_limit_s = 1
+
+        def __init__(self, area: Area) -> None:
+            told.append(area)
+
+    monkeypatch.setattr(own_file, "find_solver", lambda _: Listener)
+    file, brief = own_file.OwnFile({"solver": "any"}), in_the_evening(study, aligned=True).brief
+    with pytest.raises(FieldError, match="leads to no period"):
+        file.open(brief, {})
+    for kept in (1, 2):
+        brief.from_period = kept
+        file.open(brief, {})
+    assert [(area.from_period, area.periods) for area in told] == [(0, 3), (1, 2)]
