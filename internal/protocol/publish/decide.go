@@ -30,8 +30,9 @@ type Refusal struct {
 // this call's, or that of whoever decided first.
 func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Proposal, now clock.Source) (*records.Run, error) {
 	_, err := l.Store.Write(ctx, store.Change{
-		If:  []store.Condition{store.Exists(OpenKey(run.Id))},
-		Put: []store.Entry{store.Record(proposalKey(run.Id), proposal)},
+		If:     []store.Condition{store.Exists(OpenKey(run.Id))},
+		Put:    []store.Entry{store.Record(proposalKey(run.Id), proposal)},
+		Delete: []store.Span{store.Key(unsealedProposalKey(run.Id))},
 	})
 	if err != nil {
 		return nil, err

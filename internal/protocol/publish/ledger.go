@@ -33,11 +33,15 @@ func OpenKey(run string) string { return OpenPrefix + run }
 func workPrefix(run string) string     { return "work/" + run + "/" }
 func checkpointKey(run string) string  { return workPrefix(run) + "checkpoint" }
 func progressKey(run string) string    { return workPrefix(run) + "progress" }
-func proposalKey(run string) string    { return workPrefix(run) + "proposal" }
+func proposalKey(run string) string    { return workPrefix(run) + "sealed/proposal" }
 func gridReadKey(run string) string    { return workPrefix(run) + "grid-read" }
 func gridChangedKey(run string) string { return workPrefix(run) + "grid-changed" }
 func versionKey(number uint64) string  { return numbered("version", number) }
 func basisKey(number uint64) string    { return numbered("basis", number) }
+
+// unsealedProposalKey is where a leader of protocol 3 keeps its proposal. It must not find a sealed one there, because it
+// would commit that without the secret. Finding none, it has the areas prepare again.
+func unsealedProposalKey(run string) string { return workPrefix(run) + "proposal" }
 
 func backToKey(run, part string) string { return workPrefix(run) + "back-to-" + part }
 
@@ -190,6 +194,7 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 		Work
 		record   *records.Run
 		progress *pb.Progress
+		unsealed *records.Proposal
 	}, len(ids))
 	var queries []store.Query
 	for i, id := range ids {
@@ -199,7 +204,7 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 			store.Count(gridReadKey(id), &f.GridReadAfter), store.Count(gridChangedKey(id), &f.GridChangedAfter),
 			store.Has(workPrefix(id)+unconfirmedKey, &f.GridUnconfirmed),
 			store.One(backToKey(id, "version"), &f.BackTo.Version), store.One(backToKey(id, "basis"), &f.BackTo.Basis),
-			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal))
+			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal), store.One(unsealedProposalKey(id), &f.unsealed))
 	}
 	if err := store.Read(ctx, l.Store, queries...); err != nil {
 		return nil, err
@@ -208,6 +213,8 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 		if f.Grid != nil {
 			f.Run = f.record.Run
 			f.Run.Progress = cmp.Or(f.progress, f.Run.Progress)
+			// If there are both, the unsealed one is the later, since Publish deletes it.
+			f.Proposal = cmp.Or(f.unsealed, f.Proposal)
 			if f.BackTo, err = l.withCarried(ctx, f.BackTo); err != nil { // An earlier build may have made the copy.
 				return nil, err
 			}

@@ -1,11 +1,15 @@
 package publish
 
 import (
+	"context"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
+	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 )
 
@@ -27,5 +31,35 @@ func TestAnAreaRecallsTheSealOfAnUndecidedPlan(t *testing.T) {
 func TestASecretCannotBeWorkedOutFromThePlansKey(t *testing.T) {
 	if key := (&pb.PlanKey{Run: "run"}); proto.Equal(SecretOf("one term", key), SecretOf("another", key)) {
 		t.Error("the term's secret plays no part")
+	}
+}
+
+// A leader of protocol 3 would commit the proposal without its secret, and no area could then prove the version.
+func TestAnEarlierBuildFindsNoSealedProposal(t *testing.T) {
+	disk, run := storetest.Memory{}, &pb.Run{Id: "run", Request: &pb.SubmitRunRequest{}}
+	ledger, earlierKey := Ledger{Store: disk}, "work/run/proposal"
+	if _, err := ledger.Accept(t.Context(), &Work{Run: run, Grid: &pb.Grid{Periods: 1}}); err != nil {
+		t.Fatal(err)
+	}
+	wantResumed := func(want *records.Proposal) {
+		t.Helper()
+		if work, err := ledger.Resume(t.Context(), run.Id); err != nil || !proto.Equal(work[0].Proposal, want) {
+			t.Fatalf("a new leader resumes %v instead of %v: %v", work, want, err)
+		}
+	}
+	crash := func(context.Context) (clock.Interval, error) { return clock.Interval{}, context.Canceled }
+	for epoch := uint64(1); epoch < 4; epoch += 2 { // The two builds lead by turns.
+		sealed := &records.Proposal{Key: &pb.PlanKey{Run: run.Id, Epoch: epoch}, Secret: &pb.Token{Low: epoch}}
+		if _, err := ledger.Publish(t.Context(), run, sealed, crash); err == nil {
+			t.Fatal("the run was decided")
+		}
+		if _, found := disk[earlierKey]; found {
+			t.Fatal("an earlier build would take up the sealed proposal")
+		}
+		wantResumed(sealed)
+
+		unsealed := &records.Proposal{Key: &pb.PlanKey{Run: run.Id, Epoch: epoch + 1}}
+		disk[earlierKey] = store.Record(earlierKey, unsealed)
+		wantResumed(unsealed)
 	}
 }
