@@ -1,6 +1,6 @@
 # W10: false proofs that an own solver's area has no plan
 
-**State:** partly fixed. It is fixed for model files and PyPSA networks. For an operator's own `Solver` that cannot ignore its costs, the assumption is a thousand times wider.
+**State:** fixed. An operator's own `Solver` that cannot ignore its costs no longer gives a proof.
 
 **How it showed.** Once a budget was used up, intraday runs on unchanged files were infeasible (a). With wind at 0.01, a feasible study had "no agreement" (b).
 
@@ -16,5 +16,10 @@ times the price, and the weaker claim counts. Token costs no longer set a networ
 
 **Cost.** One more solve for each infeasible request of an intraday run, and for each try at a proof.
 
-**A second reader** showed the remainder with a plant at 1e13 an hour: `test_a_proof_allows_for_the_dearest_plant_of_any_solver` is expected to fail. A request cannot impose a limit in a proof's direction,
-since the interface promises that the charges keep their form. So the only sound alternative is to take no proof from such a solver, which would leave every truly infeasible run with one to its deadline. That was not done.
+**A second reader** showed the remainder with a plant at 1e13 an hour. A request cannot impose a limit in a proof's direction,
+since the interface promises that the charges keep their form. So the only sound alternative is to take no proof from such a solver, which would leave every truly infeasible run with one to its deadline.
+
+**A third reader** tried exactly that on the example's famine. The multipliers ran away, and after 154 rounds the run was refused because "the solver of valley keeps failing", which is W14's false reason.
+So the priced bound still ends the run, but the area marks it `unproven`, and the reason says only what was shown: that no agreement exists at the prices that were tried, and that a dearer one is not ruled out.
+A study that needs a plant at over 100 million typical prices is therefore still refused, but is no longer said to have no schedule. This holds once the area's workers and the coordinator have been upgraded.
+`test_no_proof_is_claimed_that_overlooks_a_solvers_dearest_plant` replaces the expected failure, and failed first. `TestAReasonClaimsNoProofThatRestsOnAPrice` and the example's famine check the reason.

@@ -21,9 +21,17 @@ type certificate struct {
 	ExcessMW  float64 // the sum so far
 	// Short has, by area, the periods that it has found short whatever the flows are.
 	Short map[int][]bool
+	// Priced has the areas whose bounds hold only up to some price, since their solvers cannot ignore their costs.
+	Priced map[int]bool
 }
 
 func (c *certificate) learn(a *area, answer *pb.Answer) {
+	if answer.GetUnproven() {
+		if c.Priced == nil {
+			c.Priced = map[int]bool{}
+		}
+		c.Priced[a.Index] = true
+	}
 	if c.ExcessMW += answer.GetExcessMw(); slices.Contains(answer.GetShortfall(), true) {
 		if c.Short == nil {
 			c.Short = map[int][]bool{}
@@ -122,7 +130,23 @@ func (c *certificate) describe(r *Run, m *market) string {
 	add(ties, "tie %s", "ties %s", "supply and demand cannot be balanced across %d ties", func(t int) bool {
 		return slices.ContainsFunc(blamed, func(row []float64) bool { return row[t] > 0 })
 	})
-	return "no agreement exists, even with fractional commitments: " + strings.Join(findings, "; ")
+	return c.claim(r) + ": " + strings.Join(findings, "; ")
+}
+
+// claim is as much as the certificate shows. One that rests on a price still ends the run: pricing would only go on
+// until the multipliers made a healthy solver fail.
+func (c *certificate) claim(r *Run) string {
+	var priced []string
+	for i, name := range r.Names {
+		if c.Priced[i] {
+			priced = append(priced, name)
+		}
+	}
+	if len(priced) == 0 {
+		return "no agreement exists, even with fractional commitments"
+	}
+	solvers := describeNames(priced, "the solver of %s", "the solvers of %s", "the solvers of %d areas")
+	return "no agreement exists at the prices that were tried, but a dearer one is not ruled out, since " + solvers + " cannot ignore costs"
 }
 
 // mostListed is how many names, or ranges of periods, a reason lists. It counts any more.

@@ -1,6 +1,11 @@
 package method
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
 
 func TestAReasonListsAFewNamesAndCountsMany(t *testing.T) {
 	names := []string{"a", "b", "c", "d"}
@@ -15,5 +20,15 @@ func TestAReasonListsOnlyTheFirstFewRangesOfPeriods(t *testing.T) {
 	got := describePeriods(0, 48, func(t int) bool { return t%4 < 2 })
 	if want := "24 periods, beginning with 0-1, 4-5, 8-9"; got != want {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestAReasonClaimsNoProofThatRestsOnAPrice(t *testing.T) {
+	for _, unproven := range []bool{false, true} {
+		m, c := newTrial(t, 1), &certificate{}
+		c.learn(&area{Index: 1}, &pb.Answer{ExcessMw: 1, Unproven: unproven})
+		if reason := c.claim(m.run); strings.Contains(reason, "not ruled out, since the solver of "+m.run.Names[1]) != unproven {
+			t.Errorf("with unproven %v, the reason is %q", unproven, reason)
+		}
 	}
 }

@@ -50,7 +50,9 @@ def test_runs_that_agree_and_runs_that_must_be_refused(rig: Rig, tmp_path: Path)
     rig.assert_valid(later, "cold")
     assert intraday["lake_mwh"][:4] == day_ahead["lake_mwh"][:4]
 
-    assert "no agreement exists" in rig.run("--scenario", "famine").json(3)["reason"]
+    famine = rig.run("--scenario", "famine").json(3)["reason"]
+    assert "no agreement exists" in famine
+    assert "a dearer one is not ruled out, since the solver of valley" in famine
 
     write_json(typo := tmp_path / "typo.json", {"demand_mw": [1, 2]})
     rig("revise", typo, "--patch", "--area", "valley").assert_bad_input("8 periods")

@@ -11,12 +11,15 @@ from tieline.area.engines.own.engine import OwnEngine
 from tieline.area.engines.own.model import OwnModel
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
+from tieline.area.tasks.answers import Tasks
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
 from tieline.solvers.relaxation import prices_only
 from tieline.study import InputError, load_study
 from tieline.study.documents import merge_patch
+from tieline.v1.border_pb2 import Answer, CertifyTask, Task
+from tieline.v1.worker_pb2 import Job
 
 from tests.adapter.example import example_study, faults
 from tests.cluster.rig import write_json
@@ -232,16 +235,15 @@ def test_a_model_serves_more_than_two_horizons(step: int, tmp_path: Path) -> Non
 
 
 @pytest.mark.usefixtures("named_engines")
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W10: a Solver that cannot ignore its costs is taken to have no plant "
-    "dearer than 100 million typical prices",
-)
-def test_a_proof_allows_for_the_dearest_plant_of_any_solver(tmp_path: Path) -> None:
-    def most_exported_mw(per_hour: float) -> float:
-        study = load_study(example_study(tmp_path, gas={"per_hour": per_hour}))
-        engine = OwnEngine(AreaInputs.from_study(study, "valley"))
-        return -engine.least_exports(-np.ones(engine.terms.shape), 1e6)
+def test_no_proof_is_claimed_that_overlooks_a_solvers_dearest_plant(tmp_path: Path) -> None:
+    """With its gas plant the valley can export this much, so a proven excess cannot be positive."""
+    study = load_study(example_study(tmp_path, gas={"per_hour": 1e13}))
+    inputs = AreaInputs.from_study(study, "valley")
+    tasks = Tasks(inputs, OwnEngine(inputs), b"")
 
-    assert most_exported_mw(1e13) == pytest.approx(most_exported_mw(0))
+    def claims(direction: float) -> Answer:
+        task = CertifyTask(direction=[direction] * 16, targets_mw=[20] * 16)
+        return tasks.do(Job(task=Task(typical_price=55, certify=task))).answer
+
+    assert claims(-1).excess_mw <= 0 or claims(-1).unproven
+    assert not claims(0).unproven

@@ -209,7 +209,7 @@ class Solver(Engine):
     """If False, only whole plans are asked for, as of any other engine."""
 
     can_ignore_costs: bool = False
-    """If it obeys a request's `ignore_costs`, a proof that no agreement exists assumes nothing."""
+    """Only if it obeys a request's `ignore_costs` can it help prove that no agreement exists."""
 
     @abstractmethod
     def solve(self, request: Request) -> Solution | None:

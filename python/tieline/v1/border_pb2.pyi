@@ -958,7 +958,9 @@ class Answer(_message.Message):
     typical_price: _builtins.float
     """With STATUS_PLANS_ONLY: about what a MW costs in the area, to one digit, in place of a quote."""
     unproven: _builtins.bool
-    """For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan."""
+    """For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan.
+    For a CertifyTask: `excess_mw` holds only up to some very high price.
+    """
     no_solver_call: _builtins.bool
     """The answer took no optimisation, so it says nothing of the area's pace."""
     residual_change: _builtins.float

@@ -2066,6 +2066,7 @@ type Answer struct {
 	// With STATUS_PLANS_ONLY: about what a MW costs in the area, to one digit, in place of a quote.
 	TypicalPrice float64 `protobuf:"fixed64,21,opt,name=typical_price,json=typicalPrice,proto3" json:"typical_price,omitempty"`
 	// For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan.
+	// For a CertifyTask: `excess_mw` holds only up to some very high price.
 	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The answer took no optimisation, so it says nothing of the area's pace.
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`

@@ -59,6 +59,7 @@ class BuiltinEngine:
         self._problem = build_problem(inputs)
         self.terms = TermsReader.of(self._problem, settings)
         self.decisions = len(self._problem.units)
+        self.can_ignore_costs = True
         self.makes_offers = inputs.file.share_offers and makes_offers(self._problem, settings)
 
     def twin(self) -> Self:

@@ -54,6 +54,8 @@ class Engine(Protocol):
     status_if_rejected: Answer.Status.ValueType
     """What to report when the validator rejects one of this engine's plans."""
     makes_offers: bool
+    can_ignore_costs: bool
+    """If not, `least_exports` holds only up to some price, and proves nothing."""
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         """Solve the convex relaxation under the fixings."""

@@ -95,7 +95,9 @@ class Tasks:
         direction = self._terms.table(task.certify.direction)
         least = self._prover.least_exports(direction, self._terms.shortfall_price(task))
         targets_mw = self._terms.table(task.certify.targets_mw)
-        return solved(state, Answer(excess_mw=least - float(np.vdot(direction, targets_mw))))
+        excess_mw = least - float(np.vdot(direction, targets_mw))
+        unproven = bool(direction.any()) and not self._prover.can_ignore_costs
+        return solved(state, Answer(excess_mw=excess_mw, unproven=unproven))
 
     def _fix(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.fix.terms)

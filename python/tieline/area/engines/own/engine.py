@@ -51,6 +51,7 @@ class OwnEngine:
         self._model = OwnModel(inputs)
         self.terms = self._model.terms
         self.decisions = len(self._model.solver.decisions)
+        self.can_ignore_costs = self._model.solver.can_ignore_costs
         self._has_relaxed = self._has_whole = False
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
@@ -85,7 +86,7 @@ class OwnEngine:
         def least(price: float, answer: OwnAnswer) -> float:
             return float(np.vdot(direction, answer.exports_mw)) - answer.gap / price
 
-        if solver.can_ignore_costs:
+        if self.can_ignore_costs:
             terms = prices_only((price := solver.typical_price) * direction, 0)
             return least(price, self._solve(terms, fixings, ignore_costs=True))
         terms = prices_only(shortfall_price * direction, 0)
