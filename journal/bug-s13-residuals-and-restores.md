@@ -18,7 +18,11 @@ coordinator drops unknown fields from reports, and keys would then differ.
 
 **Tests.** `TestOneAreaCannotHaveARefusedRunCommitted`, which was an expected failure, `TestAVersionOfWhichOnlyOneAreaHeardIsRecovered`, and `publish/seal_test.go`.
 
-**Cost.** Three new fields on the border, of about 20 bytes each. It holds once the coordinator and at least one honest gateway have been upgraded. If a leader of protocol 3 commits a proposal that one of
-protocol 4 had stored, the version has no secret. Should the coordinator then be lost before every area has that version, the restored one waits until the gateway that lacks it is restored too.
+**Cost.** Three new fields on the border, of about 20 bytes each. It holds once the coordinator and at least one honest gateway have been upgraded.
 
 **A second reader** agrees with the argument in (a): for an area that can be relaxed, the multipliers that the promise lets out add up to the same number. That reader made the fix in (b).
+
+**A third reader** cut two of three areas off just after their votes, let the run commit, and restored the coordinator twice from an earlier backup without its archive. That was done with a witness, a voter, the coordinator
+or all of them at 5489f1a, with a backup of that build, after a void version, with a held area, with an added area, and with a gateway restored too. The version came back each time. One case waited for ever: a leader of protocol 3 took up a proposal
+that one of protocol 4 had stored, and committed it without its secret. A sealed proposal now has a key that the earlier build does not read, so such a leader has the areas prepare again, which costs it a few rounds.
+The same case then passed with real processes. `TestAnEarlierBuildFindsNoSealedProposal` failed first. Two tests name the proposal's key, and only that name changed in them.

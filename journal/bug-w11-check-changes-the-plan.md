@@ -13,3 +13,5 @@
 **Cost.** Two copies of a plan and one of the file for each check.
 
 **A second reader** read the fix and found no way round it, but ran no new case.
+
+**A third reader** ran an engine in a real cluster that wrote into its file, its past, the arrays of both its checks and their bases, and those of its earlier solutions. Day-ahead and intraday plans passed the unaltered example's check.

@@ -16,3 +16,5 @@ full disk leaves the earlier result. The folder is not swapped as a whole, since
 **Cost.** A command waits for another that is writing the same folder.
 
 **A second reader** read the fix and found no way round it, but ran no new case.
+
+**A third reader** read a folder 274 times while three processes wrote different versions into it, and killed a writer 25 times. No read was mixed. A writer that is killed leaves its partial files behind, and readers ignore them.

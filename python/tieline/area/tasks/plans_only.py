@@ -157,4 +157,7 @@ def _call(planner: Planner, task: Task, bids: Bids, state: PlanState) -> WholePl
     except NoSolutionError:  # Every bid spans all the flows that its tie allows.
         if state.cost < np.inf:  # A heuristic may give up, but there is a plan.
             raise EngineError("the engine finds no plan, though it has found one") from None
+    try:  # Nothing contradicts it yet, but one lapse must not have the run refused.
+        return planner.plan(bids, task.search_seconds or np.inf)
+    except NoSolutionError:
         raise InfeasibleAreaError("its engine finds no plan at any flows") from None

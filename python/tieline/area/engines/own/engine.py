@@ -6,6 +6,7 @@ notion of shortfall. journal/own-solver.md has the measurements.
 """
 
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 
@@ -175,14 +176,20 @@ class OwnEngine:
     def _solve(
         self, terms: Terms, fixings: Fixings, *, integral: bool = False, ignore_costs: bool = False
     ) -> OwnAnswer:
+        solve = partial(
+            self._model.solve, terms, fixings, integral=integral, ignore_costs=ignore_costs
+        )
         try:
-            answer = self._model.solve(terms, fixings, integral=integral, ignore_costs=ignore_costs)
+            answer = solve()
         except NoSolutionError:
             if (fixings != FREE).any():
                 raise
             error = NoPlanError(integral=integral and self.decisions > 0)
             error.doubt(relaxed=self._has_relaxed, whole=self._has_whole)
-            raise error from None
+            try:  # Nothing contradicts it yet, but one lapse must not have the run refused.
+                answer = solve()
+            except NoSolutionError:
+                raise error from None
         self._has_relaxed = True
         self._has_whole |= not fractional(answer.on).any()
         return answer
