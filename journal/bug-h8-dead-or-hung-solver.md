@@ -16,3 +16,6 @@ and compiled code. `__init__` and `network` are interrupted like any other call.
 **Cost.** An engine that rightly waits for over a minute while it loads needs a higher `idle_limit_s`. A daemon that has left the process group is not killed.
 
 **A second reader** read the fix and found no way round it, but ran no new case.
+
+**A third reader** ran engines in a real cluster that crashed while a child in another session held the pipe, exited with status 0 beside a child, and stopped themselves. Each run committed.
+An engine whose `__init__` hangs in compiled code while it holds the interpreter's lock still keeps its run until the deadline unless `idle_limit_s` is set, as [any such call does](../docs/solvers.md).

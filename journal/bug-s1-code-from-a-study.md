@@ -29,3 +29,5 @@ in the current folder applies only if the script imports matplotlib first.
 as named code, so a file with `"solver": "default"` had `up` import any module called `default`. Besides, `up` now gives its nodes `PYTHONPATH` as absolute
 folders, since they run in folders of their own. All three have tests that failed first. An empty entry in the user's own `PYTHONPATH` is obeyed by Python before Tieline starts, and the documents now say so.
 The changed cases of `test_own_file.py` are as strict as before.
+
+**A third reader** validated a study from within its folder, with modules planted under eight names and eight solvers named, with and without the folder above on `PYTHONPATH`. Nothing ran.

@@ -52,3 +52,6 @@ older gateway with older workers still sends offers. An upgraded coordinator dro
 
 **A second reader** went through the schema again, field by field, and agrees with each ruling. The gateway's test covers scenarios that give and withdraw consent, and workers that offer regardless.
 No leak was found. `Version.secret`, `Holding.seal` and both fields of `Token` came later, with S13, and are control: random numbers that the coordinator chose. The changed tests keep offers under test, and are as strict.
+
+**A third reader** recorded the border of a real cluster of four small areas, two of which consented. Consent was then moved by a scenario and by revisions, and one area was in turn integer-only, slow, and served by a worker of 5489f1a.
+No area without consent sent either field, and no segment of its cost curves reached anybody, although such areas were asked for offers in four of the runs. In those runs the segments of the consenting areas did arrive, so the search can find them.

@@ -21,3 +21,5 @@ Some 160 variations were also written by hand. These were misread: a misspelt he
 variables before one without a name; and terms after a comment that seemed closed. These were rejected without need: names with `/` or `;`, lazy constraints and user cuts, the heading `Int`, an empty `SOS` section, `$` comments,
 and an ordinary comment that began with "sense:". All are mended, with tests that failed first. A misspelt name under `Bounds` is still a new variable, as for HiGHS, since writers list unused variables there.
 An LP file of 24 MB takes 12 s to read, once in each process. The changed message in `test_model_file.py` is as strict.
+
+**A third reader** gave the LP reader 34 more odd sections, names and constraints, and found nothing to mend. A misspelt heading that has a digit in it, after `General`, still passes for an unused variable.
