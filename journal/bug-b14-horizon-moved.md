@@ -34,3 +34,14 @@ Next to these, a run that had to begin again after such a deadline was refused a
 `TestARunThatFindsNoLeaderUntilItsHourIsOverHasMissedItsDeadline`. All three tests failed first. The check was not changed.
 
 After a restore, such a what-if also waited for an archive that it did not need, and held up the queue: `TestAWhatIfThatWasQueuedThroughARollDoesNotWaitForTheArchive`, which failed first too.
+
+**A second reader of that correction** (baad947) read it and found no mistake. The cases followed were one roll and two, a run with no past at its submission, a deadline
+that was not brought forward, and a what-if with no version, an archived one, a checkpoint or `back_to_version`. Three things remain, none of them a wrong answer:
+
+- If the new horizon begins after a run's first open period, the run keeps a deadline that it no longer needs. No fault run has that case, since their horizons roll to the last midnight.
+- After a roll, the earlier warning about the deadline still gives the period's number in the old horizon.
+- If the version that a queued what-if needs has itself been archived, and the archive is away, the what-ifs behind it wait too.
+
+**The same reader read the checks** that were replaced for this fix ([T4](bug-t4-blind-spots.md)). *One outcome* and *passed hours*, as tightened in cc5b1d3, are as strict as at 5489f1a
+except for what this fix requires, and *deadline* is unchanged. *Survives* was stricter except in one case: it excused `horizon_moved` for a plain run that was planning the horizon's last period
+while that lasted, with no roll. The old check did not, and now this one does not. The doctored record `a plain run is refused while it can still plan the last period` passed before.

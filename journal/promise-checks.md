@@ -2,10 +2,11 @@
 
 Readers who had written none of the code recorded what clients sent and got back while nodes failed under load, and judged each record
 against [the list of promises](../tests/faults/PROMISE-LIST.md). Every node was its own process, on one machine that had other work on its other cores.
-A witness on the run's cores noted any wake-up, and in the later runs any sync of a file, that took over 0.25 s. It noted only a few syncs of about 0.3 s, in run 11. It runs at normal priority, so it cannot show that
+A witness on the run's cores noted any wake-up, and in the later runs any sync of a file, that took over 0.25 s. It noted nothing, except where a verdict says so. It runs at normal priority, so it cannot show that
 a what-if's solver, which gets only idle time, was starved.
 
-These are all their runs, the failed ones too. `faults run` is `go run ./tests/faults run FOLDER`. `recorder` is the review's own recorder,
+These are all their runs, the failed and the interrupted ones too, and then [those of the fixes' authors and second readers](#runs-by-others).
+`faults run` is `go run ./tests/faults run FOLDER`. `recorder` is the review's own recorder,
 which shares no code with the harness and is not in this repository. Its switch `--fixed` makes it expect what W3 and L6 have changed.
 
 ## At 5489f1a
@@ -35,7 +36,7 @@ These show that the checks can see the known bugs.
 | 2 | 8ca28e5 | `faults run --hanging-disks --storm 0 --faults 1 --versions 1 --stories hung-leader-disk,hung-follower-disks` | 3 | All kept, in 56 versions. |
 | 3 | 8ca28e5 | `faults run --day --unmounted-archive --storm 0 --faults 3 --versions 1 --stories absent-archive` | 3 | All kept, in 40 versions. |
 | 4 | ea6acef | `go test ./tests/faults` | 3 | Passed. |
-| | ea6acef | `python -m tests.chains --faults --seeds 1000:1003 --jobs 1` | 3 | All three passed. |
+| | ea6acef | `python -m tests.chains --faults --seeds 1000:1003 --jobs 1` | 3 | All three passed. It was stopped during a fourth. |
 | 5 | ea6acef | `recorder --fixed --timed --trips --events --remove-ties --period-seconds 15 --seconds 180` | 3 | **Failed.** P65: two what-ifs were late. They began again at each failover, which is B17 and has been fixed. |
 | 6 | ea6acef | `recorder --fixed --replicas 5 --day priced-shortage --events --flips --offers --seconds 150` | 3 | **Failed.** P65: two what-ifs were late. See below. |
 | 7 | ea6acef | `faults run --hold --bids-only --storm 0 --faults 1 --versions 1 --stories held-under-load,held-between-runs,failover-before-decision` | 3 | All kept, in 38 versions. |
@@ -43,9 +44,10 @@ These show that the checks can see the known bugs.
 | 8 | cd0ad02 | As run 5 | 6 | All kept: 7,144 calls, 142 faults, 27 versions. B17 was not yet fixed, and one what-if took 120 s of its 150. |
 | 9 | f3cda17 | As run 6 | 6 | All kept: 12,153 calls, 151 faults, 53 versions. |
 | 10 | 33625b9 | `make faults-events` | 6 | **Failed:** *feasible*, *bounded*, *deadline*, *survives*. See below. 148,481 calls, 362 faults, 245 versions. |
-| 11 | ec7a9b6 | `make faults` | 6 | **No verdict** when this was written: it had passed 350 of its 500 faults, and a record is judged only at the end. |
+| 11 | ec7a9b6 | `make faults` | 6 | **Interrupted** for want of time, after 432 of its 500 faults, 92,725 calls and 236 versions. So nothing was read back, and three runs were left open, which *atomic* (212) and *one outcome* (3) report. The other checks found nothing. Six syncs took 0.25 to 0.5 s. |
+| 12 | f210859 | `make faults-events` | 6 | Still running when this was written. |
 
-Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores.
+Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores. Beside run 12, a few small builds ran at the lowest priority.
 
 ### Why run 6 made six versions
 
@@ -66,6 +68,27 @@ The four failures come from two bugs in the fix of B14.
 The harness was first changed to excuse both (9da54e4). That was undone, since it is the system that should change. It did in baad947: see [B14](bug-b14-horizon-moved.md).
 **The day had not been run again when this was written.** One what-if in it, submitted before the first version, took 509 s of its 600.
 
+## Runs by others
+
+These were made by those who wrote or attacked the fixes, mostly on busy cores and with no witness. They are not part of the independent check.
+
+| Commit | Command | Cores | Verdict |
+|---|---|---|---|
+| Successive fixes of W1 | 128 chains, in three batches | 4 | **Failed:** 10. Five were W3 before its fix, one a bug in W1's fix (seed 1128, since fixed), and four the chains' own. |
+| Successive fixes | 91 shortened chains, in [other settings](bug-w1-carried-state.md) | | Passed. Other chains with Egret stopped at its start-up categories, which is B18. |
+| 81400aa | The story `lossy-leader`, 15 times ([B16](bug-b16-hand-over-under-loss.md)) | 2 | All kept. |
+| 39296dc, b319437 and one before it, 5ca1027 | `go test ./tests/faults`, the short runs of `make test` | | The short runs passed. At 5ca1027 the package failed, because a planted bug's patch no longer applied. |
+| 0ee8a41 | `faults run --storm 0 --faults 1 --versions 1 --stories gateway-leader-from-coordinator,coordinator-leader-from-area,no-coordinator-reaches-all,random-cuts,late-news,island` | 3 | All kept: 25,378 calls, 46 versions. |
+| baad947 | `make faults-events`, by the author of that commit | 4 | Still running when this was written. |
+
+Five planted bugs had to be planted anew in the changed code, and each was then tried with `tests/faults/planted/catch`. Such a run is meant to fail.
+
+| Planted bug | Verdict |
+|---|---|
+| `area-guesses` | Caught. |
+| `unchecked-comparison`, `plans-the-past`, `rewrites-passed-hours` | Each broke the check that it should, but each run was **interrupted**, two of them on overloaded cores, and broke other checks too. |
+| `archive-drops-plans` | **Not shown to be caught**, in three runs. In the first the new read-back stopped the bug, and the cluster stalled. The second, of a new patch, was interrupted: it broke *durable* and *linearizable*, but not *archived*. The third was interrupted on overloaded cores. |
+
 ## Each promise
 
 *Kept* means that the runs with the fixes put the promise to the test and found nothing, within the limits that the list gives for its checks. Those runs were
@@ -73,11 +96,11 @@ made while fixes were still landing, so it is true of their commits only.
 
 | Verdict | Promises |
 |---|---|
-| **Broken** by an open bug, which has a test that is expected to fail. No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off (W13). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P38 and P108, for an own `Solver` that cannot ignore its costs (W10). P99, for a group of one on an unlisted mount point (L1). |
+| **Broken** by an open bug, which has a test that is expected to fail. No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off (W13). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P99, for a group of one on an unlisted mount point (L1). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
 | **Broken** in runs 5 and 6, on three cores, and kept on six | P65 for what-ifs, and P66 until B17 was fixed |
 | **Broken** in run 10 | P112, and P65 with it, for a plain run that a roll overtakes. P122, for the version that a what-if names. |
 | **Kept** under faults and load | P1 to P5, P7, P8, P12, P13, P16 to P22, P24, P26 to P37, P45 to P47, P49, P51, P52, P54, P57 to P60, P68 to P72, P75, P82, P89 to P91, P95, P128, P136, P137, P147, P155 and P156. So were P6, P23, P38, P99 and P108, outside the cases above. For P32 and P33, see run 10. |
-| **Kept** in the chains, which have no load | P53, P55 for ties, P63, P97 otherwise, P109 to P111, P115 |
-| **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P81, P83 to P88, P92 to P94, P96, P98, P100 to P107, P113, P114, P116 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
+| **Kept** in the chains, which have no load | P53, P55 for ties, P63, P97 otherwise, P109 to P111, P115 otherwise |
+| **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P81, P83 to P88, P92 to P94, P96, P98, P100 to P102, P104 to P107, P113, P114, P116 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
 
 These readers did not run any other `make faults*` target in full, nor `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.

@@ -144,6 +144,10 @@ func (h *history) rolledPast(r *run) bool {
 		return false
 	}
 	if r.request.Plain {
+		// Without a roll, it may go on planning its first open period until that is over.
+		if !kept.Start.After(r.Start) && !h.plansFrom(r).Before(r.Submitted) && !h.plansFrom(r).Add(h.period()).Before(r.Decided) {
+			return false
+		}
 		keepsUntil = r.Decided.Add(skew)
 	}
 	if keepsUntil.IsZero() {

@@ -88,6 +88,16 @@ func (s *story) alter(key string, change func(*record.Run)) {
 	}
 }
 
+// refusedInTheLastPeriod adds a plain run that plans only the period from second 150 to 160. Version 3 overtakes it without a roll.
+func refusedInTheLastPeriod(second float64) func(*story) {
+	return func(s *story) {
+		s.run(record.Request{Key: "3", Deadline: record.Patient, Plain: true}, 29, refused("horizon moved", 3))
+		s.alter("3", func(r *record.Run) { r.Start, r.FromPeriod = at(0), 15 })
+		last := &s.Calls[len(s.Calls)-1]
+		last.Span, last.Run.Decided = span(second, second+0.1), at(second)
+	}
+}
+
 func TestDoctoredDaysBreakExactlyTheirPromises(t *testing.T) {
 	const slot = "once a slot"
 	expect(t, faithfulDay, []doctoring{
@@ -122,6 +132,8 @@ func TestDoctoredDaysBreakExactlyTheirPromises(t *testing.T) {
 			s.run(record.Request{Key: "3", Deadline: record.Patient, Plain: true}, 90, refused("horizon moved", 3))
 			s.alter("3", func(r *record.Run) { r.Start = at(-80) })
 		}, []string{"survives"}},
+		{"a plain run is refused once the last period has passed", refusedInTheLastPeriod(161), nil},
+		{"a plain run is refused while it can still plan the last period", refusedInTheLastPeriod(155), []string{"survives"}},
 		{"a run has an old revision", func(s *story) { s.first(record.ReadInputs).Body = "file 1" }, []string{"revisions"}},
 		{"a run takes up a new revision", func(s *story) { s.first(record.ReadInputs).Body = "file 3" }, []string{"revisions"}},
 		{"a version has an older revision than the one before", func(s *story) {
