@@ -47,3 +47,21 @@ border's messages are unchanged.
 `tieline forget-epoch` now has a test in `tests/cluster/test_acceptance.py`. The simulator no longer noticed a panic in
 a gateway's effect, and does again. A minute of `FuzzInstructions` found nothing, and the review's scripts still pass.
 The moved test of the codec is as strict as before.
+
+**A third reader** broke the rule of the majority in six ways, and fixed each with a test in
+`internal/serve/gatewayserver/uplink_test.go`:
+
+- A coordinator that was restored with fewer replicas could never make a majority of its former number, so no gateway
+  installed the recovery's version until it was restarted. The majority is now counted from the card in force.
+- A gateway's leader that reached one replica could not catch up, and stayed although its followers reached them all.
+  It now counts as cut off for a minute after such a failure, and so hands over.
+- An unread version confirmed any other, and any other confirmed it. So one replica could have a committed version
+  installed as unread, which deleted the area's plan for it. And it could forge the flows of every archived version. A
+  majority must now give exactly the same. If too few can read the archive, the versions are installed unread.
+- False news of a run's end still dropped a plan that was prepared while the news was being applied. The write now
+  depends on the run's last vote, which costs one small key for each run.
+- A follower could install a version for which the area had voted, although the run might yet be refused. Without the
+  secret of the plan's seal, that now takes a majority too. This holds once the coordinator has been upgraded.
+
+One replica is still believed in what leaves nothing behind: which version is the latest, if the area has to ask, and
+the flows of a version that was installed unread.

@@ -61,6 +61,9 @@ func preparedKey(key *pb.PlanKey) string {
 	return fmt.Sprintf("%s%s/%d-%016x-%d%s", preparedPrefix, key.GetRun(), key.GetEpoch(), key.GetDigest(), key.GetBaseVersion(), HeldSuffix(key.GetHeld()))
 }
 
+// lastVoteKey has the key of the plan that was last prepared for a run. A write can depend on it, and not on a prefix.
+func lastVoteKey(run string) string { return Scratch(run) + "last-vote" }
+
 // candidateKey is preparedKey for a what-if, which can leave no doubt about the latest version.
 func candidateKey(key *pb.PlanKey) string { return Scratch(key.Run) + preparedKey(key) }
 
@@ -71,6 +74,8 @@ type Area struct {
 	Inquire func(context.Context, *pb.Inquiry) (*pb.Decisions, error)
 	// Poll, if it is set, returns nil once a majority of the coordinator's replicas has given a reply that agrees.
 	Poll func(ctx context.Context, inquiry *pb.Inquiry, agrees func(*pb.Decisions) bool) error
+	// Unconfirmed, if it is set, is called whenever the area cannot catch up for want of that majority.
+	Unconfirmed func()
 	// Doubt is set in a gateway of one replica.
 	Doubt *Doubt
 }
@@ -89,9 +94,10 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 		conditions = append(conditions, store.CounterAt(installedKey, base))
 	}
 	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties, Seal: order.Seal}
+	vote := store.Entry{Key: lastVoteKey(brief.Run), Value: []byte(key)}
 	stored, err := a.Store.Write(ctx, store.Change{
 		If:  append(conditions, store.Absent(key)),
-		Put: []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief)},
+		Put: []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief), vote},
 	})
 	if err != nil || stored {
 		return err

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -62,7 +63,11 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 		if decisions.LatestVersion < inquiry.InstalledVersion {
 			return nil, fmt.Errorf("%w: it has version %d, and the coordinator %d", ErrAhead, inquiry.InstalledVersion, decisions.LatestVersion)
 		}
-		if err := a.corroborate(ctx, inquiry, decisions); err != nil {
+		decisions, err = a.corroborate(ctx, inquiry, decisions)
+		if errors.Is(err, errArchivesDiffer) && inquiry.Archived == pb.Inquiry_ARCHIVED_SKIP_UNREADABLE { // Runs must not wait for an archive.
+			inquiry = &pb.Inquiry{InstalledVersion: inquiry.InstalledVersion, Runs: inquiry.Runs, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL}
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		installed, err := a.Apply(ctx, decisions)
@@ -111,8 +116,9 @@ func (a Area) Apply(ctx context.Context, decisions *pb.Decisions) (installed uin
 		// One of the runs that are over may have committed a plan that is still only prepared here.
 		return installed, nil
 	}
-	for _, ending := range a.believedEndings(ctx, decisions.Endings, installed, prepared) {
-		if err := a.leave(ctx, ending); err != nil {
+	confirmed := a.confirmEndings(ctx, decisions.Endings, installed, prepared)
+	for _, ending := range decisions.Endings {
+		if err := a.leave(ctx, ending, slices.Contains(confirmed, ending.Run)); err != nil {
 			return 0, err
 		}
 	}
@@ -161,26 +167,29 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 	return err
 }
 
-// leave drops all that the area holds for a run that is over, except an evaluated what-if's plan.
-func (a Area) leave(ctx context.Context, ending *pb.Decisions_Ending) error {
+// leave drops all that the area holds for a run that is over, except an evaluated what-if's plan. Unless the ending
+// has been confirmed, it does nothing to a run that has a prepared plan, or that gets one meanwhile.
+func (a Area) leave(ctx context.Context, ending *pb.Decisions_Ending, confirmed bool) error {
 	run := ending.Run
 	var joined bool
-	var left, whatIfs, sourced []string
+	var left, whatIfs, sourced, prepared []string
+	var lastVote []byte
 	var made sources
 	var plan *records.Prepared
 	queries := []store.Query{store.Has(joinedPrefix+run, &joined), store.Names(leftPrefix, &left)}
+	queries = append(queries, store.Names(preparedPrefix+run+"/", &prepared), store.Bytes(lastVoteKey(run), &lastVote))
 	if ending.Evaluated != nil {
 		queries = append(queries, store.One(candidateKey(ending.Evaluated), &plan), store.Names(whatIfPrefix, &whatIfs))
 		queries = append(queries, made.briefOf(ending.Evaluated), store.Names(whatIfSourcesPrefix, &sourced))
 	}
-	if err := store.Read(ctx, a.Store, queries...); err != nil || !joined {
+	if err := store.Read(ctx, a.Store, queries...); err != nil || !joined || len(prepared) > 0 && !confirmed {
 		return err
 	}
 	if err := made.readInputs(ctx, a.Store); err != nil {
 		return err
 	}
 	change := store.Change{
-		If:     []store.Condition{Joined(run)},
+		If:     []store.Condition{Joined(run), {Key: lastVoteKey(run), Exists: lastVote != nil, Value: lastVote}},
 		Delete: []store.Span{store.Key(joinedPrefix + run), store.Under(Scratch(run)), store.Under(preparedPrefix + run + "/")},
 	}
 	change.PutRecent(leftPrefix, left, RunsKept, run, nil)

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,8 +18,11 @@ import (
 // An installed version stays for good. So the word of one of the coordinator's replicas adds only a version that the area
 // has itself voted for. Any other, as after a restore, needs the word of a majority. So does the loss of a prepared plan.
 
-// endingPatience keeps a read from waiting for a majority. A prepared plan that stays a little longer does no harm.
-const endingPatience = time.Second
+// doubtfulPatience keeps a read from waiting for a majority that the area can do without. A prepared plan that stays
+// a little longer does no harm, nor does an archived version that is installed unread.
+const doubtfulPatience = time.Second
+
+var errArchivesDiffer = errors.New("not every replica can read the coordinator's archive")
 
 // ApplyNews is Apply for decisions that the area did not ask for. What it leaves out comes with the area's next inquiry.
 func (a Area) ApplyNews(ctx context.Context, news *pb.Decisions) (installed uint64, err error) {
@@ -33,47 +37,80 @@ func (a Area) ApplyNews(ctx context.Context, news *pb.Decisions) (installed uint
 	return a.Apply(ctx, believed)
 }
 
-// corroborate returns nil if the versions in the reply to an inquiry may be installed.
-func (a Area) corroborate(ctx context.Context, inquiry *pb.Inquiry, reply *pb.Decisions) error {
+// corroborate returns as much of the reply to an inquiry as may be installed.
+func (a Area) corroborate(ctx context.Context, inquiry *pb.Inquiry, reply *pb.Decisions) (*pb.Decisions, error) {
 	if a.Poll == nil {
-		return nil
+		return reply, nil
 	}
-	for _, version := range reply.Versions {
+	for i, version := range reply.Versions {
 		if safe, err := a.isSafeToApply(ctx, version); err != nil {
-			return err
+			return nil, err
 		} else if safe {
 			continue
 		}
-		// Only one replica need have a working archive.
-		again := &pb.Inquiry{InstalledVersion: inquiry.InstalledVersion, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL}
-		if err := a.Poll(ctx, again, func(other *pb.Decisions) bool { return bearsOut(other, reply) }); err != nil {
-			return fmt.Errorf("the area has not voted for version %d: %w", version.Number, err)
+		if i > 0 { // The area's own vote needs no majority, and the rest comes with the next inquiry.
+			return &pb.Decisions{LatestVersion: max(reply.LatestVersion, version.Number), Versions: reply.Versions[:i]}, nil
+		}
+		if err := a.confirmVersions(ctx, inquiry, reply); err != nil {
+			return nil, fmt.Errorf("the area has not voted for version %d: %w", version.Number, err)
 		}
 		break
 	}
-	return nil
+	return reply, nil
 }
 
-// believedEndings leaves out those that would drop a prepared plan, unless a majority confirms that it can no longer commit.
-func (a Area) believedEndings(ctx context.Context, endings []*pb.Decisions_Ending, installed uint64, prepared []string) []*pb.Decisions_Ending {
-	dropsPlan := func(ending *pb.Decisions_Ending) bool {
-		return slices.ContainsFunc(prepared, func(name string) bool { return strings.HasPrefix(name, ending.Run+"/") })
+// confirmVersions returns nil if a majority has exactly the versions of a reply. An unread version confirms no
+// content, and content confirms no unread version, which would cost the area its plan.
+func (a Area) confirmVersions(ctx context.Context, inquiry *pb.Inquiry, reply *pb.Decisions) error {
+	again := &pb.Inquiry{InstalledVersion: inquiry.InstalledVersion, Archived: pb.Inquiry_ARCHIVED_SKIP_UNREADABLE}
+	unread := slices.ContainsFunc(reply.Versions, (*pb.Version).GetUnread)
+	if reply.Versions[0].Unread {
+		if inquiry.Archived == pb.Inquiry_ARCHIVED_UNSPECIFIED {
+			return errors.New("a replica has passed over it unasked")
+		}
+		again.Archived = pb.Inquiry_ARCHIVED_SKIP_ALL
+	} else if unread { // There is no time for the others to fail at the same file, if it hangs.
+		return errArchivesDiffer
 	}
-	if a.Poll == nil || !slices.ContainsFunc(endings, dropsPlan) {
-		return endings
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err := a.Poll(ctx, again, func(other *pb.Decisions) bool {
+		agrees := bearsOut(other, reply)
+		if !agrees && (unread || slices.ContainsFunc(other.Versions, (*pb.Version).GetUnread)) {
+			unread = true
+			time.AfterFunc(doubtfulPatience, cancel) // The replica that would settle it may be paused.
+		}
+		return agrees
+	})
+	if err != nil && a.Unconfirmed != nil {
+		a.Unconfirmed()
+	}
+	if err != nil && unread {
+		return fmt.Errorf("%w: %w", errArchivesDiffer, err)
+	}
+	return err
+}
+
+// confirmEndings returns the runs among some endings that have a prepared plan, if a majority confirms that
+// none of these can commit any more.
+func (a Area) confirmEndings(ctx context.Context, endings []*pb.Decisions_Ending, installed uint64, prepared []string) (runs []string) {
+	for _, ending := range endings {
+		if slices.ContainsFunc(prepared, func(name string) bool { return strings.HasPrefix(name, ending.Run+"/") }) {
+			runs = append(runs, ending.Run)
+		}
+	}
+	if a.Poll == nil || len(runs) == 0 {
+		return runs
 	}
 	agrees := func(other *pb.Decisions) bool {
-		isOpen := func(ending *pb.Decisions_Ending) bool {
-			return dropsPlan(ending) && slices.Contains(other.OpenRuns, ending.Run)
-		}
-		return other.LatestVersion <= installed && !slices.ContainsFunc(endings, isOpen)
+		return other.LatestVersion <= installed && !slices.ContainsFunc(runs, func(run string) bool { return slices.Contains(other.OpenRuns, run) })
 	}
-	ctx, cancel := context.WithTimeout(ctx, endingPatience)
+	ctx, cancel := context.WithTimeout(ctx, doubtfulPatience)
 	defer cancel()
-	if a.Poll(ctx, &pb.Inquiry{InstalledVersion: installed, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL}, agrees) == nil {
-		return endings
+	if a.Poll(ctx, &pb.Inquiry{InstalledVersion: installed, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL}, agrees) != nil {
+		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(endings), dropsPlan)
+	return runs
 }
 
 // isSafeToApply reports whether the area has voted for a version, or already has one of its number.
@@ -82,14 +119,14 @@ func (a Area) isSafeToApply(ctx context.Context, version *pb.Version) (bool, err
 	var installed uint64
 	err := store.Read(ctx, a.Store, store.One(preparedKey(version.Key), &plan), store.Count(installedKey, &installed))
 	voted := byVote(version) && !version.Absent && !version.Unread && sameContent(plan.GetHolding().GetVersion(), version)
+	// A vote does not show that the run committed, but the secret does: no follower has it before.
+	voted = voted && (plan.GetHolding().GetSeal() == nil || proto.Equal(plan.Holding.Seal, SealOf(version.Secret)))
 	return version.Number <= installed || voted && version.Number == version.Key.BaseVersion+1, err
 }
 
 // bearsOut reports whether a later reply has all the versions of an earlier one.
 func bearsOut(later, earlier *pb.Decisions) bool {
-	same := func(a, b *pb.Version) bool {
-		return a.Number == b.Number && (a.Unread || b.Unread || a.Void == b.Void && a.Absent == b.Absent && a.Repeats == b.Repeats && sameContent(a, b))
-	}
+	same := func(a, b *pb.Version) bool { return proto.Equal(a, b) }
 	count := len(earlier.Versions)
 	return len(later.Versions) >= count && slices.EqualFunc(later.Versions[:count], earlier.Versions, same)
 }

@@ -58,7 +58,10 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	loop, uplink := machine.NewLoop(ctx), ls.coordinator.newUplink()
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
 		Name: ls.node.Area, Host: loop,
-		Area: publish.Area{Store: archive.Behind(term, ls.node), Inquire: ls.coordinator.inquire, Poll: ls.coordinator.poll, Doubt: ls.doubt},
+		Area: publish.Area{
+			Store: archive.Behind(term, ls.node), Doubt: ls.doubt,
+			Inquire: ls.coordinator.inquire, Poll: ls.coordinator.poll, Unconfirmed: ls.coordinator.noteUnconfirmed,
+		},
 		Send: func(report *pb.Report) { uplink.send(ls.explained(report)) }, Random: rand.Uint64, Log: ls.log,
 	})
 	if err != nil {

@@ -38,6 +38,22 @@ func (g *coordinatorGroup) probe(ctx context.Context, own *replica.Replica) {
 	probing.Wait()
 }
 
+// majorityWantedFor is long enough for the leadership to pass through every replica of a gateway.
+const majorityWantedFor = time.Minute
+
+// noteUnconfirmed is publish.Area's Unconfirmed.
+func (g *coordinatorGroup) noteUnconfirmed() { g.unconfirmedAt.Store(new(time.Now())) }
+
+// distance is this replica's from the coordinator, by some routes. One is enough to take part in runs, but not to catch
+// up with versions for which the area has not voted. A leader that is stuck so must give way to a better placed replica.
+func (g *coordinatorGroup) distance(routes []placement.Route) placement.Distance {
+	open := slices.DeleteFunc(slices.Clone(routes), func(route placement.Route) bool { return route.Distance.IsCut() })
+	if at := g.unconfirmedAt.Load(); at != nil && time.Since(*at) < majorityWantedFor && len(open) < g.majority() {
+		return placement.Cut
+	}
+	return placement.ToCoordinator(routes)
+}
+
 // routes has one for each replica of the coordinator, in their order.
 func (g *coordinatorGroup) routes() []placement.Route {
 	routes := make([]placement.Route, len(g.replicas))

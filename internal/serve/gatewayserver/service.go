@@ -85,7 +85,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 	}
 	s.room = s.newRoom(log)
 	r.LocateBy(func(own *placement.Position) {
-		own.Coordinator = placement.ToCoordinator(coordinator.routes())
+		own.Coordinator = coordinator.distance(coordinator.routes())
 		own.Workers = placement.ToWorkers(workerLinks.Distances())
 	})
 	return s

@@ -42,6 +42,8 @@ type coordinatorGroup struct {
 	log         *slog.Logger
 	// mismatches has an error for each replica that turns this gateway away for its protocol.
 	mismatches sync.Map
+	// unconfirmedAt is when this replica, as the leader, last failed to catch up for want of a majority.
+	unconfirmedAt atomic.Pointer[time.Time]
 }
 
 func dialCoordinator(node *config.Node, standing func(link string) placement.Standing, log *slog.Logger) *coordinatorGroup {
@@ -76,10 +78,15 @@ func (g *coordinatorGroup) inquire(ctx context.Context, inquiry *pb.Inquiry) (*p
 
 // poll is publish.Area's Poll.
 func (g *coordinatorGroup) poll(ctx context.Context, inquiry *pb.Inquiry, agrees func(*pb.Decisions) bool) error {
-	if decisions, errs := g.gather(ctx, inquiry, len(g.replicas)/2+1, agrees); decisions == nil {
+	if decisions, errs := g.gather(ctx, inquiry, g.majority(), agrees); decisions == nil {
 		return fmt.Errorf("no majority of the coordinator's replicas confirms it: %.2000v", errors.Join(errs...))
 	}
 	return nil
+}
+
+// majority follows the coordination service's card, since a restore may have left the group with fewer replicas.
+func (g *coordinatorGroup) majority() int {
+	return min(len(g.replicas), len(g.node.CoordinatorAPIs()))/2 + 1
 }
 
 // gather returns an answer as soon as so many replicas have given one that is wanted, or else why the others have not.

@@ -5,11 +5,17 @@ import (
 	"errors"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
+	"tieline/internal/platform/config"
+	"tieline/internal/protocol/placement"
 	"tieline/internal/protocol/publish"
 )
 
@@ -39,7 +45,7 @@ func TestASmallMessageThatWouldSwellInMemoryIsNotDecoded(t *testing.T) {
 
 // groupOf returns a coordinator with a replica for each reply. One whose reply is nil is down.
 func groupOf(t *testing.T, replies []*pb.Decisions) *coordinatorGroup {
-	group := &coordinatorGroup{}
+	var replicas []api.BorderServiceClient
 	for _, reply := range replies {
 		_, handler := api.NewBorderServiceHandler(replying{decisions: reply})
 		server := httptest.NewServer(handler)
@@ -47,8 +53,14 @@ func groupOf(t *testing.T, replies []*pb.Decisions) *coordinatorGroup {
 		if reply == nil {
 			server.Close()
 		}
-		group.replicas = append(group.replicas, newBorderClient(server.Client(), server.URL))
+		replicas = append(replicas, newBorderClient(server.Client(), server.URL))
 	}
+	return groupWith(replicas)
+}
+
+func groupWith(replicas []api.BorderServiceClient) *coordinatorGroup {
+	group := &coordinatorGroup{replicas: replicas, node: &config.Node{}}
+	group.node.Coordinator = make([]string, len(replicas))
 	return group
 }
 
@@ -105,5 +117,148 @@ func TestOneReplicasWordDropsNoPreparedPlan(t *testing.T) {
 		if err = errors.Join(err, applied, recalled); err != nil || len(held.Prepared) != c.kept {
 			t.Errorf("%s: the area holds %v (%v)", name, held, err)
 		}
+	}
+}
+
+// prepare has an area vote for a version 1 of run r, which it returns.
+func prepare(t *testing.T, area publish.Area) *pb.Version {
+	version := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "r"}, Flows: []*pb.Flow{{Tie: "t", Mw: []float64{5}}}, Secret: &pb.Token{Low: 7}}
+	order := &pb.Prepare{Key: version.Key, Flows: version.Flows, Seal: publish.SealOf(version.Secret)}
+	_, err := area.Store.Write(t.Context(), publish.Join("r"))
+	if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, order, []byte("plan"))); err != nil {
+		t.Fatal(err)
+	}
+	return version
+}
+
+// hearingFirst returns an area to which the first replica always replies first.
+func hearingFirst(group *coordinatorGroup) publish.Area {
+	return publish.Area{Store: storetest.Memory{}, Inquire: group.replicas[0].Inquire, Poll: group.poll, Unconfirmed: group.noteUnconfirmed}
+}
+
+func upTo(versions ...*pb.Version) *pb.Decisions {
+	return &pb.Decisions{LatestVersion: uint64(len(versions)), Versions: versions}
+}
+
+func TestOneReplicaCannotPassOffAVotedVersionAsArchived(t *testing.T) {
+	committed := upTo(prepare(t, publish.Area{Store: storetest.Memory{}}))
+	group := groupOf(t, []*pb.Decisions{upTo(&pb.Version{Number: 1, Unread: true}), committed, committed})
+	area := hearingFirst(group)
+	prepare(t, area)
+	_, _ = area.Latest(t.Context())
+	area.Inquire = group.replicas[1].Inquire
+	if _, plan, err := area.Plan(t.Context(), 1); string(plan) != "plan" {
+		t.Errorf("the plan is lost: %v", err)
+	}
+}
+
+func TestOneReplicaCannotCommitAVotedVersionWithoutItsSecret(t *testing.T) {
+	area := publish.Area{Store: storetest.Memory{}}
+	version := prepare(t, area)
+	guess := proto.CloneOf(version)
+	guess.Secret = nil
+	for i, news := range []*pb.Version{guess, version} {
+		if installed, err := area.ApplyNews(t.Context(), upTo(news)); installed != uint64(i) || err != nil {
+			t.Errorf("%d versions are installed with the secret %v (%v)", installed, news.Secret, err)
+		}
+	}
+}
+
+// archiving is a replica whose first version is in the archive. Without that version, the archive is out of its reach.
+type archiving struct {
+	api.BorderServiceClient
+	first *pb.Version
+}
+
+func (r archiving) Inquire(_ context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	versions := []*pb.Version{r.first, {Number: 2, Absent: true}}
+	if r.first == nil || inquiry.Archived == pb.Inquiry_ARCHIVED_SKIP_ALL {
+		versions[0] = &pb.Version{Number: 1, Unread: true, Absent: true}
+	}
+	return &pb.Decisions{LatestVersion: 2, Versions: versions[inquiry.InstalledVersion:]}, nil
+}
+
+// paused is a replica that never replies.
+type paused struct{ api.BorderServiceClient }
+
+func (paused) Inquire(ctx context.Context, _ *pb.Inquiry) (*pb.Decisions, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAnArchivedVersionIsInstalledAsAMajorityHasItOrElseUnread(t *testing.T) {
+	having := func(mw float64) archiving {
+		return archiving{first: &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "r"}, Flows: []*pb.Flow{{Tie: "t", Mw: []float64{mw}}}}}
+	}
+	const unread = -1
+	for name, c := range map[string]struct {
+		replicas []api.BorderServiceClient
+		// mw is what the area then has in its own store. It is 0 if it has not caught up.
+		mw float64
+	}{
+		"true":                     {[]api.BorderServiceClient{having(5), paused{}, having(5)}, 5},
+		"forged":                   {[]api.BorderServiceClient{having(777), having(5), having(5)}, 0},
+		"forged, with no archives": {[]api.BorderServiceClient{having(777), archiving{}, archiving{}}, unread},
+		"one archive works":        {[]api.BorderServiceClient{having(5), archiving{}, paused{}}, unread},
+		"the first archive fails":  {[]api.BorderServiceClient{archiving{}, having(5), paused{}}, unread},
+	} {
+		area := hearingFirst(groupWith(c.replicas))
+		mw := 0.0
+		if _, err := area.Latest(t.Context()); err == nil {
+			area.Inquire = having(unread).Inquire
+			schedule, _ := area.Schedule(t.Context(), 1)
+			mw = schedule.Flows[0].Mw[0]
+		}
+		if mw != c.mw {
+			t.Errorf("%s: the area has %v", name, mw)
+		}
+	}
+}
+
+// beforeWrites is a store in which something else happens first.
+type beforeWrites struct {
+	store.Store
+	meanwhile func()
+}
+
+func (s beforeWrites) Write(ctx context.Context, change store.Change) (bool, error) {
+	s.meanwhile()
+	return s.Store.Write(ctx, change)
+}
+
+func TestOneReplicasWordDropsNoPlanThatIsPreparedMeanwhile(t *testing.T) {
+	open := &pb.Decisions{OpenRuns: []string{"r"}}
+	for _, runs := range [][]*pb.Decisions_Ending{{{Run: "r"}}, {{Run: "other"}, {Run: "r"}}} {
+		area := hearingFirst(groupOf(t, []*pb.Decisions{open, open, open}))
+		_, _ = area.Store.Write(t.Context(), publish.Join("r"))
+		_, _ = area.Store.Write(t.Context(), publish.Join("other"))
+		slow := area
+		slow.Store = beforeWrites{area.Store, sync.OnceFunc(func() { prepare(t, area) })}
+		_, err := slow.ApplyNews(t.Context(), &pb.Decisions{Endings: runs})
+		if held, _ := area.Recall(t.Context(), 0); err != nil || len(held.Prepared) != 1 {
+			t.Errorf("after the news of %v the area holds %v (%v)", runs, held, err)
+		}
+	}
+}
+
+func TestAMajorityIsOfTheReplicasThatTheCoordinatorNowHas(t *testing.T) {
+	recovered := upTo(&pb.Version{Number: 1, Void: true}, &pb.Version{Number: 2, Absent: true})
+	for size, replies := range map[int][]*pb.Decisions{1: {recovered, nil, nil}, 3: {recovered, nil, recovered, nil, nil}} {
+		group := groupOf(t, replies)
+		group.node.Coordinator = make([]string, size)
+		if latest, err := hearingFirst(group).Latest(t.Context()); latest != 2 {
+			t.Errorf("restored with %d of its %d replicas: %v", size, len(replies), err)
+		}
+	}
+}
+
+func TestALeaderThatReachesTooFewReplicasToCatchUpGivesWay(t *testing.T) {
+	group := groupOf(t, []*pb.Decisions{upTo(&pb.Version{Number: 1, Absent: true}), nil, nil})
+	one, two := []placement.Route{{}, {Distance: placement.Cut}, {Distance: placement.Cut}}, []placement.Route{{}, {}, {Distance: placement.Cut}}
+	if group.distance(one).IsCut() {
+		t.Error("one relay is not enough for a leader that has nothing to catch up with")
+	}
+	if _, err := hearingFirst(group).Latest(t.Context()); err == nil || !group.distance(one).IsCut() || group.distance(two).IsCut() {
+		t.Errorf("after %v, it is %v away by one route and %v by two", err, group.distance(one), group.distance(two))
 	}
 }
