@@ -15,3 +15,7 @@ login so that the user can try again. Both pages share this code.
 **Cost.** None.
 
 **A second reader** read the change and its neighbouring cases, ran its tests, and found nothing.
+
+**A third reader** found that a replica which does not accept the holder's certificate, as with a wrong clock, answered
+401 and left the login stored. The page took that for a log-out, while the other replicas still honoured the link. Such a
+replica now ends the login (`TestALogOutEndsALoginEvenAtAReplicaThatDoubtsItsCertificate`).

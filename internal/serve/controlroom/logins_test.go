@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -220,4 +222,17 @@ func TestTheCopiesOfARequestMakeOneLoginAndUndoNoLogout(t *testing.T) {
 		t.Fatal(err)
 	}
 	g.expect(send(), recheckInterval, errNoLogin)
+}
+
+// One replica may have a wrong clock, or may not yet have the holder's new authority. The page takes its 401 for the end.
+func TestALogOutEndsALoginEvenAtAReplicaThatDoubtsItsCertificate(t *testing.T) {
+	g := newGroup(t)
+	login, p := g.logIn(dispatcher, time.Hour), &page{logins: g.one}
+	g.one.verify = func([]*x509.Certificate) (identity.Identity, error) {
+		return identity.Identity{}, errors.New("not yet valid")
+	}
+	request := httptest.NewRequest(http.MethodDelete, "/login", nil)
+	request.Header.Set("Authorization", "Bearer "+login)
+	p.guarded(p.logOut).ServeHTTP(httptest.NewRecorder(), request)
+	g.expect(login, 0, errNoLogin)
 }

@@ -91,7 +91,7 @@ func loginOf(r *http.Request) string {
 func (p *page) guarded(serve func(http.ResponseWriter, *http.Request, session) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s, err := p.logins.check(r.Context(), connlimit.Source(r.RemoteAddr), loginOf(r))
-		if err == nil {
+		if err == nil || r.Method == http.MethodDelete && errors.Is(err, errUnverified) { // A log-out must leave nothing valid.
 			err = serve(w, r, s)
 		}
 		if err == nil {

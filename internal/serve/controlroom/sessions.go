@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"maps"
 	"time"
 
@@ -102,6 +103,9 @@ func (l *logins) read(ctx context.Context, key string, last *records.Login) (rec
 	return record, nil
 }
 
+// errUnverified is for a login that is stored, but whose certificate this replica does not accept. Another replica may.
+var errUnverified = fmt.Errorf("%w", errNoLogin)
+
 // holder verifies the certificate behind a login as a handshake would now.
 func (l *logins) holder(record *records.Login) (identity.Identity, error) {
 	chain, err := x509.ParseCertificates(bytes.Join(record.GetCertificatesDer(), nil))
@@ -110,7 +114,7 @@ func (l *logins) holder(record *records.Login) (identity.Identity, error) {
 	}
 	holder, err := l.verify(chain)
 	if err != nil {
-		return identity.Identity{}, errNoLogin
+		return identity.Identity{}, errUnverified
 	}
 	return holder, nil
 }
