@@ -20,3 +20,6 @@ effect, at the coordinator or a gateway, ends the term and not the process, and 
 
 **A second reader** read the other places where a partner's text is stored or shown, and found nothing. Catching panics
 had made the simulator blind to those in a gateway's effects, so it now fails when a gateway logs one.
+
+**A third reader** called a running coordinator with thirteen odd names in each of an area's roles, and with paths and
+headers that are not UTF-8. Its health report, overview and status stayed readable, and the next run committed.

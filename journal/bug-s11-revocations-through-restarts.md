@@ -21,3 +21,7 @@ only at replicas that have been upgraded.
 
 **A second reader** read the change and ran the review's script again, and found nothing. The test of later cards now
 uses a shared helper, and is as strict as before.
+
+**A third reader** gave a gateway a new trust file after the later card, and then restarted it with an older card in one
+replica's folder, a wrongly signed one in the second, and a torn one and an empty disk at the third. Each knew the revocation
+once it was ready.

@@ -18,3 +18,6 @@ connection cannot hold up the area's others. The buffers that hold a message can
 
 **A second reader** read the change, ran its tests, and found nothing. The largest order at full size is under 100 kB,
 and an answer is smaller, so honest messages come nowhere near the budget.
+
+**A third reader** left messages of 16 MB unfinished on 28 streams of one area to a running coordinator. The heap of the
+process, which included the senders, grew by 79 MB, and a run with that area still committed.

@@ -18,3 +18,5 @@ a gateway.
 there was `permission_denied`. The gateway's log gives the reason.
 
 **A second reader** read the change and its neighbouring cases, ran its tests, and found nothing.
+
+**A third reader** saw a running coordinator turn an area's workers away at the handshake, and found nothing.

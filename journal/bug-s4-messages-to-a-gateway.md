@@ -65,3 +65,6 @@ The moved test of the codec is as strict as before.
 
 One replica is still believed in what leaves nothing behind: which version is the latest, if the area has to ask, and
 the flows of a version that was installed unread.
+
+A fault run of the partial partitions kept every promise before these changes. After them, a restored gateway caught up
+with a coordinator of 5489f1a of which one replica was paused, and the next run committed.
