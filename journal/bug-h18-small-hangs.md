@@ -10,3 +10,5 @@
 | A panic while answering a page ended the process, because its batch has a goroutine of its own. | That call fails, as it would under `net/http`. | `TestAHandlerThatPanicsFailsOnlyItsOwnCall` |
 
 The spin itself was not seen: on the test's small area, the built-in solver answered a NaN weight as if it had solved the task. None of the fixes has a cost.
+
+**A second reader** gave the built-in solver 84 tasks with infinite, huge or tiny numbers, on the test's small area. Each was answered or failed within 15 s.

@@ -1,6 +1,6 @@
 # H3: one hung disk stopped a group
 
-**State:** partly fixed. The group always goes on, but a replica that waits for a page of its database cannot refuse a call.
+**State:** partly fixed. The group always goes on, but a replica that waits for a page of its database cannot refuse a call, and the memory of a follower whose database hangs grows.
 
 **How it showed.** With the disk of a leader hung, every run was refused (a, b) or no slot opened (c), while `status` exited 0.
 A read waited for as long as the disk did (d).
@@ -36,3 +36,6 @@ a process of its own. Also, a replica whose database alone hangs still logs new 
 
 **A second reader** froze the file system under a replica with `fsfreeze`, which unlike the review's scripts holds a thread so that nothing can end it. That broke
 the restart of a hung replica: see [H4](bug-h4-one-bad-disk-at-a-restart.md). The reader also wrote the test above.
+
+**A third reader** reproduced that growth, as the expected failure `TestAFollowerWhoseDatabaseHangsKeepsNoBacklogInMemory`. No fix was attempted. It would have the follower take
+no more entries, and so would also cost the group that follower's log.

@@ -29,4 +29,8 @@ shutting out those who copy its present one, so a write that hangs there holds n
 
 `TestRestartedMembersCopyFromOneWhoseDiskHangsWithoutItsRestart`, `TestRestartedMembersGoOnWithoutOneThatCannotEvenRead` and
 `TestAColdGroupComesBackThoughOneDiskHangsInItsFirstInspection` fail without this. It costs one more pass over the files at each start, and two more private fields
-of etcd. A disk that gives nothing for 30 s now counts as one of the group's bad disks. A hang that begins after that pass, on a page which has since left the memory, is still waited for.
+of etcd. A disk that gives nothing for 30 s now counts as one of the group's bad disks.
+
+**A third reader** made a read hang only after that pass, in the inspection itself, and the group stayed down. The timed pass is now repeated every 30 s while
+an inspection lasts, so it meets the same hang, and the replica reports itself as blank about a minute after that began.
+`TestAColdGroupComesBackThoughOneDiskHangsOnlyAfterItsFilesWereReadThrough` fails without this. It costs one more pass for each 30 s of an inspection.

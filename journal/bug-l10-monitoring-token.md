@@ -17,3 +17,6 @@
 An enrolment under another name replaced a replica's key and certificate, and now exits 2, so a replica's folder can no longer
 be reused for another node while it has its `node.json`. A renewal replaced a `node.json` that was a link, and a `monitor.token`
 that was a link to a missing file. It now writes `node.json` only if a setting changes.
+
+**A third reader** enrolled and renewed a replica, a worker, a person and a party's own folder, and enrolled the first three again after their party was founded anew, all with the runbook's
+commands. Nothing was refused.

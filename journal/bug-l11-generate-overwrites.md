@@ -19,3 +19,6 @@ or `loaded.json` in its folder (`test_a_new_cluster_overwrites_nothing`). Adding
 names, keys included (`test_adding_an_area_deletes_only_what_an_interrupted_attempt_left`). Both now exit 2, so what an earlier
 build left when it was interrupted there must be deleted by hand. A file that an option names, and `schedule.json` and the areas'
 plans in a folder that `--out` names, are still replaced, since that is what was asked for.
+
+**A third reader** gave `--out` one folder five times, while an area left and returned, and ran `up` again on a stopped cluster. The folder always had exactly the
+version's plans, and nothing was refused.

@@ -17,3 +17,8 @@ time, or that has neither a beginning nor an end, does not.
 was refused until it was ended. The command now asks the coordinator for the grid, and exits 2
 (`test_a_study_without_times_takes_no_dated_outage_before_version_1`). It asks only if the area's file has no `start`. An outage
 by time must not depend on the coordinator, so without an answer in 5 s, or without a grid, it is still recorded.
+
+**A third reader** followed such an outage further. It breaks no promise: a gateway that is cut off cannot know that the study has no times, and no
+version ignores the outage, because each run is refused with status 2 and the unit's name until it is ended. But after version 1 one that lay ahead and had an end could
+not be ended, since `--over` asked for its `--from` and then rejected the date. `--over --from` now takes it
+(`test_a_dated_outage_that_a_study_without_times_has_taken_can_be_ended`, which fails without the change).

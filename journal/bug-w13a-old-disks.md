@@ -1,6 +1,6 @@
 # W13a: an old version was served from a disk that was damaged after its inspection, or old
 
-**State:** fixed.
+**State:** partly fixed. On an old disk, a coordinator of one still names an old version in a refusal, and says that there is none if the disk is from before its first start.
 
 **How it showed.** A bit of the key `latest` flipped while its replica waited to rejoin. The replica then answered that there was no version.
 
@@ -34,3 +34,7 @@ took a change, and refused a run with exit status 3. Each named the latest versi
 
 **What remains.** A refusal always names the version that its coordinator has, because it must be readable while every area is away. A coordinator that is rolled back to
 a copy from before its very first start cannot be told from one that was founded anew.
+
+**A third reader** reproduced both, as the expected failures `TestARefusalOnAnOldDiskDoesNotNameAnOldVersionAsTheLatest` and
+`TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart`. No fix was attempted. The first needs a way for a refusal to say that it does not know
+the version. The second needs a new coordinator to wait for an area too, before it says that it has no version.

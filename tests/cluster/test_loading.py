@@ -5,16 +5,18 @@ import shutil
 from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 from random import Random
 from typing import Any
 
 import pytest
 from tieline.cli import exits
-from tieline.client import BadRequestError, Coordinator, Gateway
+from tieline.client import BadRequestError, Coordinator, Gateway, outages
 from tieline.common import changed
 from tieline.generate import Networks, Settings, generate
 from tieline.operations.cluster import Cluster, founding, layout, lifecycle, loading
+from tieline.v1.coordinator_pb2 import Schedule
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
 
@@ -208,6 +210,23 @@ def test_a_study_without_times_takes_no_dated_outage_before_version_1(tmp_path: 
         rig(*dated).assert_bad_input("no start time")
         rig(*dated, "--until", "2100-01-02T00:00Z").assert_bad_input("no start time")
         assert rig("outage", "--area", NORTH, "--json").json()["outages"] == {}
+
+
+def test_a_dated_outage_that_a_study_without_times_has_taken_can_be_ended(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        rig.run().json()
+        unit = min(json.loads((rig.study / AREA).read_bytes())["thermal_generators"])
+        # A gateway of one that has restarted alone knows no latest version, and so takes any date.
+        monkeypatch.setattr(outages, "_latest", lambda *_: Schedule())
+        booked = outages.Change(datetime(2100, 1, 1, tzinfo=UTC), datetime(2100, 1, 2, tzinfo=UTC))
+        with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as gateway:
+            outages.change_unit(gateway, unit, booked, None)
+        rig.run().assert_bad_input(unit, "has a time")
+        ended = rig("outage", unit, "--area", NORTH, "--over", "--from", "2100-01-01T00:00Z")
+        assert ended.status == 0, ended.stderr
+        rig.run().json()
 
 
 def test_over_spares_a_distant_closure_in_an_area_without_ties(tmp_path: Path) -> None:

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
@@ -36,6 +38,22 @@ func (r *Replica) restartIfDiskAnswers() {
 func (r *Replica) isUnreadable() bool {
 	_, waited := r.delays.waiting(disk.ReadingFiles)
 	return waited >= r.settings.lostAfter && (r.etcd.Load() == nil || r.retired.Load())
+}
+
+// inspectTimed reads the files through before an inspection, and again while that lasts. The inspection's own reads cannot
+// be timed, but whatever keeps one of them waiting does the same to the next pass.
+func (r *Replica) inspectTimed(dir *disk.Dir) (disk.Image, error) {
+	dir.ReadThrough(r.delays.begin)
+	ctx, cancel := context.WithCancel(context.Background())
+	var passes sync.WaitGroup
+	defer passes.Wait()
+	defer cancel()
+	passes.Go(func() {
+		for sleep(ctx, r.settings.lostAfter) {
+			dir.ReadThrough(r.delays.begin)
+		}
+	})
+	return dir.Inspect()
 }
 
 // reportLost has a life of its own, since a waiting member's report stays the same for a life, and the disk may come back.

@@ -15,8 +15,12 @@ import (
 // hangReads puts a pipe in the place of a member's log. To open it is to wait, until it is released.
 func hangReads(t *testing.T, m *member) (release func()) {
 	logs, _ := filepath.Glob(filepath.Join(m.DataDir, "member/wal/*.wal"))
-	pipe := logs[0]
-	must(t, os.Rename(pipe, pipe+".tmp"))
+	return hangReadsOf(t, logs[0])
+}
+
+func hangReadsOf(t *testing.T, pipe string) (release func()) {
+	aside := filepath.Join(t.TempDir(), "aside")
+	must(t, os.Rename(pipe, aside))
 	must(t, syscall.Mkfifo(pipe, 0o600))
 	var released atomic.Bool
 	return func() {
@@ -24,7 +28,7 @@ func hangReads(t *testing.T, m *member) (release func()) {
 			return
 		}
 		writer, err := os.OpenFile(pipe, os.O_RDWR, 0)
-		must(t, errors.Join(err, os.Rename(pipe+".tmp", pipe), writer.Close()))
+		must(t, errors.Join(err, os.Rename(aside, pipe), writer.Close()))
 	}
 }
 
@@ -35,6 +39,21 @@ func TestAColdGroupComesBackThoughOneDiskHangsInItsFirstInspection(t *testing.T)
 	release := hangReads(t, g.members[0])
 	defer release()
 	g.start(g.members...)
+	g.expect("version", "1", g.members[1:]...)
+	g.awaitHung(g.members[0])
+	release()
+	g.expect("version", "1", g.members[0])
+}
+
+func TestAColdGroupComesBackThoughOneDiskHangsOnlyAfterItsFilesWereReadThrough(t *testing.T) {
+	g := startGroup(t, 3, replica.LostAfter(2*time.Second))
+	g.put("version", "1")
+	g.crash(g.members...)
+	database := filepath.Join(g.members[0].DataDir, "member/snap/db")
+	release := hangReadsOf(t, database)
+	defer release()
+	g.start(g.members...)
+	must(t, os.WriteFile(database, nil, 0)) // which lets the first reader through
 	g.expect("version", "1", g.members[1:]...)
 	g.awaitHung(g.members[0])
 	release()

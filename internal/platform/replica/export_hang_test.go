@@ -54,3 +54,10 @@ func (r *Replica) WhileUnused(call func() error) error {
 		return call()
 	})
 }
+
+// Unapplied counts the committed entries that wait in memory.
+func (r *Replica) Unapplied() uint64 {
+	server := r.etcd.Load().server
+	applied := server.AppliedIndex()
+	return server.CommittedIndex() - applied
+}

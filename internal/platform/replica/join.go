@@ -109,8 +109,7 @@ func (r *Replica) inspectDisk() error {
 	if err != nil {
 		return err
 	}
-	dir.ReadThrough(r.delays.begin)
-	image, err := dir.Inspect()
+	image, err := r.inspectTimed(dir)
 	if errors.Is(err, disk.ErrUnusable) {
 		r.log.Warn("this replica needs the group's state", "cause", err)
 	} else if err != nil {
@@ -136,8 +135,7 @@ func (r *Replica) inspectAgain() {
 	if r.held.Load().Database == "" || time.Since(r.inspected) < r.settings.upkeepInterval {
 		return
 	}
-	r.dir.ReadThrough(r.delays.begin)
-	if _, err := r.dir.Inspect(); errors.Is(err, disk.ErrUnusable) {
+	if _, err := r.inspectTimed(r.dir); errors.Is(err, disk.ErrUnusable) {
 		r.fail(err)
 	}
 	r.inspected = time.Now()

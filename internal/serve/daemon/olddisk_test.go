@@ -5,6 +5,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
@@ -120,4 +123,36 @@ func TestALoneCoordinatorOnAnOldDiskDoesNotListItsPastAsThePresent(t *testing.T)
 		})
 	}
 	asking.Wait()
+}
+
+func TestARefusalOnAnOldDiskDoesNotNameAnOldVersionAsTheLatest(t *testing.T) {
+	c := startLoneGroups(t, "")
+	c.halt("north")
+	c.halt("south")
+	c.rollBack("")
+	run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "third", Deadline: durationpb.New(time.Second)}))
+	if run.LatestVersion == 1 {
+		t.Skip("known issue W13a: a refusal at a coordinator of one on an old disk names that disk's version as the one that was kept")
+	}
+	t.Fatalf("known issue W13a is gone: %v", run)
+}
+
+func TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart(t *testing.T) {
+	t.Parallel()
+	grid, c := toy.Grid("north", "south"), loneGroups{members: map[string]replicatest.Member{}, copied: t.TempDir()}
+	c.cluster = serveCluster(t, coordinator.ADMM, 1, grid.Areas, func(m replicatest.Member) {
+		if c.members[m.Area] = m; m.Area == "" {
+			must(0, os.CopyFS(c.copied, os.DirFS(m.DataDir)))(t)
+		}
+	})
+	c.load(grid)
+	if run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes})); run.Version != 1 {
+		t.Fatal(run)
+	}
+	c.rollBack("")
+	seen, err := call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{})
+	if err == nil && seen.Schedule.GetVersion() == 0 {
+		t.Skip("known issue W13a: a coordinator of one on a disk from before its first start says that there is no version")
+	}
+	t.Fatalf("known issue W13a is gone: it gives %v and %v", seen, err)
 }

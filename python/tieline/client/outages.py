@@ -174,7 +174,8 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
         if unit not in units and not change.over:
             raise BadRequestError(f"{unit}: is not a thermal unit{suggestion(unit, units)}")
         has_time = isinstance(change.since, datetime) or isinstance(change.until, datetime)
-        is_checked = latest.version or not change.over  # An earlier mistake can still be ended.
+        # A date that was taken while nobody could check it must be named to be ended.
+        is_checked = not change.over or (latest.version and change.until is not None)
         if has_time and is_checked and not file.get("start") and lacks_times():
             raise BadRequestError("--from, --until: must be periods: the study has no start time")
         _change_in_file(file, unit, change, periods)
