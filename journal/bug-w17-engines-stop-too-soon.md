@@ -33,3 +33,7 @@ an area is stuck changed almost nothing; without the floor, the same prices pass
 lost three of about 50 random studies whose loss came from whole units.
 
 On 100 further variants, which had no part in the tuning, 25 schedules were more than 0.5% too dear before this change, by up to 17%, and one run was refused. After it four were, by up to 1.6%, and five were refused.
+
+**Pricing again caused a new bug.** The worked example with three own solvers never converged. One engine's whole unit fixed its flow, and under the stiff
+weights a fifth of a MW looked like a price that was 80 too low. The test of each strained period's prices now lapses after 16 slow calls, and the ordinary
+stopping test remains. `tests/adapter/test_three_ways.py::test_a_day_of_runs` fails without that.

@@ -70,8 +70,13 @@ func (m *market) leastWeight(t int) float64 {
 }
 
 // strainedPricesAgree tests the dual residual in each of those periods. Stiff weights keep an area at its target whatever
-// its own price is, and a mean over all periods would hide that.
-func (m *market) strainedPricesAgree(chosen func(*area) bool) bool {
+// its own price is, and a mean over all periods would hide that. But an area whose whole units fix its flow has no
+// one price, and under such weights a fraction of a MW looks like a wide difference for ever. So the test lapses after many calls.
+func strainedPricesAgree(b *branch, chosen func(*area) bool) bool {
+	m := b.Market
+	if b.run.SlowCalls.Count >= m.settings.SlowAreas.StrainedCalls {
+		return true
+	}
 	tolerance := m.settings.Price.MostLeniency * m.settings.IntegerOnly.DualTolerance
 	return !m.anywhere(func(a *area, t int) bool {
 		if m.leastWeight(t) == 0 || a.Ties == 0 || !chosen(a) {

@@ -269,6 +269,8 @@ type SlowAreaSettings struct {
 	// The weights then stay above StrainShare of the slope that it showed.
 	RefutingGap, StrainShare float64
 	MostRefutations          int
+	// StrainedCalls is for how many slow calls after that each strained period has its prices tested.
+	StrainedCalls int
 	// Although the prices have converged, it is called again while its part of the gap is over this share of
 	// the value traded, and each call has cut that part to the second share.
 	WideGap, WorthwhileShare float64
@@ -421,7 +423,7 @@ func DefaultSettings() *Settings {
 		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
-			MostDistance: 2e-3, FirstDistance: 8e-4, MostSetbacks: 4, WaitingRounds: 20, RefutingGap: 0.04, StrainShare: 0.1, MostRefutations: 2, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
+			MostDistance: 2e-3, FirstDistance: 8e-4, MostSetbacks: 4, WaitingRounds: 20, RefutingGap: 0.04, StrainShare: 0.1, MostRefutations: 2, StrainedCalls: 16, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 8, Transit: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{

@@ -117,7 +117,7 @@ func plansAreNear(b *branch) bool {
 		limit = m.settings.SlowAreas.FirstDistance * m.valueTraded()
 	}
 	return m.every(func(a *area) bool { return called(a) || a.Plan != nil }) &&
-		m.distance() <= limit && plansHaveSettled(b) && m.strainedPricesAgree(standIn) &&
+		m.distance() <= limit && plansHaveSettled(b) && strainedPricesAgree(b, standIn) &&
 		m.estimatedGap(func(a *area) bool { return a.ByRounds && !a.IntegerOnly }) <= m.settings.IntegerOnly.RoundsShare*limit
 }
 

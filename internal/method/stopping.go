@@ -77,7 +77,7 @@ func (a *area) forgoneRent() float64 {
 // worthTesting reports whether the first half holds, and an estimate suggests that the second will.
 func (p *pricing) worthTesting(b *branch) bool {
 	m, s, leniency := b.Market, b.run.Settings.Price, p.leniency(b)
-	if !plansAreNear(b) || !p.flowsMeet(b) || p.straining(b) || !m.strainedPricesAgree(called) {
+	if !plansAreNear(b) || !p.flowsMeet(b) || p.straining(b) || !strainedPricesAgree(b, called) {
 		return false
 	}
 	tolerance := s.EstimateTolerance * leniency * leniency * m.valueTraded()
