@@ -14,3 +14,6 @@ The outcomes of runs are read from the store alone. To call those versions absen
 **Cost.** `Inquiry.archived` and `Version.unread`, which say nothing of an area's model. A gateway needs the coordinator for each version that it passed over. It holds once that gateway and the coordinator have upgraded.
 
 **A second reader** read the change and reran its test, and found nothing. No new case was run.
+
+**A third reader** restored a gateway four versions behind, without its own archive, and with one of those versions damaged in the coordinator's. Day-ahead and intraday runs committed. That version was unavailable at the gateway
+until the file was mended, and then readable.

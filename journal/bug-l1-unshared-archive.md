@@ -22,3 +22,7 @@ tried, since the trial ran as root. The changed tests are as strict as before.
 A group of one is its own majority. It now refuses a folder under a mount point that `/etc/fstab` lists, and that is on its parent's device (`TestAMountPointWithoutItsFileSystemIsNoArchive`). Without that entry, and
 before the first move, the folder is just what a new archive looks like, and such a group must archive to one. The versions are then on the machine that held the store's only copy, backups include them, and `status` warns once a mount
 hides them. `TestAGroupOfOneKnowsAnEmptyMountPointThatNoTableLists` shows it. Damage to an older file shows only when it is read or backed up.
+
+**A third reader** made the archives of three groups of three processes read-only, and then put a mount that never answers over them. Runs went on through a failover, a restart of every node and a restore of each kind of
+group with `--without-archive`. `status` named both faults, and after the restores every version was readable once the mount was gone. The kernel can keep a killed replica, with its port, for as long as one of its threads waits in such a mount.
+The check of `/etc/fstab` refused a folder with a mount of its own below a listed point that had none. That is fixed: `TestAFolderWithAMountOfItsOwnNeedsNoneAboveIt`.

@@ -17,3 +17,5 @@ nothing is held back under an earlier leader. One area's word is taken, so the v
 
 **A second reader** compared every response of the API with those that are held back, and found none that shows a schedule or a commit too early. A refusal, a what-if and a metric can name the number. With real
 processes, runs committed under every mix of 5489f1a and this release. With every gateway dead, a coordinator of three that was killed and restarted gave the latest version within about a second.
+
+**A third reader** polled the coordinator during a run, killed every process as soon as it showed the new version, and restored it from a backup of before. In four trials of four, with groups of one, that version came back with its flows.

@@ -16,3 +16,5 @@ Each version now carries its *origin* to the areas: a digest of its key, its fir
 that of version 1, nothing shows that the backup is this system's, and it is refused as another group's. It has no committed version to lose.
 
 **A second reader** read the recovery and reran its tests, and found one gap in the comparison, which is under [L4](bug-l4-group-identity.md).
+
+**A third reader** gave the same key again after each of the four restores under [L13](bug-l13-void-acknowledged-version.md), and got the committed run. No uncommitted tail was made with real processes.

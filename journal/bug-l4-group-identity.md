@@ -1,6 +1,6 @@
 # L4: Nothing said which group an archive, a disk or a backup belongs to
 
-**State:** partly fixed. Another system's backup of the same party passes if this system has no version yet, or on a new machine if the backup has none.
+**State:** partly fixed. Four rare cases are left, which the table at the end lists.
 
 **How it showed.** (a) Another system's archived flows were served as version 1, and a gateway served another area's plan. (b) One foreign disk with a longer log overwrote two good ones.
 (c) A coordinator that was restored from another system's backup served that system's versions.
@@ -16,7 +16,7 @@
 - **Backups.** `restore` refuses another party's, and one that contradicts the archive. A restored coordinator compares its last two versions with every area's, and a restored gateway its last with the coordinator's.
   Callers are told why the group stays unreconciled.
 
-The archive does not use the disks' identity. A backup of an earlier release has none, so the restored group would draw a new one and disown its own archive. A run's id is the same after any restore.
+The archive does not use the disks' identity. A backup of an earlier release has none, so a group that is restored on new machines would draw a new one and disown its own archive. A run's id is the same after any restore.
 
 **Tests.** `TestAnotherGroupsFolderIsNeitherServedNorWrittenTo`, `TestAnEarlierReleasesArchiveAndBackupAdoptTheGroupsIdentity`, `TestDecide`, `TestAnotherGroupsDiskChangesNothing`, `TestAGroupOfOneKnowsAnotherGroupsDisk`,
 `TestAnotherPartysBackupIsRefused`, `TestTheBackupOfAnotherSystemIsNeverServed`, `TestAnotherAreasBackupIsNeverServed`.
@@ -38,7 +38,16 @@ and restored. `tieline up` runs `init` on each replica, and gave one identity. T
 
 That adds up to 3 KB to a report, and a file beside each replica's trust file. A group in which `init` was wrongly run on two lost disks now waits, where it used to copy the third.
 
-**Limits.** A system without versions cannot tell another's backup from its own after it has been founded again, which the runbook allows. Nor can a new machine judge a backup without versions:
-`TestARecoveryKnowsAnotherSystemsBackupWithoutVersions`. A foreign backup that `restore` lets through to the comparison has by then put its files in an empty archive, which `status` reports.
-Areas of an earlier release send no versions to compare, and its replicas no landmarks. A foreign disk of an earlier release with a shorter log is replaced, and not left alone, by a group
-that has been restored, or has not restarted since it was founded. A majority of such disks is not noticed.
+**A third reader** ran honest groups of three processes through emptied disks and older copies on a minority, with and without a power cut, copies from before a restore, restores without the notes as on new machines,
+a read-only trust folder and a moved folder. All came back. The systemd unit lets a replica write beside its trust file. One false refusal was found by reading, and fixed. After the restore of a backup without an identity,
+the group drew a new one, and took an older copy of its own disk for another group's. Such a restore now keeps the identity in the replica's note
+(`TestAnOlderCopyOfADiskRejoinsAfterABackupWithoutAnIdentityIsRestored`). On a machine without a note it still draws a new one, and such a copy then waits to be emptied.
+
+**Limits.** Areas of an earlier release send no versions to compare, and its replicas no landmarks. A majority of another group's disks of such a release is not noticed. These have expected failures:
+
+| What is left | Why | Test |
+|---|---|---|
+| A system without versions accepts another's backup that has two or more. | Its own looks the same after its gateways have been founded again, which the runbook allows. | `TestASystemWithoutVersionsKnowsAnotherSystemsBackup` |
+| A new machine accepts another system's backup without versions. | There is nothing to compare. | `TestARecoveryKnowsAnotherSystemsBackupWithoutVersions` |
+| A foreign backup that `restore` lets through to the comparison has by then put its files in an empty archive, which `status` reports. | The comparison comes after the start. Putting the files back later was not tried. | `TestAnotherSystemsBackupLeavesAnEmptyArchiveEmpty` |
+| A foreign disk of an earlier release with a shorter log is replaced, and not left alone, by a group that has been restored, or has not restarted since it was founded. | Landmarks of two generations cannot be compared. A running replica has those of its last start, and reading them again was not tried. | `TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone` |

@@ -16,3 +16,7 @@ taken part in another version.
 **Cost.** After any refusal of its certificate, a gateway needs the coordinator for the latest version until the next one commits.
 
 **A second reader** reran the tests, and agrees that what is left has no fix while an area that is cut off must answer. No new case was run.
+
+**A third reader** ran (b) with groups of three, and restarted an expelled gateway after a restore of the coordinator. Both were right. But with a backup from *before* the area left, **the restored coordinator waited for ever:**
+the area had been a member, no longer said that it was leaving, and had no part in the next version, which counted as a contradiction. An area's own word that it had no part in a version is now enough, as its word that it
+is leaving already was. The other members must still confirm the version, and its digest the flows. `TestABackupFromBeforeAnAreaLeftAndReturnedCanBeRestored` failed without that.

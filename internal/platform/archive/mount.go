@@ -27,7 +27,8 @@ func (f Folder) checkMounted(table string) error {
 		}
 		point, options := filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")), strings.Split(fields[3], ",")
 		bound := slices.Contains(options, "bind") || slices.Contains(options, "rbind") // It may be on its parent's device.
-		if !bound && strings.HasPrefix(folder+"/", point+"/") && sameDevice(point, filepath.Dir(point)) {
+		// The folder may have a mount of its own below a point that has none.
+		if !bound && strings.HasPrefix(folder+"/", point+"/") && sameDevice(point, filepath.Dir(point)) && sameDevice(folder, point) {
 			return fmt.Errorf("%s is not mounted, although %s lists it", point, table)
 		}
 	}

@@ -35,6 +35,20 @@ func TestAMountPointWithoutItsFileSystemIsNoArchive(t *testing.T) {
 	}
 }
 
+func TestAFolderWithAMountOfItsOwnNeedsNoneAboveIt(t *testing.T) {
+	const folder = "/sys/fs/cgroup"
+	if sameDevice(folder, filepath.Dir(folder)) {
+		t.Skip(folder, "is not mounted on this machine")
+	}
+	table := filepath.Join(t.TempDir(), "fstab")
+	if err := os.WriteFile(table, []byte("/dev/sdb1 "+filepath.Dir(folder)+" auto nofail 0 0\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := Folder(folder).checkMounted(table); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAGroupOfOneKnowsAnEmptyMountPointThatNoTableLists(t *testing.T) {
 	a := publish.Archive{Store: committed(t, 0), Shelf: Folder(t.TempDir())}
 	_ = moveAll(t, a, 4)

@@ -100,6 +100,38 @@ func TestDisksDifferByTheirRecordsAlone(t *testing.T) {
 	}
 }
 
+// A leader has the landmarks of its last start, and those of two generations cannot be compared.
+func TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone(t *testing.T) {
+	g, trial := startGroup(t, 1), &group{t: t}
+	trial.adopt(replicatest.Coordinator(t, g.authorities, 1))
+	trial.start(trial.members...)
+	trial.put("version", "theirs")
+	trial.stop(trial.members...)
+	trial.start(trial.members...)
+	trial.expect("version", "theirs", trial.members...)
+	theirs, err := replica.Backup(t.Context(), trial.members[0].Node, io.Discard)
+	must(t, err)
+	theirs.Member, theirs.State, theirs.Identity = "stranger", rejoin.Waiting, rejoin.Unnamed
+	theirs.Last = rejoin.Position{Term: 2, Index: 2}
+
+	replaces := func() bool {
+		g.put("version", "ours")
+		leader, err := replica.Backup(t.Context(), g.members[0].Node, io.Discard)
+		must(t, err)
+		_, err = rejoin.Decide(rejoin.Evidence{Self: theirs, Others: []string{leader.Member, "third"}, Latest: rejoin.Survey{leader.Member: leader}})
+		return err == nil
+	}
+	neverRestarted, backup := replaces(), g.backup()
+	g.stop(g.members...)
+	wipe(t, g.members[0].DataDir)
+	must(t, replica.Restore(g.members[0].Node, bytes.NewReader(backup)))
+	g.start(g.members...)
+	if restored := replaces(); !neverRestarted || !restored {
+		t.Fatalf("known issue L4 is gone: the disk is replaced by a group that never restarted: %v, and by a restored one: %v", neverRestarted, restored)
+	}
+	t.Skip("known issue L4: another group's disk of an earlier release, with a shorter log, is overwritten by a group that has been restored or has never restarted")
+}
+
 func TestAnotherGroupsBackupWithoutVersionsIsRefused(t *testing.T) {
 	g, trial := startGroup(t, 1), &group{t: t}
 	trial.adopt(replicatest.Coordinator(t, g.authorities, 1))
@@ -120,6 +152,43 @@ func TestAnotherGroupsBackupWithoutVersionsIsRefused(t *testing.T) {
 		t.Fatalf("the restore left %v: %v", left, err)
 	}
 	must(t, replica.Restore(lone.Node, bytes.NewReader(ours), doubt))
+}
+
+func TestAnOlderCopyOfADiskRejoinsAfterABackupWithoutAnIdentityIsRestored(t *testing.T) {
+	g, unled := startGroup(t, 3), &group{t: t}
+	unled.adopt(replicatest.Coordinator(t, g.authorities, 3))
+	unled.start(unled.members[0]) // Without a leader it has no identity, like a group of an earlier release.
+	unled.awaitWaiting(unled.members[0], "no leader answers")
+	backup := unled.backup()
+	awaitNotes := func() {
+		for _, m := range g.members {
+			eventually(t, func() error { _, err := os.Stat(m.TLS.Trust + ".group"); return err })
+		}
+	}
+	awaitNotes()
+	g.stop(g.members...)
+	swapped := g.members[2]
+	rollBack := copyDisk(t, swapped.DataDir)
+	for _, m := range g.members {
+		wipe(t, m.DataDir)
+	}
+	must(t, replica.Restore(g.members[0].Node, bytes.NewReader(backup)))
+	g.start(g.members...)
+	g.put("version", "1")
+	g.expect("version", "1", g.members...)
+	awaitNotes()
+
+	g.stop(swapped)
+	rollBack()
+	g.start(swapped)
+	eventually(t, func() error {
+		_, err := get(t, swapped, "version")
+		if err != nil && strings.Contains(err.Error(), "another group") {
+			t.Fatal(err)
+		}
+		return err
+	})
+	g.expect("version", "1", swapped)
 }
 
 func TestAnotherPartysBackupIsRefused(t *testing.T) {

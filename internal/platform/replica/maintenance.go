@@ -79,7 +79,11 @@ func Restore(node *config.Node, backup io.Reader, doubts ...func(store.Store) er
 		return err
 	}
 	ours := func(image disk.Image) error { return checkBackup(node, image, doubts) }
-	if err = dir.Restore(backup, time.Now(), ours); err == nil {
+	noted := notedIdentity(node)
+	if checkParty(node, noted) != nil { // The folder has had another use.
+		noted = nil
+	}
+	if err = dir.Restore(backup, time.Now(), noted, ours); err == nil {
 		err = forgetIdentity(node)
 	}
 	return errors.Join(err, dir.Close())

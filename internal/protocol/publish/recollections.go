@@ -69,9 +69,11 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 		case !agrees && !member && installed(t[area], number) == nil: // Only a member must know of it.
 			unaware++
 			continue
-		case !member && unread(t[area], number), agrees && absent && !(member && byVote(claim)):
+		case !member && unread(t[area], number):
 			continue
-		case !agrees || absent:
+		case agrees && absent: // A member may have left and returned. A liar gains no more than by saying that it is leaving.
+			continue
+		case !agrees:
 			return Base{}, fmt.Errorf("%w: %s and %s differ on version %d", ErrContradiction, witness, area, number)
 		case part != nil:
 			parts = append(parts, part)

@@ -12,6 +12,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/testonly/toy"
 )
 
 func (s *story) commit(from, to uint64) {
@@ -94,7 +95,24 @@ func TestARecoveryKnowsAnotherSystemsBackupWithoutVersions(t *testing.T) {
 	if s.do(func() { _, err = s.schedule(s.coordinator, 1) }); err != nil {
 		t.Fatal("known issue L4 is gone: another system's backup without versions is no longer accepted: ", err)
 	}
-	t.Skip("known issue L4: another system's backup of the same party is accepted if this system has no version yet, or on a new machine if the backup has none")
+	t.Skip("known issue L4: another system's backup of the same party is accepted on a new machine if the backup has no version")
+}
+
+// The areas remember nothing that it could contradict. This is no newStory, whose audit would fail.
+func TestASystemWithoutVersionsKnowsAnotherSystemsBackup(t *testing.T) {
+	trial := newStory(t, 2)
+	trial.runFor(time.Second)
+	trial.commit(1, 2)
+	s := &story{world: newWorld(1, toy.Method(1), "north", "south", "west"), t: t}
+	defer s.close()
+	s.load()
+	s.runFor(5 * time.Second)
+	s.restoreFrom(s.coordinator, trial.coordinator)
+	var err error
+	if s.do(func() { _, err = s.schedule(s.coordinator, 1) }); err != nil {
+		t.Fatal("known issue L4 is gone: a system without versions no longer serves another system's backup: ", err)
+	}
+	t.Skip("known issue L4: a system that has no version yet accepts another system's backup of the same party that has two or more, and serves them")
 }
 
 func TestAnotherAreasBackupIsNeverServed(t *testing.T) {
@@ -202,4 +220,22 @@ func TestARestoredCoordinatorKeepsAnAreaThatHasReturnedSinceTheBackup(t *testing
 	if err := s.loadGrid("north", "south"); !strings.Contains(fmt.Sprint(err), "tieline leave") {
 		t.Errorf("the area was taken out without its agreement: %v", err)
 	}
+}
+
+func TestABackupFromBeforeAnAreaLeftAndReturnedCanBeRestored(t *testing.T) {
+	s := newStory(t, 1)
+	s.operatorsTake = 1000 * time.Hour
+	s.commit(1, 1)
+	restore := s.backUp(s.coordinator)
+	s.leave()
+	s.commit(2, 2)
+	s.west.write(store.Change{Delete: []store.Span{store.Key("leaving")}}) // As a new store would lack it.
+	s.grow()
+	s.commit(3, 3)
+
+	restore()
+	s.runFor(restoreTakes + 5*time.Second)
+	s.wantLatest(3, s.groups()...)
+	s.must(func() error { return publish.ConfirmFiles(ctx, s.anyReplica(s.coordinator)) })
+	s.wantTies(s.wantCommitted(s.submit(dayAhead(time.Minute)), 4), 2)
 }

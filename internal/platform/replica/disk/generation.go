@@ -32,7 +32,8 @@ func (d *Dir) Found() error {
 
 // Restore starts a new generation from a backup. Its first entry puts
 // store.RestoredKey, so no read can see the old state without that mark. `accept` may refuse it.
-func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(Image) error) error {
+// A backup without an identity takes the given one, if any, so that the group still knows its older disks.
+func (d *Dir) Restore(backup io.Reader, now time.Time, identity []byte, accept func(Image) error) error {
 	if err := d.checkEmpty(); err != nil {
 		return err
 	}
@@ -43,15 +44,13 @@ func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(Image) error)
 	if err := accept(image); err != nil {
 		return errors.Join(err, d.finishInstall())
 	}
-	mark, err := proto.Marshal(&etcdserverpb.InternalRaftRequest{
-		Header: &etcdserverpb.RequestHeader{},
-		Put: &etcdserverpb.PutRequest{
-			Key:   []byte(store.RestoredKey),
-			Value: Seal(store.RestoredKey, []byte(now.UTC().Format(time.RFC3339))),
-		},
-	})
+	puts := []store.Entry{{Key: store.RestoredKey, Value: []byte(now.UTC().Format(time.RFC3339))}}
+	stored, err := image.StoredIdentity()
 	if err != nil {
 		return err
+	}
+	if identity != nil && image.Log.Identity(stored) == rejoin.Unnamed {
+		puts = append(puts, store.Entry{Key: IdentityKey, Value: identity})
 	}
 	// Elections are slower than milliseconds, so this term is also above those
 	// that the old generation reached after the backup was taken.
@@ -59,7 +58,16 @@ func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(Image) error)
 	log.Term = max(log.Term+1, uint64(now.UnixMilli()))
 	log.Generation = log.Term
 	dropAnnouncements(log.Entries)
-	log.Entries = append(log.Entries, Entry{Term: log.Term, Data: mark})
+	for _, put := range puts {
+		data, err := proto.Marshal(&etcdserverpb.InternalRaftRequest{
+			Header: &etcdserverpb.RequestHeader{},
+			Put:    &etcdserverpb.PutRequest{Key: []byte(put.Key), Value: Seal(put.Key, put.Value)},
+		})
+		if err != nil {
+			return err
+		}
+		log.Entries = append(log.Entries, Entry{Term: log.Term, Data: data})
+	}
 
 	err = updateDatabase(image.Database, func(tx *bolt.Tx) error { return putMembers(tx, d.group) })
 	if err == nil {
