@@ -20,3 +20,5 @@ taken part in another version.
 **A third reader** ran (b) with groups of three, and restarted an expelled gateway after a restore of the coordinator. Both were right. But with a backup from *before* the area left, **the restored coordinator waited for ever:**
 the area had been a member, no longer said that it was leaving, and had no part in the next version, which counted as a contradiction. An area's own word that it had no part in a version is now enough, as its word that it
 is leaving already was. The other members must still confirm the version, and its digest the flows. `TestABackupFromBeforeAnAreaLeftAndReturnedCanBeRestored` failed without that.
+
+**Suspected, from reading alone.** A returned area whose new store has not yet caught up may still hold up a restore from a backup that was taken before it left. No test shows that yet.

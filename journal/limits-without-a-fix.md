@@ -20,7 +20,7 @@ B and C have the same disks and memory in both. To go on is right in the second,
 would be survived. A counter that cannot be rolled back needs hardware. A group of five goes on, and after an orderly stop C can vouch for B's disk.
 
 **[Network faults](../docs/partitions.md) promises more:** that a run can commit as long as a majority of every group can reach each other. B and C are such a majority. That sentence is true only of replicas that have
-rejoined their group, and it cannot be made true of B without breaking the promise that one bad disk loses nothing.
+rejoined their group, and it cannot be made true of B without breaking the promise that one bad disk loses nothing. This is [B19](bug-b19-dead-and-crashed.md).
 
 ## A majority of wrong clocks, or of old disks
 

@@ -58,6 +58,28 @@ func TestReplicasWaitInsteadOfLosingIt(t *testing.T) {
 	g.expect("version", "2", b, c, a)
 }
 
+// The other two cannot tell this story from the one above, in which they must wait.
+func TestAMajorityGoesOnAfterACrashWhileOneMemberIsDead(t *testing.T) {
+	g := startGroup(t, 3)
+	dead, crashed, third := g.members[0], g.members[1], g.members[2]
+	g.crash(dead)
+	g.put("version", "1")
+	g.expect("version", "1", crashed, third)
+	g.crash(crashed)
+	g.start(crashed)
+	eventually(t, func() error {
+		_, err := get(t, crashed, "version")
+		if err == nil {
+			t.Fatal("known issue B19 is gone: a majority goes on after a crash while the third replica is dead")
+		}
+		if strings.Contains(err.Error(), "nor does "+dead.Name+", which may hold writes") {
+			return nil
+		}
+		return err
+	})
+	t.Skip("known issue B19: with one replica of three dead and another restarted after a crash, the group waits for the dead one, although a majority can reach each other")
+}
+
 type bareNode struct {
 	config *embed.Config
 	etcd   *embed.Etcd
