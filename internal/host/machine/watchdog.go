@@ -88,16 +88,21 @@ func (w *watchdog) keepWatch(ctx context.Context) error {
 	return nil
 }
 
-// noteMemory ends the time of any work under which the memory has run away.
+// noteMemory ends the time of the work under which the memory has run away. If that is true of several subjects,
+// it blames the one that began last, since the memory held still while the others were alone.
 func (w *watchdog) noteMemory(now memory) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	var blamed *work
 	for each := range w.works {
 		if each.had == 0 {
 			each.found = now
-		} else if now.hasRunAwayFrom(each.found) {
-			each.allowed = 0
+		} else if now.hasRunAwayFrom(each.found) && (blamed == nil || blamed.subject == "" || each.subject != "" && each.had < blamed.had) {
+			blamed = each
 		}
+	}
+	if blamed != nil {
+		blamed.allowed = 0
 	}
 }
 

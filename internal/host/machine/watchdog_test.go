@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"sync"
 	"testing"
 	"time"
 )
@@ -73,16 +74,65 @@ func TestLargeWorkAndItsEventGetTheTimeThatItWasAllowed(t *testing.T) {
 }
 
 func TestWorkIsStuckAtOnceIfTheMemoryRunsAwayUnderIt(t *testing.T) {
-	for grown, want := range map[memory]bool{{256 << 20, 256 << 20}: true, {0, 3 << 30}: true, {16 << 20, 1 << 30}: false} {
+	for grown, want := range map[memory]bool{{256 << 20, 256 << 20, 0}: true, {0, 3 << 30, 0}: true, {16 << 20, 1 << 30, 0}: false} {
 		var w watchdog
 		w.begin("", 0)
 		w.begin("run 7", time.Minute)
-		before := memoryInUse()
+		before := memory{2 << 20, 100 << 20, 300}
 		w.noteMemory(before)
 		w.beat(watchdogBeat, 1)
-		w.noteMemory(memory{before.stacks + grown.stacks, before.total + grown.total})
+		w.noteMemory(memory{before.stacks + grown.stacks, before.total + grown.total, before.goroutines})
 		if stuck := w.beat(watchdogBeat, 1); (stuck != nil) != want || want && stuck.Subject != "run 7" {
 			t.Errorf("after %v more bytes: %v", grown, stuck)
+		}
+	}
+}
+
+// waitDeep waits with a stack as large as that of a handler of requests.
+//
+//go:noinline
+func waitDeep(arrived *sync.WaitGroup, leave <-chan struct{}, i int) byte {
+	var frame [20 << 10]byte
+	frame[i] = 1
+	arrived.Done()
+	<-leave
+	return frame[i/2]
+}
+
+func TestRequestsThatWaitForALongStepAreNotItsMemory(t *testing.T) {
+	var w watchdog
+	w.begin("run 7", 0)
+	w.noteMemory(memoryInUse())
+	w.beat(watchdogBeat, 1)
+	var arrived sync.WaitGroup
+	for i := range 4000 {
+		arrived.Add(1)
+		go waitDeep(&arrived, t.Context().Done(), i)
+	}
+	arrived.Wait()
+	w.noteMemory(memoryInUse())
+	if stuck := w.beat(watchdogBeat, 1); stuck != nil {
+		t.Error(stuck)
+	}
+}
+
+func TestGarbageBesideALargeHeapIsNotMemoryThatRunsAway(t *testing.T) {
+	if (memory{total: 6 << 30}).hasRunAwayFrom(memory{total: 3 << 30}) {
+		t.Error("a heap may double between two collections")
+	}
+}
+
+func TestMemoryThatRunsAwayIsNotBlamedOnWorkThatWasSoundBefore(t *testing.T) {
+	for range 50 { // The works are in a map.
+		var w watchdog
+		for _, subject := range []string{"a long step", "a what-if"} {
+			w.begin(subject, 0)
+			w.noteMemory(memory{})
+			w.beat(watchdogBeat, 1)
+		}
+		w.noteMemory(memory{total: 3 << 30})
+		if stuck := w.beat(watchdogBeat, 1); stuck == nil || stuck.Subject != "a what-if" {
+			t.Fatalf("got %v", stuck)
 		}
 	}
 }
