@@ -58,6 +58,7 @@ class Rehearsal:
     rounds: int
     solves: dict[str, int]
     history: list[Round]
+    prices: dict[str, list[float]] | None = None  # by tie, for a MW in each open period
 
 
 @dataclass(frozen=True)
@@ -160,6 +161,7 @@ class _Stage:
             rounds=standing["Progress"]["round"],
             solves=standing["Progress"]["solves"],
             history=history,
+            prices={tie: each["Middle"] for tie, each in (agreement.get("Prices") or {}).items()},
         )
 
     def _opening(self, study: Study) -> dict[str, Any]:

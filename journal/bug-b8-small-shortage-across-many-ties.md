@@ -17,3 +17,6 @@ That guess can miss.
 **A second reader** found that the test's 1,800 s hid a failure: with the importer at 40 s, the usual 900 s gave no proof. The guess is now also tried in the middle of an attempt, once
 two slow calls in a row have closed nothing, and a network with many ties no longer waits for a second failure before it. The test has 900 s, and two more cases that failed. A feasible run
 that stalls so loses one slow call. With nine ties and both areas at 40 s there are only 22 rounds, which end before any proof is tried. That case is expected to fail.
+
+**A third reader** rehearsed five shortages of 1 to 8 MW across 2 to 12 ties, with either side slow or an engine, and each was proved within 610 s. Three studies with only 0.2 to 2 MW to spare all committed.
+Six of the eight were restored from their checkpoints before every answer.

@@ -28,3 +28,6 @@ In the open cases the refusal's reason is true, and the last schedule is kept.
 | After them | 191 | 0 | 0 | 3 |
 
 Every refusal had an area at 40 s. Two of the last three unfinished runs were given more time, and committed. This falls short of the 3,000 runs that were asked for, and 5489f1a was not run beside it.
+
+**A third reader** tried the money scale on twelve studies with wind and priced shedding alone, at scales from 0.001 to 100. Eleven committed, at most 1.4% too dear, where the method of 5489f1a committed seven.
+The twelfth has a slow area and an engine, and both refuse it at its deadline.

@@ -12,4 +12,5 @@
 
 **Cost.** None is known.
 
-**A second reader** made no attack of its own on this fix. Random studies with a slow area and engines are counted in the file of H19.
+**A second reader** rehearsed 14 variants, with two or three areas, one or two slow ones at 4 to 40 s, one or two engines, and limits on the engine's imports as well as its exports. All committed, at most
+0.3% too dear, the slowest after 834 s. Random studies with a slow area and engines are counted in the file of H19.

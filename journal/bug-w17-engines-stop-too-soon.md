@@ -37,3 +37,15 @@ On 100 further variants, which had no part in the tuning, 25 schedules were more
 **Pricing again caused a new bug.** The worked example with three own solvers never converged. One engine's whole unit fixed its flow, and under the stiff
 weights a fifth of a MW looked like a price that was 80 too low. The test of each strained period's prices now lapses after 16 slow calls, and the ordinary
 stopping test remains. `tests/adapter/test_three_ways.py::test_a_day_of_runs` fails without that.
+
+**A third reader** rehearsed four full-size studies with this change and at 5489f1a. They took the same time and rounds, but for one round of one intraday run.
+
+| Study | First run, now and at 5489f1a | Intraday run, now and at 5489f1a |
+|---|---|---|
+| `slow-area`, seed 20200 | 77 s, 77 s | 62 s, 62 s |
+| `slow-scarce`, seed 20200 | 131 s, 131 s | 44 s, 44 s |
+| `slow-scarce`, seed 20201 | 139 s, 139 s | 68 s, 68 s |
+| `one-engine-scarce`, seed 20201 | 142 s, 142 s | 74 s, 72 s |
+
+So these do not show what a refutation would cost at full size. The test's three cases, and an intraday run of each, were also rehearsed with the run restored from its checkpoint before every answer. Each
+refuted its prices once and committed within 342 s, and the first runs cost at most 0.02% too much. A refutation does not look at the time that is left.

@@ -1,6 +1,6 @@
 # W5: a run that kept its flows published the old price
 
-**State:** fixed.
+**State:** partly fixed. In a day's first run, an own solver's price on a full tie still includes some of the rent, as its guide has always said.
 
 **How it showed.** With ends at 10 and 500, an intraday run published 29.5, and exports and gains followed it.
 
@@ -18,4 +18,10 @@ An engine's price is taken before it is tempered.
 An operator's own solver that returns no prices is known only to the width of its bid steps.
 
 **A second reader** rehearsed 35 intraday runs, in which either end's price rose or fell, on a full tie and on a free one, with either area slow or an engine. Every published price was right.
-An operator's own solver was not tried.
+
+**A third reader** found the bug still there with an operator's own solver: 26.75 was published for 255. Its price is inferred from the slope of the terms, which at a limit only repeats the inherited price.
+In its `keep` call such an area now gets two more relaxed requests, which offer the last half MW in steps of rising rent (`rents.py`). They have as many steps as any other, since a solver may keep its model. That run now publishes 256.
+`test_a_full_tie_that_is_kept_has_todays_price` failed before. The cost is those two solves in each intraday run, if a tie is at its limit.
+
+Rounds of pricing still infer the price, because to measure it would triple their solves; that was not tried. So a first run published 36 for 25, and `test_a_full_tie_of_a_first_run_is_priced_halfway` is expected to fail.
+An intraday run that priced again published 43.4 to 44.2 for 45. A tie that only its ramp holds is not measured either.

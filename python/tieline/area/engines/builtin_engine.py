@@ -72,6 +72,9 @@ class BuiltinEngine:
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         return self._optimum(terms, self._solver.solve(terms, fixings))
 
+    def own_multipliers(self, terms: Terms, relaxed: Optimum) -> Floats:
+        return relaxed.multipliers
+
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         """Where the commitments on a loop do not fit together, the prices rise without end. They
         then show better than any later stage can which unit is lacking."""

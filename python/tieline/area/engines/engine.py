@@ -61,6 +61,9 @@ class Engine(Protocol):
         """Solve the convex relaxation under the fixings."""
         ...
 
+    def own_multipliers(self, terms: Terms, relaxed: Optimum) -> Floats:
+        """Those of an optimum with nothing fixed, without the rent of any tie at its limit."""
+
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         """Solve with this unit commitment, or one that differs only where its multipliers are
         hopelessly far from those to which pricing `converged`."""

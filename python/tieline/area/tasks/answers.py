@@ -187,6 +187,7 @@ class Tasks:
         if task.keep.HasField("terms"):
             terms = self._terms.quadratic(task, task.keep.terms)
             relaxed = self._engine.solve(terms, _nothing_fixed(state))
+            relaxed = replace(relaxed, multipliers=self._engine.own_multipliers(terms, relaxed))
             state = _after(state, relaxed)
         state = self._from_base(task, task.keep.multipliers, state)
         standing = standing_plan(self._inputs, self._terms.table(task.keep.targets_mw))

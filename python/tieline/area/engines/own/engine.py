@@ -12,6 +12,7 @@ import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
 from tieline.area.engines.own.model import NoSolutionError, OwnAnswer, OwnModel
+from tieline.area.engines.own.rents import rents_at_limits
 from tieline.area.engines.recommit import fixed_except, to_release
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
@@ -57,6 +58,9 @@ class OwnEngine:
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         return self._optimum(terms, self._solve(terms, fixings))
+
+    def own_multipliers(self, terms: Terms, relaxed: Optimum) -> Floats:
+        return relaxed.multipliers + rents_at_limits(self._model, terms, relaxed.exports_mw)
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         return self.solve(terms, on.astype(np.int8))

@@ -16,7 +16,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
-from tieline.common.solver_interface import Request, Solver
+from tieline.common.solver_interface import Charge, Request, Solver
 from tieline.common.time_limit import interrupted_if_hung
 from tieline.solvers.relaxation import FREE, Fixings, Terms
 from tieline.study.times import start_of
@@ -68,15 +68,25 @@ class OwnModel:
     def nothing_fixed(self) -> Fixings:
         return np.full((len(self.solver.decisions), self.periods), FREE, np.int8)
 
+    def curves(self, terms: Terms) -> list[Charge]:
+        return bid_curves_for(self.ties, terms, self._market_flows)
+
     def solve(
-        self, terms: Terms, fixings: Fixings, *, integral: bool = False, ignore_costs: bool = False
+        self,
+        terms: Terms,
+        fixings: Fixings,
+        *,
+        integral: bool = False,
+        ignore_costs: bool = False,
+        curves: list[Charge] | None = None,
     ) -> OwnAnswer:
+        """Any `curves` replace those of the terms."""
         decisions, ties = list(self.solver.decisions), [tie.name for tie in self.ties]
         fixed = [
             (decisions[row], period, int(fixings[row, period]))
             for row, period in np.argwhere(fixings != FREE).tolist()
         ]
-        curves = bid_curves_for(self.ties, terms, self._market_flows)
+        curves = curves or self.curves(terms)
         whole = integral and len(fixed) < fixings.size
         request = Request(curves, fixed, whole, self._market_flows, ignore_costs)
         with interrupted_if_hung(self.solver.time_limit_s):
