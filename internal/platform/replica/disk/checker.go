@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -57,20 +58,28 @@ func serveAsChecker(path, rebuilt string) error {
 	return json.NewEncoder(os.Stdout).Encode(applied)
 }
 
-// checkerHeapBytes grows with the file, since the check of a sound one remembers each page and each key.
+var (
+	leastHeapBytes uint64 = 512 << 20
+	// heapBytesForKeys is added to the limit as distinct keys are met. A cycle of pages brings no new ones.
+	heapBytesForKeys atomic.Uint64
+)
+
+// allowForKey makes room for a key in a map, and for the garbage that the collector then lets gather.
+func allowForKey(key []byte) { heapBytesForKeys.Add(4 * uint64(len(key)+64)) }
+
+// checkerHeapBytes grows with the file, since the check of a sound one remembers each page.
 func checkerHeapBytes(path string) uint64 {
-	const least = 512 << 20
 	file, err := os.Stat(path)
 	if err != nil {
-		return least
+		return leastHeapBytes
 	}
-	return least + uint64(file.Size())/4
+	return leastHeapBytes + uint64(file.Size())/4
 }
 
 func panicOverHeap(limitBytes uint64) {
 	var memory runtime.MemStats
 	for range time.Tick(10 * time.Millisecond) {
-		if runtime.ReadMemStats(&memory); memory.HeapAlloc > limitBytes {
+		if runtime.ReadMemStats(&memory); memory.HeapAlloc > limitBytes+heapBytesForKeys.Load() {
 			panic("the pages never end")
 		}
 	}

@@ -140,7 +140,11 @@ func extendManifest(tx *bolt.Tx, applied uint64) (manifest, error) {
 	var digestThen, digestNow uint64
 	err = forEachRecord(tx, func(key []byte, record *mvccpb.KeyValue) error {
 		at := mvcc.BytesToRev(key)
-		digestNow -= existing[string(record.Key)]
+		earlier, known := existing[string(record.Key)]
+		if !known {
+			allowForKey(record.Key)
+		}
+		digestNow -= earlier
 		if mvcc.IsTombstone(key) {
 			delete(existing, string(record.Key))
 		} else {
