@@ -79,6 +79,7 @@ These were made by those who wrote or attacked the fixes, mostly on busy cores a
 | 81400aa | The story `lossy-leader`, 15 times ([B16](bug-b16-hand-over-under-loss.md)) | 2 | All kept. |
 | 39296dc, b319437 and one before it, 5ca1027 | `go test ./tests/faults`, the short runs of `make test` | | The short runs passed. At 5ca1027 the package failed, because a planted bug's patch no longer applied. |
 | 0ee8a41 | `faults run --storm 0 --faults 1 --versions 1 --stories gateway-leader-from-coordinator,coordinator-leader-from-area,no-coordinator-reaches-all,random-cuts,late-news,island` | 3 | All kept: 25,378 calls, 46 versions. |
+| 0a19a87 | `go test ./tests/faults`, within the whole suite | 7, overloaded | **Failed:** *available*, with no commit for two minutes. That ended the run before its read-back, which *atomic* and *one outcome* report. Solver calls were ten times slower than usual, but there was no witness. |
 | baad947 | `make faults-events`, by the author of that commit | 4 | Still running when this was written. |
 
 Five planted bugs had to be planted anew in the changed code, and each was then tried with `tests/faults/planted/catch`. Such a run is meant to fail.
@@ -87,7 +88,7 @@ Five planted bugs had to be planted anew in the changed code, and each was then 
 |---|---|
 | `area-guesses` | Caught. |
 | `unchecked-comparison`, `plans-the-past`, `rewrites-passed-hours` | Each broke the check that it should, but each run was **interrupted**, two of them on overloaded cores, and broke other checks too. |
-| `archive-drops-plans` | **Not shown to be caught**, in three runs. In the first the new read-back stopped the bug, and the cluster stalled. The second, of a new patch, was interrupted: it broke *durable* and *linearizable*, but not *archived*. The third was interrupted on overloaded cores. |
+| `archive-drops-plans` | Caught by *archived* in the fourth run, which also broke *prompt* 12 times. That was **not diagnosed**. In the first the new read-back stopped the bug, and the cluster stalled. The second, of a new patch, was interrupted: it broke *durable* and *linearizable*, but not *archived*. The third was interrupted on overloaded cores. |
 
 ## Each promise
 
@@ -96,11 +97,12 @@ made while fixes were still landing, so it is true of their commits only.
 
 | Verdict | Promises |
 |---|---|
-| **Broken** by an open bug, which has a test that is expected to fail. No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off (W13). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P99, for a group of one on an unlisted mount point (L1). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
+| **Broken** by an open bug, which has a test that is expected to fail. No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off, and P6 and P8 for a lone coordinator on an old disk (W13). P117, for a first run's full tie to an own solver (W5). P65, with one replica dead and another crashed (B19). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P99, for a group of one on an unlisted mount point (L1). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
 | **Broken** in runs 5 and 6, on three cores, and kept on six | P65 for what-ifs, and P66 until B17 was fixed |
+| **Broken** once on overloaded cores, at 0a19a87 | P65 for publishing runs |
 | **Broken** in run 10 | P112, and P65 with it, for a plain run that a roll overtakes. P122, for the version that a what-if names. |
-| **Kept** under faults and load | P1 to P5, P7, P8, P12, P13, P16 to P22, P24, P26 to P37, P45 to P47, P49, P51, P52, P54, P57 to P60, P68 to P72, P75, P82, P89 to P91, P95, P128, P136, P137, P147, P155 and P156. So were P6, P23, P38, P99 and P108, outside the cases above. For P32 and P33, see run 10. |
+| **Kept** under faults and load | P1 to P5, P7, P12, P13, P16 to P22, P24, P26 to P37, P45 to P47, P49, P51, P52, P54, P57 to P60, P68 to P72, P75, P82, P89 to P91, P95, P128, P136, P137, P147, P155 and P156. So were P6, P8, P23, P38, P99 and P108, outside the cases above. For P32 and P33, see run 10. |
 | **Kept** in the chains, which have no load | P53, P55 for ties, P63, P97 otherwise, P109 to P111, P115 otherwise |
-| **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P81, P83 to P88, P92 to P94, P96, P98, P100 to P102, P104 to P107, P113, P114, P116 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
+| **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P81, P83 to P88, P92 to P94, P96, P98, P100 to P102, P104 to P107, P113, P114, P116, P118 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
 
 These readers did not run any other `make faults*` target in full, nor `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.
