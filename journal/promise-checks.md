@@ -45,15 +45,18 @@ These show that the checks can see the known bugs.
 | 9 | f3cda17 | As run 6 | 6 | All kept: 12,153 calls, 151 faults, 53 versions. |
 | 10 | 33625b9 | `make faults-events` | 6 | **Failed:** *feasible*, *bounded*, *deadline*, *survives*. See below. 148,481 calls, 362 faults, 245 versions. |
 | 11 | ec7a9b6 | `make faults` | 6 | **Interrupted** for want of time, after 432 of its 500 faults, 92,725 calls and 236 versions. So nothing was read back, and three runs were left open, which *atomic* (212) and *one outcome* (3) report. The other checks found nothing. Six syncs took 0.25 to 0.5 s. |
-| 12 | f210859 | `make faults-events` | 6 | Still running when this was written. |
+| 12 | f210859 | `make faults-events` | 6 | All kept: 162,633 calls, 366 faults, 197 versions. One sync took 0.29 s. |
 
 Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores. Beside run 12, a few small builds ran at the lowest priority.
 
-### Why run 6 made six versions
+### What-ifs on busy cores
 
 The recorder has two dispatchers, and each waits for its run. Within the first 12 s both had started a what-if, and those had only 4 and 8 rounds when their 150 s were over.
 Solver calls that usually take 0.05 s took up to 33 s. That fits solvers which get only idle time, on three cores that twenty replicas also used, but no witness shows it, so the run counts
 as failed. In run 9 no what-if took over 20 s. A what-if has no share of a machine that is never idle.
+
+[The day with events on four cores](#runs-by-others) failed in the same way: what-ifs had 10 to 17 rounds in ten minutes, while 170 versions were committed. So **this is an open bug**, with no test.
+The fix of B6 gives a what-if its turn at a worker, but not at a processor.
 
 ### The day with events
 
@@ -66,7 +69,9 @@ The four failures come from two bugs in the fix of B14.
   but kept its deadline, and three missed it.
 
 The harness was first changed to excuse both (9da54e4). That was undone, since it is the system that should change. It did in baad947: see [B14](bug-b14-horizon-moved.md).
-**The day had not been run again when this was written.** One what-if in it, submitted before the first version, took 509 s of its 600.
+One what-if in run 10, submitted before the first version, took 509 s of its 600.
+
+Run 12 is the same day with that correction, and with checks as strict as in run 10. Nine plain runs in it followed a roll, and 21 what-ifs were evaluated.
 
 ## Runs by others
 
@@ -80,7 +85,7 @@ These were made by those who wrote or attacked the fixes, mostly on busy cores a
 | 39296dc, b319437 and one before it, 5ca1027 | `go test ./tests/faults`, the short runs of `make test` | | The short runs passed. At 5ca1027 the package failed, because a planted bug's patch no longer applied. |
 | 0ee8a41 | `faults run --storm 0 --faults 1 --versions 1 --stories gateway-leader-from-coordinator,coordinator-leader-from-area,no-coordinator-reaches-all,random-cuts,late-news,island` | 3 | All kept: 25,378 calls, 46 versions. |
 | 0a19a87 | `go test ./tests/faults`, within the whole suite | 7, overloaded | **Failed:** *available*, with no commit for two minutes. That ended the run before its read-back, which *atomic* and *one outcome* report. Solver calls were ten times slower than usual, but there was no witness. |
-| baad947 | `make faults-events`, by the author of that commit | 4 | Still running when this was written. |
+| baad947 | `make faults-events`, by the author of that commit | 4 | **Failed,** and was interrupted after 22 minutes. *Survives*: six what-ifs missed ten minutes, and none was evaluated. *Prompt*: one refusal came 2.09 s after its deadline, which was not diagnosed. *Atomic*, *feasible*, *one outcome*, *once a slot*, *admission* and *revoked* failed too, in ways that fit the interruption. |
 
 Five planted bugs had to be planted anew in the changed code, and each was then tried with `tests/faults/planted/catch`. Such a run is meant to fail.
 
@@ -98,11 +103,12 @@ made while fixes were still landing, so it is true of their commits only.
 | Verdict | Promises |
 |---|---|
 | **Broken** by an open bug, which has a test that is expected to fail. No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off, and P6 and P8 for a lone coordinator on an old disk (W13). P117, for a first run's full tie to an own solver (W5). P65, with one replica dead and another crashed (B19). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P99, for a group of one on an unlisted mount point (L1). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
-| **Broken** in runs 5 and 6, on three cores, and kept on six | P65 for what-ifs, and P66 until B17 was fixed |
+| **Broken** on three and four cores (ea6acef, baad947), and kept on six. Not fixed. | P65 and P81, for [what-ifs on busy cores](#what-ifs-on-busy-cores). P75 once, by a refusal that was 2.09 s late. |
+| **Broken** in run 5, and since fixed (B17) | P66 |
 | **Broken** once on overloaded cores, at 0a19a87 | P65 for publishing runs |
-| **Broken** in run 10 | P112, and P65 with it, for a plain run that a roll overtakes. P122, for the version that a what-if names. |
+| **Broken** in run 10 (33625b9), fixed in baad947, and kept in run 12 (f210859) | P112, and P65 with it, for a plain run that a roll overtakes. P122, for the version that a what-if names. |
 | **Kept** under faults and load | P1 to P5, P7, P12, P13, P16 to P22, P24, P26 to P37, P45 to P47, P49, P51, P52, P54, P57 to P60, P68 to P72, P75, P82, P89 to P91, P95, P128, P136, P137, P147, P155 and P156. So were P6, P8, P23, P38, P99 and P108, outside the cases above. For P32 and P33, see run 10. |
 | **Kept** in the chains, which have no load | P53, P55 for ties, P63, P97 otherwise, P109 to P111, P115 otherwise |
-| **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P81, P83 to P88, P92 to P94, P96, P98, P100 to P102, P104 to P107, P113, P114, P116, P118 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
+| **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P80, P83 to P88, P92 to P94, P96, P98, P100 to P102, P104 to P107, P113, P114, P116, P118 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
 
 These readers did not run any other `make faults*` target in full, nor `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.
