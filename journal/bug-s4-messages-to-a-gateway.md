@@ -1,6 +1,6 @@
 # S4: one message could crash, shut or exhaust a gateway
 
-**State:** fixed.
+**State:** fixed for the three cases. One lying replica is still believed in two answers that a gateway does not store.
 
 **How it showed.** An order without a brief, or a `Prepare` without a key, crashed each replica of a gateway in turn
 (a). The epoch 2^64 − 1 shut it for good (b). An order of 8 kB, compressed, took 560 MB (c).
