@@ -15,7 +15,7 @@ These show that the checks can see the known bugs.
 
 | Command | Cores | Verdict |
 |---|---|---|
-| `recorder --timed --events --hold --workers 1 --remove-ties --seconds 200` | 6 | **Failed.** P65: a what-if was late, probably by B6. P26: the recorder's own mistake. |
+| `recorder --timed --events --hold --workers 1 --remove-ties --seconds 200` | 6 | **Failed.** P65: a what-if was late, by B6 or [for want of workers](#one-worker-that-is-mostly-down). P26: the recorder's own mistake. |
 | `recorder --replicas 5 --day priced-shortage --events --flips --seconds 200` | 6 | **Failed.** P72: a replica exited (H13). |
 | `recorder --timed --trips --events --period-seconds 15 --seconds 200` | 6 | All kept. |
 | `faults run --hanging-disks --storm 0 --faults 1 --versions 1 --stories hung-leader-disk,hung-follower-disks` | 6 | **Failed:** *atomic*, *one outcome*, *available* (H3). |
@@ -46,8 +46,11 @@ These show that the checks can see the known bugs.
 | 10 | 33625b9 | `make faults-events` | 6 | **Failed:** *feasible*, *bounded*, *deadline*, *survives*. See below. 148,481 calls, 362 faults, 245 versions. |
 | 11 | ec7a9b6 | `make faults` | 6 | **Interrupted** for want of time, after 432 of its 500 faults, 92,725 calls and 236 versions. So nothing was read back, and three runs were left open, which *atomic* (212) and *one outcome* (3) report. The other checks found nothing. Six syncs took 0.25 to 0.5 s. |
 | 12 | f210859 | `make faults-events` | 6 | All kept: 162,633 calls, 366 faults, 197 versions. One sync took 0.29 s. |
+| 15 | 4b3ee10 | `recorder --fixed --timed --events --hold --workers 1` | 6 | **Failed.** P65: two what-ifs were late. [See below](#one-worker-that-is-mostly-down). 9,331 calls, 173 faults, 4 versions. |
 
-Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores. Beside run 12, a few small builds ran at the lowest priority.
+Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores. Beside runs 12 and 13, a few builds and small tests used the same cores.
+
+The product's code is the same at 77a82a8 and 4b3ee10, and is that of b5bd267.
 
 ### What-ifs on busy cores
 
@@ -55,8 +58,15 @@ The recorder has two dispatchers, and each waits for its run. Within the first 1
 Solver calls that usually take 0.05 s took up to 33 s. That fits solvers which get only idle time, on three cores that twenty replicas also used, but no witness shows it, so the run counts
 as failed. In run 9 no what-if took over 20 s. A what-if has no share of a machine that is never idle.
 
-[The day with events on four cores](#runs-by-others) failed in the same way: what-ifs had 10 to 17 rounds in ten minutes, while 170 versions were committed. So **this is an open bug**, with no test.
+[The day with events on four cores](#runs-by-others) failed in the same way: what-ifs had 10 to 17 rounds in ten minutes, while 170 versions were committed. So **this is an open bug**, [B20](bug-b20-what-ifs-on-a-saturated-machine.md).
 The fix of B6 gives a what-if its turn at a worker, but not at a processor.
+
+### One worker that is mostly down
+
+In run 15 two what-ifs had 18 and 23 rounds when their 150 s were over. Their solver calls mostly took under half a second, so this does not look like B20. The recorder stops an area's only worker
+for 8 to 18 s at a time, and all three workers were running for only 20 s and 24 s of those 150, in which there were also about 100 faults. So the condition of P65 seldom held.
+That does not show that the system made the best of the rest, and the run counts as failed. It was not repeated. Other programs' priorities on the machine were changed by mistake in its first minute or so.
+The same kind of run failed in the same way at 5489f1a.
 
 ### The day with events
 
@@ -103,7 +113,8 @@ made while fixes were still landing, so it is true of their commits only.
 | Verdict | Promises |
 |---|---|
 | **Broken** by an open bug, which has a test that is expected to fail. No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off, and P6 and P8 for a lone coordinator on an old disk (W13). P117, for a first run's full tie to an own solver (W5). P65, with one replica dead and another crashed (B19). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P99, for a group of one on an unlisted mount point (L1). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
-| **Broken** on three and four cores (ea6acef, baad947), and kept on six. Not fixed. | P65 and P81, for [what-ifs on busy cores](#what-ifs-on-busy-cores). P75 once, by a refusal that was 2.09 s late. |
+| **Broken** on three and four cores (ea6acef, baad947), and kept on six. Not fixed (B20). | P65 and P81, for [what-ifs on busy cores](#what-ifs-on-busy-cores). P75 once, by a refusal that was 2.09 s late. |
+| **Broken** in run 15 (4b3ee10), as the recorder judges it | P65, for what-ifs while an area's only worker is mostly down |
 | **Broken** in run 5, and since fixed (B17) | P66 |
 | **Broken** once on overloaded cores, at 0a19a87 | P65 for publishing runs |
 | **Broken** in run 10 (33625b9), fixed in baad947, and kept in run 12 (f210859) | P112, and P65 with it, for a plain run that a roll overtakes. P122, for the version that a what-if names. |
