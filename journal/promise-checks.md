@@ -47,6 +47,7 @@ These show that the checks can see the known bugs.
 | 11 | ec7a9b6 | `make faults` | 6 | **Interrupted** for want of time, after 432 of its 500 faults, 92,725 calls and 236 versions. So nothing was read back, and three runs were left open, which *atomic* (212) and *one outcome* (3) report. The other checks found nothing. Six syncs took 0.25 to 0.5 s. |
 | 12 | f210859 | `make faults-events` | 6 | All kept: 162,633 calls, 366 faults, 197 versions. One sync took 0.29 s. |
 | 15 | 4b3ee10 | `recorder --fixed --timed --events --hold --workers 1` | 6 | **Failed.** P65: two what-ifs were late. [See below](#one-worker-that-is-mostly-down). 9,331 calls, 173 faults, 4 versions. |
+| 16 | 4b3ee10 | As run 5 | 6 | All kept: 7,175 calls, 156 faults, 28 versions. |
 
 Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores. Beside runs 12 and 13, a few builds and small tests used the same cores.
 
@@ -66,7 +67,7 @@ The fix of B6 gives a what-if its turn at a worker, but not at a processor.
 In run 15 two what-ifs had 18 and 23 rounds when their 150 s were over. Their solver calls mostly took under half a second, so this does not look like B20. The recorder stops an area's only worker
 for 8 to 18 s at a time, and all three workers were running for only 20 s and 24 s of those 150, in which there were also about 100 faults. So the condition of P65 seldom held.
 That does not show that the system made the best of the rest, and the run counts as failed. It was not repeated. Other programs' priorities on the machine were changed by mistake in its first minute or so.
-The same kind of run failed in the same way at 5489f1a.
+The same kind of run failed in the same way at 5489f1a, where the workers were all running for 19 s.
 
 ### The day with events
 
