@@ -1,10 +1,10 @@
 # T5: Three workloads were eased after failures, with no review
 
-**State:** partly fixed. All three have been reviewed and have a check again. One check fails, and two have not been run at the size that failed.
+**State:** partly fixed. All three have been reviewed and have a check again. One check fails, and one has not been run at the size that failed.
 
 | What was eased | The review | What was done |
 |---|---|---|
-| The run with flipped bits got a second worker, after a what-if had missed its ten minutes behind publishing runs ([the account](damage.md#checking-it)). | **Not as strict.** The second worker hid a bug, which is now known as [B6](bug-b6-what-ifs-without-a-seat.md). | `make faults-flips` has one worker again, and as many faults and versions as the run that failed. It has **not been run**. |
+| The run with flipped bits got a second worker, after a what-if had missed its ten minutes behind publishing runs ([the account](damage.md#checking-it)). | **Not as strict.** The second worker hid a bug, which is now known as [B6](bug-b6-what-ifs-without-a-seat.md). | `make faults-flips` has one worker again, and as many faults and versions as the run that failed. At 77a82a8 it kept every promise, over 225 flips and 181 versions. |
 | Forecast updates avoid the middle of a solar day, where five of seven full-size runs had been refused ([the account](suite.md#what-went-wrong)). | **Not as strict.** Nobody knew whether those runs had a schedule, so the change may have hidden a feasible run that is refused. | `tests/negotiation/test_solar_noon.py` makes such updates, and allows a refusal only if a central solve finds no schedule from the same past. |
 | The case `kept-stiffness`, that stiffer penalties outside a move's window make schedules cheaper, gave way to a test that they are stiffer. | **Not as strict.** | It is back with the same day and seeds, and **fails**: the gain is -0.0001%. `TestStiffeningKeptPeriodsMakesSchedulesCheaper` marks it as a known issue. |
 
