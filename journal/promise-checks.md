@@ -46,12 +46,16 @@ These show that the checks can see the known bugs.
 | 10 | 33625b9 | `make faults-events` | 6 | **Failed:** *feasible*, *bounded*, *deadline*, *survives*. See below. 148,481 calls, 362 faults, 245 versions. |
 | 11 | ec7a9b6 | `make faults` | 6 | **Interrupted** for want of time, after 432 of its 500 faults, 92,725 calls and 236 versions. So nothing was read back, and three runs were left open, which *atomic* (212) and *one outcome* (3) report. The other checks found nothing. Six syncs took 0.25 to 0.5 s. |
 | 12 | f210859 | `make faults-events` | 6 | All kept: 162,633 calls, 366 faults, 197 versions. One sync took 0.29 s. |
+| 13 | 77a82a8 | `make faults-flips` | 6 | All kept: 73,129 calls, 256 faults of which 225 were flips, 181 versions, 9 what-ifs evaluated. |
+| 14 | 4b3ee10 | `make faults-day` | 6 | All kept: 127,536 calls, 365 faults, 182 versions. |
 | 15 | 4b3ee10 | `recorder --fixed --timed --events --hold --workers 1` | 6 | **Failed.** P65: two what-ifs were late. [See below](#one-worker-that-is-mostly-down). 9,331 calls, 173 faults, 4 versions. |
 | 16 | 4b3ee10 | As run 5 | 6 | All kept: 7,175 calls, 156 faults, 28 versions. |
+| 17 | 4b3ee10 | `recorder --fixed --slow 0.4 --areas 4 --networks all --reactances` | 6 | All kept: 12,176 calls, 227 faults, 20 versions. |
+| 18 | 77a82a8 | As run 6 | 6 | All kept: 11,139 calls, 156 faults, 24 versions. |
 
-Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores. Beside runs 12 and 13, a few builds and small tests used the same cores.
+Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores. Beside runs 12, 13, 16 and 17, a few builds and small tests used the same cores.
 
-The product's code is the same at 77a82a8 and 4b3ee10, and is that of b5bd267.
+Runs 13 to 18 are of the final code: 77a82a8 and 4b3ee10 differ from b5bd267 only in this file. **`make faults` itself has not been run to its end on the fixes.**
 
 ### What-ifs on busy cores
 
@@ -93,7 +97,7 @@ These were made by those who wrote or attacked the fixes, mostly on busy cores a
 | Successive fixes of W1 | 128 chains, in three batches | 4 | **Failed:** 10. Five were W3 before its fix, one a bug in W1's fix (seed 1128, since fixed), and four the chains' own. |
 | Successive fixes | 91 shortened chains, in [other settings](bug-w1-carried-state.md) | | Passed. Other chains with Egret stopped at its start-up categories, which is B18. |
 | 81400aa | The story `lossy-leader`, 15 times ([B16](bug-b16-hand-over-under-loss.md)) | 2 | All kept. |
-| 39296dc, b319437 and one before it, 5ca1027 | `go test ./tests/faults`, the short runs of `make test` | | The short runs passed. At 5ca1027 the package failed, because a planted bug's patch no longer applied. |
+| 39296dc, b319437 and one before it, 5ca1027, b5bd267 | `go test ./tests/faults`, the short runs of `make test` | | The short runs passed. At 5ca1027 the package failed, because a planted bug's patch no longer applied. |
 | 0ee8a41 | `faults run --storm 0 --faults 1 --versions 1 --stories gateway-leader-from-coordinator,coordinator-leader-from-area,no-coordinator-reaches-all,random-cuts,late-news,island` | 3 | All kept: 25,378 calls, 46 versions. |
 | 0a19a87 | `go test ./tests/faults`, within the whole suite | 7, overloaded | **Failed:** *available*, with no commit for two minutes. That ended the run before its read-back, which *atomic* and *one outcome* report. Solver calls were ten times slower than usual, but there was no witness. |
 | baad947 | `make faults-events`, by the author of that commit | 4 | **Failed,** and was interrupted after 22 minutes. *Survives*: six what-ifs missed ten minutes, and none was evaluated. *Prompt*: one refusal came 2.09 s after its deadline, which was not diagnosed. *Atomic*, *feasible*, *one outcome*, *once a slot*, *admission* and *revoked* failed too, in ways that fit the interruption. |
@@ -108,19 +112,21 @@ Five planted bugs had to be planted anew in the changed code, and each was then 
 
 ## Each promise
 
-*Kept* means that the runs with the fixes put the promise to the test and found nothing, within the limits that the list gives for its checks. Those runs were
-made while fixes were still landing, so it is true of their commits only.
+*Kept* means that the runs with the fixes put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of
+their commits only. *The final code* is that of runs 13 to 18.
 
 | Verdict | Promises |
 |---|---|
-| **Broken** by an open bug, which has a test that is expected to fail. No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off, and P6 and P8 for a lone coordinator on an old disk (W13). P117, for a first run's full tie to an own solver (W5). P65, with one replica dead and another crashed (B19). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P99, for a group of one on an unlisted mount point (L1). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
-| **Broken** on three and four cores (ea6acef, baad947), and kept on six. Not fixed (B20). | P65 and P81, for [what-ifs on busy cores](#what-ifs-on-busy-cores). P75 once, by a refusal that was 2.09 s late. |
+| **Broken** by [an open bug](../README.md#known-issues). No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off, and P6 and P8 for a lone coordinator on an old disk (W13). P117, for a first run's full tie to an own solver (W5). P6, if one replica of the coordinator lies to a gateway (S4). P65, with one replica dead and another crashed (B19). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P99, for a group of one on an unlisted mount point (L1). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
+| **Broken** on three and four cores (ea6acef, baad947), and kept on six. Not fixed (B20). | P65 and P81, for [what-ifs on busy cores](#what-ifs-on-busy-cores) |
+| **Broken** once on four cores (baad947), and not diagnosed | P75, by a refusal that was 2.09 s late |
 | **Broken** in run 15 (4b3ee10), as the recorder judges it | P65, for what-ifs while an area's only worker is mostly down |
 | **Broken** in run 5, and since fixed (B17) | P66 |
 | **Broken** once on overloaded cores, at 0a19a87 | P65 for publishing runs |
 | **Broken** in run 10 (33625b9), fixed in baad947, and kept in run 12 (f210859) | P112, and P65 with it, for a plain run that a roll overtakes. P122, for the version that a what-if names. |
-| **Kept** under faults and load | P1 to P5, P7, P12, P13, P16 to P22, P24, P26 to P37, P45 to P47, P49, P51, P52, P54, P57 to P60, P68 to P72, P75, P82, P89 to P91, P95, P128, P136, P137, P147, P155 and P156. So were P6, P8, P23, P38, P99 and P108, outside the cases above. For P32 and P33, see run 10. |
-| **Kept** in the chains, which have no load | P53, P55 for ties, P63, P97 otherwise, P109 to P111, P115 otherwise |
+| **Kept** under faults and load on the final code, outside the cases above | P1 to P8, P12, P13, P16 to P24, P26 to P38, P45, P46, P49, P57 to P60, P65, P66, P68 to P72, P75, P82, P89 to P91, P95, P99, P108, P128, P137, P147, P155, P156 |
+| **Kept** under faults and load, but last checked at an earlier commit | P51, P52 and P54 in run 12 (f210859), P47 in run 7 (ea6acef), P136 in run 1 (8ca28e5) |
+| **Kept** in the chains, which have no load (8ca28e5, and the failed seeds again at 509f417) | P53, P55 for ties, P63, P97 otherwise, P109 to P111, P115 otherwise |
 | **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P80, P83 to P88, P92 to P94, P96, P98, P100 to P102, P104 to P107, P113, P114, P116, P118 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
 
-These readers did not run any other `make faults*` target in full, nor `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.
+Of the `make faults*` targets, these readers ran only `faults-events`, `faults-flips` and `faults-day` in full. They did not run `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.
