@@ -1,6 +1,6 @@
 # L15: A restore could commit a decision that never was, and forget a key
 
-**State:** fixed.
+**State:** partly fixed. One area that lies can have a restore drop a version's origin.
 
 **How it showed.** In the simulator, a backup had a decision that never reached a majority, and the run was then cancelled. The restored coordinator served it as a version that no area had, or had with other flows.
 Separately, the key of a version newer than the backup published a second time.
@@ -18,3 +18,8 @@ that of version 1, nothing shows that the backup is this system's, and it is ref
 **A second reader** read the recovery and reran its tests, and found one gap in the comparison, which is under [L4](bug-l4-group-identity.md).
 
 **A third reader** gave the same key again after each of the four restores under [L13](bug-l13-void-acknowledged-version.md), and got the committed run. No uncommitted tail was made with real processes.
+
+**Still open.** `make fuzz` fails in `FuzzRecollections`, within a second. If the areas disagree about a recovered version's origin, the restore keeps none, so that nobody
+can forge one. One lying area can therefore erase it. The version and its flows are recovered, but its key is forgotten and its market document is refused.
+A vote among the areas would not do, since only two may have heard of a version. A fix to try is to have the version's seal cover its origin. No fix has been tried.
+`TestOneAreaCannotEraseTheOriginOfAVersion` is expected to fail.

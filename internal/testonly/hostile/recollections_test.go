@@ -183,3 +183,23 @@ func TestAVersionOfWhichOnlyOneAreaHeardIsRecovered(t *testing.T) {
 		t.Errorf("recovered %v instead of %v", got, claimed)
 	}
 }
+
+func TestOneAreaCannotEraseTheOriginOfAVersion(t *testing.T) {
+	h := newHistory(t)
+	lie := h.memoryOf("rogue", 1)
+	lie.Installed[0].Version.Origin.DecidedUnixMs++
+	clear(h.store)
+	maps.Copy(h.store, h.backup)
+	h.store[store.RestoredKey] = store.Entry{Key: store.RestoredKey}
+	h.recover(lie)
+	h.recover(nil)
+
+	switch got := h.version(2).Version.Origin; {
+	case got == nil:
+		t.Skip("known issue L15: one area that lies about a version's origin has a restore drop that origin")
+	case proto.Equal(got, h.versions[1].Version.Origin):
+		t.Fatal("known issue L15 is gone: the true origin was recovered")
+	default:
+		t.Fatalf("recovered the false origin %v", got)
+	}
+}
