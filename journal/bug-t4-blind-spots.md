@@ -40,7 +40,12 @@ where 0.004 MW was lacking, `--back-to` in a study without times, and a race bet
 deadlines from it, in any order, even with an unchanged past. *Passed hours* let it keep every period up to its decision, whenever it had chosen.
 Now the only other deadline is the one asked for, in replies with another past, and never after the new one was shown. The choice is judged by the first reply that shows it.
 `TestAnOvertakenRunIsExcusedOnlyForChoosingItsPastAgain` has four doctored records that the first replacement passed, and this one fails.
-What is still excused is what B14 requires. The choice that a run gives up is not judged.
+The choice that a run gives up is not judged.
+
+**That was still too lenient.** Any commit counted as overtaking, although it changed neither the horizon nor the past. B14 needs less: a plain run that had a version to
+follow keeps its first open period and its deadline, even through a roll. So both checks are now those of 5489f1a, except for a run that was submitted before any client
+had seen version 1, and only until a reply shows it with a past. Five doctored records passed before and fail now, four of them in `TestOnlyTheFirstVersionLetsARunChooseItsPastAgain`.
+The kept records of `make faults-events` at f210859 and of late copies at 8ca28e5 were judged again, and keep every promise.
 
 **The first full day with events found two more bugs** in the fix of B14: see [the run](promise-checks.md#the-day-with-events).
 

@@ -31,32 +31,38 @@ func passedHours(h *history, complain complain) {
 	}
 }
 
-// chosenBy is the latest time at which a plain run can have chosen the past that it had in the end. That is
-// its submission, unless it was overtaken before any reply showed that past.
+// chosenBy is the latest time at which a plain run can have chosen its first open period. That is its
+// submission, unless the first version overtook it before any reply showed it with a past.
 func (h *history) chosenBy(r *run) time.Time {
 	shown := r.Decided
-	if i := slices.IndexFunc(r.calls, r.showsItsLastPast); i >= 0 && r.calls[i].End.Before(shown) {
+	if i := slices.IndexFunc(r.calls, showsAPast); i >= 0 && r.calls[i].End.Before(shown) {
 		shown = r.calls[i].End
 	}
-	if h.overtaken(r, shown) {
+	if h.givenAPast(r, shown) {
 		return shown
 	}
 	return r.Submitted
 }
 
-func (r *run) showsItsLastPast(call record.Call) bool {
-	return call.Op != record.Command && call.Run.ID != "" && call.Run.Start.Equal(r.Start) && call.Run.FromPeriod == r.FromPeriod
+func showsAPast(call record.Call) bool { return call.Op != record.Command && call.Run.FromPeriod > 0 }
+
+// givenAPast reports whether a run may have been submitted before the first version, and overtaken by it by some
+// time. No other version is a cause to choose again: a run keeps its first open period even through a roll.
+func (h *history) givenAPast(r *run, by time.Time) bool {
+	first := h.byVersion[1]
+	return first != nil && first != r && !h.seenBefore(1, r.known.Start) && first.Decided.Add(-skew).Before(by)
 }
 
 // broughtForward reports whether a reply rightly has a later deadline than its run had in the end: it has
-// the one that was asked for, and is from before the run was overtaken and chose its past again.
+// the one that was asked for, and is from before the first version gave the run a past.
 func (h *history) broughtForward(r *run, call record.Call) bool {
 	asAsked := (call.Run.Deadline.Sub(r.Submitted) - r.request.Deadline).Abs() <= time.Millisecond
 	outdated := slices.ContainsFunc(r.calls, func(earlier record.Call) bool {
 		return earlier.End.Before(call.Start) && earlier.Run.Deadline.Equal(r.Deadline)
 	})
-	return call.Run.Outcome == "" && asAsked && !outdated && !r.showsItsLastPast(call) &&
-		h.dueWithItsFirstPeriod(r) && h.overtaken(r, r.known.End)
+	samePast := call.Run.Start.Equal(r.Start) && call.Run.FromPeriod == r.FromPeriod
+	return call.Run.Outcome == "" && asAsked && !outdated && !showsAPast(call) && !samePast &&
+		h.dueWithItsFirstPeriod(r) && h.givenAPast(r, r.known.End)
 }
 
 // dueWithItsFirstPeriod reports whether the service has brought a plain run's deadline forward, as it may.

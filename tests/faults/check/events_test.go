@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -125,11 +126,49 @@ func TestAnOvertakenRunIsExcusedOnlyForChoosingItsPastAgain(t *testing.T) {
 		{"its deadline changes without its past", func(s *story) {
 			s.again(0, span(13, 13.1)).Run.Deadline = at(12).Add(record.Patient)
 		}, []string{"one outcome"}},
+		{"it had a past before its deadline changed", func(s *story) { s.acceptance().Run.FromPeriod = 1 }, []string{"one outcome"}},
 		{"it keeps a period that had not begun when it chose", func(s *story) {
 			accepted := *s.acceptance()
 			s.makePlain(3, 40)
 			*s.acceptance() = accepted
 			s.again(0, span(14, 14.1))
 		}, []string{"passed hours"}},
+	})
+}
+
+// lateChoice adds a plain run that is accepted at second 99, and commits version 5. Version 4 overtakes it, on a horizon
+// that begins at the given second. Its first reply plans from one second and is due at another, and its later ones likewise.
+func lateChoice(horizon, firstOpens, firstDue, opens, due float64) func(*story) {
+	return func(s *story) {
+		for _, version := range []uint64{4, 5} {
+			s.Bodies[fmt.Sprint("flows ", version)], s.Bodies[fmt.Sprint("plan ", version)] = s.Bodies["flows 3"], s.Bodies["plan 3"]
+			for _, node := range []string{"c", "n", "s"} {
+				if s.read(record.ReadSchedule, node, span(108, 109), version, version); node != "c" {
+					s.read(record.ReadPlan, node, span(108, 109), version, version)
+				}
+			}
+		}
+		s.run(record.Request{Key: "4", Deadline: record.Patient}, 100, committed(4))
+		s.run(record.Request{Key: "5", Deadline: record.Patient, Plain: true}, 104, committed(5))
+		accepted := s.add(s.Calls[len(s.Calls)-3])
+		s.alter("4", func(r *record.Run) { r.Start = at(horizon) })
+		s.alter("5", func(r *record.Run) {
+			r.Submitted, r.Start, r.FromPeriod, r.Deadline = at(99), at(horizon), uint32(opens-horizon)/10, at(due)
+		})
+		accepted.Span, accepted.Run.Start = span(99, 99.1), at(0)
+		accepted.Run.FromPeriod, accepted.Run.Deadline = uint32(firstOpens)/10, at(firstDue)
+	}
+}
+
+// A run that had a version to follow when it was submitted has no cause to change its first open period, or its deadline.
+func TestOnlyTheFirstVersionLetsARunChooseItsPastAgain(t *testing.T) {
+	asked := 99 + record.Patient.Seconds()
+	expect(t, faithfulEvents, []doctoring{
+		{"it keeps its choice", lateChoice(0, 100, 110, 100, 110), nil},
+		{"it keeps its choice through a roll", lateChoice(80, 100, 110, 100, 110), nil},
+		{"it gives up a period", lateChoice(0, 100, 120, 110, 120), []string{"passed hours"}},
+		{"it gives up a period at a roll", lateChoice(80, 100, 120, 110, 120), []string{"passed hours"}},
+		{"its deadline comes forward", lateChoice(0, 0, asked, 100, 110), []string{"one outcome"}},
+		{"its deadline comes forward at a roll", lateChoice(80, 100, asked, 100, 110), []string{"one outcome"}},
 	})
 }
