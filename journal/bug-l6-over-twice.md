@@ -1,6 +1,6 @@
 # L6: `tieline outage --over`, given twice, cancelled booked maintenance
 
-**State:** partly fixed: after a roll, `--over` can end a closure without an end that it spared before.
+**State:** fixed.
 
 **How it showed.** The first `--over` ended a trip and spared the maintenance. The same command again deleted it.
 
@@ -27,8 +27,14 @@ an end is under way (`test_over_spares_maintenance_that_a_roll_has_brought_to_pe
 even if it includes period 0. An area without ties now takes the horizon's length from its accepted grid
 (`test_over_spares_a_distant_closure_in_an_area_without_ties`).
 
-**What remains.** A closure without an end is spared while it lies beyond the horizon. Once a roll has brought it into the
-horizon, a bare `--over` ends it. It is then stored exactly like a trip that was recorded from that period, which `--over` must
-end, so no rule on what is stored can tell them apart. Asking for `--from` for both would break the documented way to end a
-trip. A mark on each outage would do, in the area's file and in the API, and was not attempted. The expected failure is
-`test_over_spares_a_closure_that_a_roll_has_brought_into_the_horizon`.
+**The mark.** A closure without an end was still ended once a roll had brought it into the horizon, since it was then stored
+exactly like a trip. And the third reader's rule had a cost: on a horizon that was not today's, `--over` no longer ended an outage
+that was recorded from period 0 with an end, or a trip whose repair had been given a date. An outage now says whether it was booked
+ahead, wherever its times would mislead. The command decides that when it records one, and also marks each closure that `--over` spares.
+An outage without the mark means what it meant. See `test_over_spares_a_closure_that_a_roll_has_brought_into_the_horizon`,
+`test_over_spares_closures_after_a_roll` and `test_over_ends_a_trip_that_has_an_end_whatever_the_date`. One case of
+`test_a_change_leaves_the_other_outages_alone` now expects the mark as well.
+
+**Its cost.** `TieOutage.booked` is new. In an area's file the field is `x-booked`, because workers of earlier releases reject
+any other. An earlier client drops a unit's marks when it changes that unit's outages. It cannot remove a tie's marked outage until the
+coordinator is upgraded. A closure that is given by date, more than two periods ahead, now needs `--from` to be cancelled even within the horizon.

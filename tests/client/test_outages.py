@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 from tieline.client import BadRequestError
 from tieline.client.outages import Change, Periods
+from tieline.client.unit_outages import BOOKED as MARK
 from tieline.client.unit_outages import carried_over, in_force
 from tieline.study.area_file import AreaFile, parse_area
 from tieline.v1.border_pb2 import Brief
@@ -24,7 +25,11 @@ FORCED, BOOKED, LATER = {"from": 8}, {"from": 20, "until": 22}, {"from": 30, "un
         ([], Change(), [{"from": 0}]),
         ([FORCED, BOOKED], Change(over=True), [BOOKED]),
         ([FORCED, BOOKED], Change(20, over=True), [FORCED]),
-        ([FORCED, BOOKED], Change(until=9, over=True), [BOOKED, {"from": 8, "until": 9}]),
+        (
+            [FORCED, BOOKED],
+            Change(until=9, over=True),
+            [BOOKED, FORCED | {"until": 9, MARK: False}],
+        ),
         ([BOOKED, LATER], Change(20, over=True), [LATER]),
         ([{"from": 0, "until": 2}, LATER], Change(over=True), [LATER]),
     ],
@@ -105,16 +110,43 @@ def test_over_spares_maintenance_that_a_roll_has_brought_to_period_0(
         Change(over=True).applied("g", booked, rolled)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue L6: --over takes a closure without an end for a trip once the horizon "
-    "has reached it",
-)
 def test_over_spares_a_closure_that_a_roll_has_brought_into_the_horizon() -> None:
     rolled, today = _tomorrow(), Periods(datetime.now(UTC), 60, 24)
     closure = Change(6).applied("g", [], rolled)
     left = Change(over=True).applied("g", Change().applied("g", closure, today), today)
     with suppress(BadRequestError):
         left = Change(over=True).applied("g", left, rolled)
-    assert left == closure
+    assert left == [closure[0] | {MARK: True}]
+
+
+def _today() -> Periods:
+    return Periods(datetime.now(UTC).replace(microsecond=0) - timedelta(hours=2), 60, 24)
+
+
+@pytest.mark.parametrize("booking", [Change(30), Change(datetime.now(UTC) + timedelta(hours=12))])
+def test_over_spares_a_booked_closure_until_it_has_begun(booking: Change) -> None:
+    closure = booking.applied("g", [], _today())
+    for periods in (_today(), _tomorrow()):
+        with pytest.raises(BadRequestError, match="give its --from"):
+            Change(over=True).applied("g", closure, periods)
+    begun = [closure[0] | {"from": _today().moment(0)}]
+    assert Change(over=True).applied("g", begun, _today()) == []
+
+
+@pytest.mark.parametrize("days", [-100, 100])
+@pytest.mark.parametrize(
+    "changes", [[Change(until=5)], [Change(0, 5)], [Change(8), Change(until=12, over=True)]]
+)
+def test_over_ends_a_trip_that_has_an_end_whatever_the_date(
+    changes: list[Change], days: int
+) -> None:
+    periods = Periods(datetime.now(UTC) + timedelta(days=days), 60, 24)
+    outages = booked = Change(20, 22).applied("g", [], periods)
+    for change in changes:
+        outages = change.applied("g", outages, periods)
+    assert Change(over=True).applied("g", outages, periods) == booked
+
+
+def test_over_ends_a_trip_that_is_dated_by_the_next_period() -> None:
+    trip = Change(datetime.now(UTC) + timedelta(minutes=70)).applied("g", [], _today())
+    assert Change(over=True).applied("g", trip, _today()) == []

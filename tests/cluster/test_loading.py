@@ -5,7 +5,7 @@ import shutil
 from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -143,6 +143,23 @@ def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> No
             closure = rig("outage", *name, "--from", PERIODS).stdout
             assert rig("outage", *name, "--from", PERIODS - 1).status == 0
             assert rig("outage", *name, "--over").stdout == closure
+
+
+def test_over_spares_closures_after_a_roll(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    grid, file = (json.loads((rig.study / name).read_bytes()) for name in ("grid.json", AREA))
+    write_json(rig.study / "grid.json", grid | {"start": "2100-01-01T00:00Z"})
+    names = ([min(grid["ties"])], [min(file["thermal_generators"]), "--area", NORTH])
+    last = datetime(2100, 1, 1, tzinfo=UTC) + timedelta(minutes=grid["period_minutes"]) * PERIODS
+    with rig.running():
+        closures = [rig("outage", *name, "--from", last.isoformat()).stdout for name in names]
+        rig.run().json()
+        rig.run("--start", (last - timedelta(minutes=grid["period_minutes"])).isoformat()).json()
+        for name, closure in zip(names, closures, strict=True):
+            rig("outage", *name, "--over").assert_bad_input("give its --from")
+            assert rig("outage", *name, "--until", 1).status == 0
+            assert rig("outage", *name, "--over").stdout == closure
+            assert "has no outage" in rig("outage", *name, "--over", "--from", 1).stdout
 
 
 def test_an_operator_corrects_its_periods_before_the_first_run(tmp_path: Path) -> None:

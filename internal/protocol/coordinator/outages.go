@@ -109,8 +109,12 @@ func (d Frontend) TieOutages(ctx context.Context) (*pb.ListTieOutagesResponse, e
 	return response, err
 }
 
+// hasOutage ignores whether they were booked, since a client need not know of that mark to remove one.
 func hasOutage(outages []*pb.TieOutage, outage *pb.TieOutage) bool {
-	return slices.ContainsFunc(outages, func(o *pb.TieOutage) bool { return proto.Equal(o, outage) })
+	return slices.ContainsFunc(outages, func(o *pb.TieOutage) bool {
+		return o.Tie == outage.Tie && proto.Equal(o.From, outage.From) && proto.Equal(o.Until, outage.Until) &&
+			o.FromPeriod == outage.FromPeriod && o.UntilPeriod == outage.UntilPeriod
+	})
 }
 
 func checkOutage(o *pb.TieOutage, grid *pb.Grid, timed bool) error {

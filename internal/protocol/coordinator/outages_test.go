@@ -98,3 +98,11 @@ func TestATieTripsFromItsInitialFlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageIsTheSameWithOrWithoutItsMark(t *testing.T) {
+	booked := true
+	held := []*pb.TieOutage{{Tie: "link", FromPeriod: 3, Booked: &booked}}
+	if !hasOutage(held, &pb.TieOutage{Tie: "link", FromPeriod: 3}) || hasOutage(held, &pb.TieOutage{Tie: "link", FromPeriod: 4}) {
+		t.Error("a client that does not know of the mark cannot name the outage")
+	}
+}

@@ -11,7 +11,7 @@ from typer import Argument, Option
 from tieline.cli import options
 from tieline.client import Access, BadRequestError, Coordinator, Gateway
 from tieline.client.results import ask_gateways
-from tieline.client.unit_outages import Outage, describe
+from tieline.client.unit_outages import Outage, describe, without_marks
 
 # That module is slow to import, so the functions that need it import it themselves.
 if TYPE_CHECKING:
@@ -44,8 +44,8 @@ def outage(
         bool,
         Option(
             "--over",
-            help="End the outages that are under way, or begin within the horizon and have no "
-            "end. To cancel a planned one, name it with --from.",
+            help="End the outages that are under way, or were recorded as trips. To cancel one "
+            "that is booked ahead, name it with --from.",
         ),
     ] = False,
     as_json: options.Json = False,
@@ -120,7 +120,7 @@ def _change_tie(access: Access, tie: str, change: Change, *, as_json: bool) -> N
 
     with Coordinator(access.endpoint()) as coordinator:
         change_tie(coordinator, tie, change)
-        outages = TieOutages.read(coordinator).outages
+        outages = without_marks(TieOutages.read(coordinator).outages)
     print(json.dumps({"ties": outages}) if as_json else _text(outages, tie))
 
 
@@ -135,7 +135,7 @@ def _list(access: Access, area: str | None, *, as_json: bool) -> None:
     outages = {f"{unit} in {a}": own for a, h in held.items() for unit, own in h.outages.items()}
     if access.coordinator and not area:
         with Coordinator(access.endpoint()) as coordinator:
-            facts["ties"] = ties = TieOutages.read(coordinator).outages
+            facts["ties"] = ties = without_marks(TieOutages.read(coordinator).outages)
         outages |= {f"Tie {tie}": own for tie, own in ties.items()}
     print(json.dumps(facts) if as_json else _text(outages))
 

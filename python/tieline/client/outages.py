@@ -3,6 +3,7 @@
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
+from functools import cache
 from typing import Self
 
 from tieline.client import revising, unit_outages
@@ -11,7 +12,7 @@ from tieline.client.endpoint import Endpoint
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.client.results import start_of
-from tieline.client.unit_outages import RECORDED, STATED, Document, Outage
+from tieline.client.unit_outages import BOOKED, RECORDED, STATED, Document, Outage, unmarked
 from tieline.common.known_fields import suggestion
 from tieline.study.documents import Source
 from tieline.study.times import read_time, time_text
@@ -39,6 +40,11 @@ class Periods:
             time_text(self.start + given * timedelta(minutes=self.minutes)) if self.start else given
         )
 
+    def ends_by(self, time: datetime) -> bool:
+        """Whether the horizon is known to be over by then."""
+        length = self.count * timedelta(minutes=self.minutes)
+        return bool(self.start and length and self.start + length <= time)
+
 
 @dataclass(frozen=True)
 class Change:
@@ -63,7 +69,8 @@ class Change:
             new = _until({"from": periods.moment(0) if since is None else since}, until)
             if until is not None and not _is_before(new["from"], until):
                 raise BadRequestError("--until: must be after --from")
-            return outages if new in outages else [*outages, new]
+            is_known = new in map(unmarked, outages)
+            return outages if is_known else [*outages, self._marked(new, periods)]
         ends_then = until is not None and any(o.get("until") == until for o in outages)
         if (
             ends_then
@@ -73,11 +80,32 @@ class Change:
             return outages  # The command is being repeated.
         ended = _to_end(name, outages, since, periods)
         shortened = [
-            _until(outage, until)
+            _shortened(outage, until, periods)
             for outage in ended
             if until is not None and _is_before(outage["from"], until)
         ]
-        return [outage for outage in outages if outage not in ended] + shortened
+        spared = [outage for outage in outages if outage not in ended]
+        if since is None:  # A closure that is spared once stays booked.
+            spared = [o | {BOOKED: True} if o.get("until") is None else o for o in spared]
+        return spared + shortened
+
+    def _marked(self, new: Outage, periods: Periods) -> Outage:
+        """Says whether an outage is booked ahead, where its times alone would later mislead."""
+        if not isinstance(new["from"], str):
+            return new
+        now, begins = datetime.now(UTC), read_time(new["from"])
+        if begins <= now:
+            return new
+        if "until" in new:
+            return new | {BOOKED: False} if self.since in (None, 0) else new
+        # A trip may be dated by the first period that a run can change. Before the horizon has
+        # begun, the clock does not say which that is.
+        is_dated_ahead = (
+            isinstance(self.since, datetime)
+            and (periods.start or now) <= now
+            and begins > now + 2 * timedelta(minutes=periods.minutes)
+        )
+        return new | {BOOKED: True} if is_dated_ahead or periods.ends_by(begins) else new
 
 
 def _to_end(
@@ -103,16 +131,25 @@ def _is_open_or_under_way(outage: Outage, periods: Periods) -> bool:
     roll would make tomorrow's maintenance look like today's trip.
 
     A trip may be recorded from any period of the horizon, but what begins after that is planned.
+    A roll changes that, and so does an end, so an outage's mark comes first if it has one.
     """
-    if not isinstance(outage["from"], str):
-        return outage.get("until") is None or outage["from"] == 0
-    now = datetime.now(UTC)
-    has_begun = read_time(outage["from"]) <= now
-    if outage.get("until") is not None:
-        return has_begun and now < read_time(outage["until"])
-    if has_begun or not (periods.start and periods.count):
-        return True
-    return _is_before(outage["from"], periods.moment(periods.count))
+    since, until, booked = outage["from"], outage.get("until"), outage.get(BOOKED)
+    if not isinstance(since, str):
+        return since == 0 or not (until is not None if booked is None else booked)
+    now, begins = datetime.now(UTC), read_time(since)
+    if until is None:
+        return begins <= now or not (periods.ends_by(begins) if booked is None else booked)
+    # A study of past days is at its period 0.
+    presents = [now, periods.start] if periods.start and periods.ends_by(now) else [now]
+    return any((begins <= at or booked is False) and at < read_time(until) for at in presents)
+
+
+def _shortened(outage: Outage, until: int | str, periods: Periods) -> Outage:
+    """A trip whose repair has a date does not become maintenance."""
+    dated = _until(outage, until)
+    trip = dated | {BOOKED: False}
+    was, would_be, as_trip = (_is_open_or_under_way(o, periods) for o in (outage, dated, trip))
+    return trip if was and as_trip and not would_be else dated
 
 
 def _is_before(one: int | str, other: int | str) -> bool:
@@ -141,7 +178,7 @@ class UnitOutages:
     def read(cls, gateway: Gateway) -> Self:
         held = gateway.area()
         file = Source("the area's file", held.json or b"{}").decode()
-        outages = unit_outages.in_force(file)
+        outages = unit_outages.without_marks(unit_outages.in_force(file))
         return cls(held.revision, [*file.get("thermal_generators", {}), *outages], outages)
 
 
@@ -151,19 +188,22 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
     The coordinator is asked only before the first version, when it alone knows the periods' times.
     """
     latest = _latest(gateway, change)
-    count = _count_periods(gateway, latest) if change.over else 0
+    is_open = not change.over and change.until is None
+    count = _count_periods(gateway, latest) if change.over or is_open else 0
     periods = Periods(start_of(latest), latest.period_minutes, count)
     if not latest.version and change.needs_periods():
         periods = _first_periods(coordinator, change)
 
+    @cache
+    def best_known() -> Periods:
+        """Only the grid may know them, but an outage by time must not depend on the coordinator."""
+        if not periods.minutes:
+            with suppress(UnavailableError):
+                return _grid_periods(coordinator, _GLANCE_PATIENCE_S) or periods
+        return periods
+
     def lacks_times() -> bool:
-        if periods.minutes:
-            return not periods.start
-        # Only the grid can say, but an outage by time must not depend on the coordinator.
-        with suppress(UnavailableError):
-            grid = _grid_periods(coordinator, _GLANCE_PATIENCE_S)
-            return bool(grid and not grid.start)
-        return False
+        return bool(best_known().minutes and not best_known().start)
 
     def edit(file: Document) -> None:
         if "solver" in file:
@@ -178,7 +218,8 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
         is_checked = not change.over or (latest.version and change.until is not None)
         if has_time and is_checked and not file.get("start") and lacks_times():
             raise BadRequestError("--from, --until: must be periods: the study has no start time")
-        _change_in_file(file, unit, change, periods)
+        is_ahead = isinstance(change.since, datetime) and change.since > datetime.now(UTC)
+        _change_in_file(file, unit, change, best_known() if is_open and is_ahead else periods)
 
     revising.change_file(gateway, "the outage", edit)
 
@@ -189,9 +230,10 @@ def _change_in_file(file: Document, unit: str, change: Change, periods: Periods)
     outages = [_by_time(outage, file, periods) for outage in recorded.get(unit, [])]
     own = [_by_time(outage, file, periods) for outage in stated.get(unit, []) if change.over]
     after = change.applied(unit, own + outages, periods)
+    own = [*map(unmarked, own)]
     if change.over:
-        stated[unit] = [outage for outage in own if outage in after]
-    recorded[unit] = [outage for outage in after if outage not in own]
+        stated[unit] = [outage for outage in after if unmarked(outage) in own]
+    recorded[unit] = [outage for outage in after if unmarked(outage) not in own]
     if periods.start:  # What was over before the horizon began is of no more use.
         by = min(periods.start, datetime.now(UTC))
         for name, each in recorded.items():
@@ -252,7 +294,7 @@ def _by_time(outage: Outage, file: Document, latest: Periods) -> Outage:
         key: periods.moment(read_time(moment) if isinstance(moment, str) else moment)
         for key in ("from", "until")
         if (moment := outage.get(key)) is not None
-    }
+    } | ({BOOKED: outage[BOOKED]} if BOOKED in outage else {})
 
 
 @dataclass(frozen=True)
@@ -291,15 +333,16 @@ def change_tie(coordinator: Coordinator, tie: str, change: Change) -> None:
 
 
 def _from_message(message: TieOutage) -> Outage:
+    mark = {BOOKED: message.booked} if message.HasField("booked") else {}
     if not message.HasField("from"):
-        return _until({"from": message.from_period}, message.until_period or None)
+        return _until({"from": message.from_period}, message.until_period or None) | mark
     keys = [key for key in ("from", "until") if message.HasField(key)]
-    return {key: time_text(getattr(message, key).ToDatetime(UTC)) for key in keys}
+    return {key: time_text(getattr(message, key).ToDatetime(UTC)) for key in keys} | mark
 
 
 def _to_message(tie: str, outage: Outage) -> TieOutage:
-    message = TieOutage(tie=tie)
-    for key, moment in outage.items():
+    message = TieOutage(tie=tie, booked=outage.get(BOOKED))
+    for key, moment in unmarked(outage).items():
         if isinstance(moment, str):
             getattr(message, key).FromDatetime(read_time(moment))
         else:

@@ -11,9 +11,11 @@ from typing import Any
 log = logging.getLogger(__name__)
 
 STATED, RECORDED = "outages", "recorded_outages"
+# Whether an outage was booked ahead. Workers of earlier releases reject any other new field.
+BOOKED = "x-booked"
 
 Document = dict[str, Any]
-# As a file has it: `from`, and perhaps `until` and `counted_from`.
+# As a file has it: `from`, and perhaps `until`, `counted_from` and the mark BOOKED.
 Outage = dict[str, Any]
 
 
@@ -32,6 +34,14 @@ def store(file: Document, key: str, by_unit: dict[str, list[Outage]]) -> None:
 def in_force(file: Document) -> dict[str, list[Outage]]:
     stated, recorded = listed(file, STATED), listed(file, RECORDED)
     return {u: stated.get(u, []) + recorded.get(u, []) for u in sorted({*stated, *recorded})}
+
+
+def unmarked(outage: Outage) -> Outage:
+    return {key: value for key, value in outage.items() if key != BOOKED}
+
+
+def without_marks(by_name: dict[str, list[Outage]]) -> dict[str, list[Outage]]:
+    return {name: [*map(unmarked, own)] for name, own in by_name.items()}
 
 
 def carried_over(old: Document, new: Document) -> Document:

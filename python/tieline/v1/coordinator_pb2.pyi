@@ -103,10 +103,15 @@ class TieOutage(_message.Message):
     UNTIL_FIELD_NUMBER: _builtins.int
     FROM_PERIOD_FIELD_NUMBER: _builtins.int
     UNTIL_PERIOD_FIELD_NUMBER: _builtins.int
+    BOOKED_FIELD_NUMBER: _builtins.int
     tie: _builtins.str
     from_period: _builtins.int
     """The same in a study without times, when `from` is unset. An `until_period` of 0 means no end."""
     until_period: _builtins.int
+    booked: _builtins.bool
+    """Whether it was booked ahead, so that `tieline outage --over` spares it until it has begun. If this is unset,
+    the times decide. Two outages that differ only in this are the same outage.
+    """
     @_builtins.property
     def until(self) -> _timestamp_pb2.Timestamp: ...
     def __init__(
@@ -116,12 +121,15 @@ class TieOutage(_message.Message):
         until: _timestamp_pb2.Timestamp | None = ...,
         from_period: _builtins.int = ...,
         until_period: _builtins.int = ...,
+        booked: _builtins.bool | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["from", b"from", "until", b"until"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_booked", b"_booked", "booked", b"booked", "from", b"from", "until", b"until"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["from", b"from", "from_period", b"from_period", "tie", b"tie", "until", b"until", "until_period", b"until_period"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_booked", b"_booked", "booked", b"booked", "from", b"from", "from_period", b"from_period", "tie", b"tie", "until", b"until", "until_period", b"until_period"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__booked: _TypeAlias = _typing.Literal["booked"]  # noqa: Y015
+    _WhichOneofArgType__booked: _TypeAlias = _typing.Literal["_booked", b"_booked"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__booked) -> _WhichOneofReturnType__booked | None: ...
 
 Global___TieOutage: _TypeAlias = TieOutage  # noqa: Y015
 

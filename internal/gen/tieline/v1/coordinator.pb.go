@@ -456,8 +456,11 @@ type TieOutage struct {
 	From  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	Until *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=until,proto3" json:"until,omitempty"`
 	// The same in a study without times, when `from` is unset. An `until_period` of 0 means no end.
-	FromPeriod    uint32 `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
-	UntilPeriod   uint32 `protobuf:"varint,5,opt,name=until_period,json=untilPeriod,proto3" json:"until_period,omitempty"`
+	FromPeriod  uint32 `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	UntilPeriod uint32 `protobuf:"varint,5,opt,name=until_period,json=untilPeriod,proto3" json:"until_period,omitempty"`
+	// Whether it was booked ahead, so that `tieline outage --over` spares it until it has begun. If this is unset,
+	// the times decide. Two outages that differ only in this are the same outage.
+	Booked        *bool `protobuf:"varint,6,opt,name=booked,proto3,oneof" json:"booked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +528,13 @@ func (x *TieOutage) GetUntilPeriod() uint32 {
 		return x.UntilPeriod
 	}
 	return 0
+}
+
+func (x *TieOutage) GetBooked() bool {
+	if x != nil && x.Booked != nil {
+		return *x.Booked
+	}
+	return false
 }
 
 // GridPatch is a scenario's JSON Merge Patch on grid.json, with every series written out.
@@ -3536,14 +3546,16 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	" \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12#\n" +
 	"\rleaving_areas\x182 \x03(\tR\fleavingAreas\x12!\n" +
 	"\fformer_areas\x183 \x03(\tR\vformerAreas\x12$\n" +
-	"\x0ealigned_to_day\x184 \x01(\bR\falignedToDay\"\xc3\x01\n" +
+	"\x0ealigned_to_day\x184 \x01(\bR\falignedToDay\"\xeb\x01\n" +
 	"\tTieOutage\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
 	"\x05until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1f\n" +
 	"\vfrom_period\x18\x04 \x01(\rR\n" +
 	"fromPeriod\x12!\n" +
-	"\funtil_period\x18\x05 \x01(\rR\vuntilPeriod\"5\n" +
+	"\funtil_period\x18\x05 \x01(\rR\vuntilPeriod\x12\x1b\n" +
+	"\x06booked\x18\x06 \x01(\bH\x00R\x06booked\x88\x01\x01B\t\n" +
+	"\a_booked\"5\n" +
 	"\tGridPatch\x12(\n" +
 	"\x04ties\x18\x01 \x03(\v2\x14.tieline.v1.TiePatchR\x04ties\"]\n" +
 	"\bTiePatch\x12!\n" +
@@ -4025,6 +4037,7 @@ func file_tieline_v1_coordinator_proto_init() {
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_ticket_proto_init()
 	file_tieline_v1_trust_proto_init()
+	file_tieline_v1_coordinator_proto_msgTypes[1].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[7].OneofWrappers = []any{
 		(*Improvement_Gap)(nil),
 		(*Improvement_GapShare)(nil),
