@@ -18,3 +18,8 @@ back. So is a grant whose authority is older than the folder's, which would brin
 **Cost.** None.
 
 **A second reader** read the change and its neighbouring cases, ran its tests, and found nothing.
+
+**A third reader** found that the authorities were compared only if the grant's serial was the lower one. Two foundings of an area
+usually have the same serial, and a running replica writes its own file back over such a grant, so the command again exited 0 in vain.
+And a grant of the stolen authority with a higher serial replaced the new one in a person's folder. Both are now refused
+(`test_a_new_founding_is_noticed_whatever_the_serials`, whose first case failed before). A node that has merely missed a rotation can still be enrolled.

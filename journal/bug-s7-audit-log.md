@@ -16,3 +16,10 @@ None is cut short. `tieline audit` escapes what cannot be printed.
 
 **A second reader** found that a `load` which only reordered the accepted ties made an entry, although nothing had changed.
 They are now kept in order (`TestAcceptingTheSameTiesAgainLogsNothing`).
+
+**A third reader** went through every write to a store, and found three changes that the log hid. Each has a test that failed first.
+
+- A timetable's `--allow-hold`, its good-enough gap, its time to improve and its length of a day were left out (`TestTheAuditLogHasEveryOptionOfATimetable`).
+- A gateway followed the coordination service's revocations and moves without an entry (`TestAGatewayLogsTheCardThatItFollows`).
+- If a group was down while a partner was expelled and admitted under a new authority with the same serial, the entry did not name that partner.
+  A party's own new founding was logged only as the end of the old authority (`TestTheAuditLogShowsANewFounding`).

@@ -107,6 +107,41 @@ def test_enrolling_after_a_new_founding_drops_the_old_authority(
     assert contents(worker) == before
 
 
+def test_a_new_founding_is_noticed_whatever_the_serials(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with monkeypatch.context() as earlier:
+        earlier.setattr(authority, "_CLOCK_SLACK", timedelta(days=9))
+        old = Party.found(tmp_path / "old", "north", ["a.example"])
+    new = Party.found(tmp_path / "new", "north", ["a.example"])
+
+    # A running replica puts its own file back unless the new one has a higher serial.
+    old.enrol(replica := tmp_path / "replica", "gateway", "north-gateway-0")
+    grant = new.sign(enrolment.request(replica), "gateway", "north-gateway-0")
+    before = contents(replica)
+    with pytest.raises(BadRequestError, match="stop the node and delete"):
+        enrolment.accept(replica, grant)
+    assert contents(replica) == before
+
+    # A request is public, and a thief can give the stolen authority's file any serial.
+    new.enrol(person := tmp_path / "person", "operator", "bob")
+    old.revoke("operator")
+    grant = old.sign(enrolment.request(person), "operator", "bob")
+    with pytest.raises(BadRequestError, match="has a later authority"):
+        enrolment.accept(person, grant)
+    assert Trust.read(person) == new.trust
+
+
+def test_a_node_that_missed_a_whole_rotation_can_be_enrolled(north: Party, tmp_path: Path) -> None:
+    north.enrol(worker := tmp_path / "worker", "worker", "w")
+    north.revoke("w")
+    north.rotate()
+    north.enrol(north.folder, "operator", "operator")
+    north.retire()
+    north.enrol(worker, "worker", "w")
+    assert Trust.read(worker) == north.trust
+
+
 def test_a_late_grant_does_not_undo_a_revocation(north: Party, tmp_path: Path) -> None:
     grant = north.sign(enrolment.request(person := tmp_path / "person"), "operator", "bob")
     north.revoke("operator")

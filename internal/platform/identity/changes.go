@@ -12,7 +12,7 @@ func (t *Trust) ChangesSince(earlier *Trust) string {
 	earlier = cmp.Or(earlier, &Trust{Own: t.Own})
 	changes := append([]string{fmt.Sprintf("stored trust file %d", t.Own.Serial)}, t.Own.changesSince(earlier.Own)...)
 	for _, card := range t.Partners {
-		if known := earlier.Card(card.Area); known == nil || known.Serial != card.Serial {
+		if known := earlier.Card(card.Area); known == nil || known.Serial != card.Serial || !slices.Equal(known.Authorities, card.Authorities) {
 			changes = append(changes, fmt.Sprintf("admitted card %d of %s", card.Serial, card.title()))
 		}
 	}
@@ -24,10 +24,27 @@ func (t *Trust) ChangesSince(earlier *Trust) string {
 	return strings.Join(changes, "; ")
 }
 
+// ChangesSince says for the audit log what a gateway takes from a later card. It had followed `earlier`, which may be
+// nil, beyond the card in a trust file.
+func (s *SignedCard) ChangesSince(earlier *SignedCard, file *Trust) string {
+	known := cmp.Or(file.Card(""), &Card{})
+	if earlier != nil && earlier.follows(known) {
+		known = file.with(earlier).Card("")
+	}
+	taken := *s.card
+	taken.Authorities = known.Authorities // Those are the operator's to admit.
+	return strings.Join(append([]string{fmt.Sprintf("followed card %d of %s", s.Serial(), taken.title())}, taken.changesSince(known)...), "; ")
+}
+
+func (c *Card) hasAuthorityBeyond(other *Card) bool {
+	return slices.ContainsFunc(c.Authorities, func(authority string) bool { return !slices.Contains(other.Authorities, authority) })
+}
+
 func (c *Card) changesSince(earlier *Card) (changes []string) {
-	if len(c.Authorities) > len(earlier.Authorities) {
+	if c.hasAuthorityBeyond(earlier) {
 		changes = append(changes, "added a new authority")
-	} else if !slices.Equal(c.Authorities, earlier.Authorities) {
+	}
+	if earlier.hasAuthorityBeyond(c) {
 		changes = append(changes, "retired the old authority")
 	}
 	for _, member := range c.Replicas {

@@ -5,8 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/audit"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/identity/identitytest"
@@ -50,5 +53,23 @@ func TestAGatewayRemembersTheCoordinatorsRevocationsThroughRestarts(t *testing.T
 	for _, m := range g.members {
 		g.awaitReady(m)
 		must(t, knows(m))
+	}
+}
+
+func TestAGatewayLogsTheCardThatItFollows(t *testing.T) {
+	t.Parallel()
+	g := &group{t: t, authorities: identitytest.New(t, "north")}
+	g.adopt(replicatest.Gateway(t, g.authorities, 1, "north", replicatest.Coordinator(t, g.authorities, 1)))
+	only := g.members[0]
+	g.start(only)
+	g.awaitReady(only)
+	only.OfferCard(g.authorities.PublicCard("", identity.Card{Serial: 2, Revoked: []string{"ab"}}))
+	must(t, only.ShareCard(t.Context()))
+
+	log, err := audit.List(t.Context(), only, &pb.ListAuditRequest{})
+	must(t, err)
+	followed := slices.DeleteFunc(log.Entries, func(e *pb.AuditEntry) bool { return e.By != "the coordination service's authority" })
+	if len(followed) != 1 || !strings.Contains(followed[0].Text, "revoked certificate ab") {
+		t.Errorf("the log has %v", followed)
 	}
 }

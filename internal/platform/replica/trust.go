@@ -149,14 +149,20 @@ func (r *Replica) ShareCard(ctx context.Context) error {
 // follow is from an authority that has been expelled, and is replaced even by a lower serial.
 func (r *Replica) shareCard(ctx context.Context, stored []byte) error {
 	r.node.OfferCard(stored)
-	own := r.node.Credentials.Trust().LaterCard()
-	if own == nil || own.Serial() == identity.ParseSignedCard(stored).Serial() {
+	trust, earlier := r.node.Credentials.Trust(), identity.ParseSignedCard(stored)
+	own := trust.LaterCard()
+	if own == nil || own.Serial() == earlier.Serial() {
 		return nil
 	}
-	done, err := r.Write(ctx, store.Change{
+	file, err := identity.ParseTrust(trust.Document) // It has the card as it was admitted.
+	if err != nil {
+		return err
+	}
+	ctx = audit.WithCaller(ctx, audit.Caller{Name: "the coordination service's authority", At: time.Now()})
+	done, err := audit.Write(ctx, r, store.Change{
 		If:  []store.Condition{{Key: cardKey, Exists: stored != nil, Value: stored}},
 		Put: []store.Entry{{Key: cardKey, Value: own.Document}},
-	})
+	}, audit.Note{Subject: pb.AuditEntry_SUBJECT_TRUST, Text: own.ChangesSince(earlier, file)})
 	if err == nil && !done {
 		return errTrustRaced
 	}

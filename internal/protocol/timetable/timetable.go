@@ -64,6 +64,21 @@ func Describe(message *pb.Timetable) string {
 	if t.intradayEvery != 0 {
 		text += fmt.Sprintf("; an intraday run starts every %v", t.intradayEvery)
 	}
+	if message.Day != nil {
+		text += fmt.Sprintf("; a day has %v", t.day)
+	}
+	if message.AllowHold {
+		text += "; a run may hold an area"
+	}
+	switch enough := message.Improvement.GetGoodEnough().(type) {
+	case *pb.Improvement_Gap:
+		text += fmt.Sprintf("; a gap of %.10g is good enough", enough.Gap)
+	case *pb.Improvement_GapShare:
+		text += fmt.Sprintf("; a gap of %.10g%% is good enough", 100*enough.GapShare)
+	}
+	if most := message.Improvement.GetMostTime(); most != nil {
+		text += fmt.Sprintf("; a run improves for at most %v", most.AsDuration())
+	}
 	return text
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/publish"
 )
@@ -124,5 +126,24 @@ func TestAnErrorNamesItsField(t *testing.T) {
 		if err := table.Check(horizon); err == nil || !strings.Contains(err.Error(), field) {
 			t.Errorf("want an error about %s, got %v", field, err)
 		}
+	}
+}
+
+func TestTheAuditLogHasEveryOptionOfATimetable(t *testing.T) {
+	described := map[string]*pb.Timetable{}
+	for _, message := range []*pb.Timetable{
+		{},
+		{AllowHold: true},
+		{Day: durationpb.New(time.Hour)},
+		{Improvement: &pb.Improvement{GoodEnough: &pb.Improvement_Gap{Gap: 1}}},
+		{Improvement: &pb.Improvement{GoodEnough: &pb.Improvement_GapShare{GapShare: 1}}},
+		{Improvement: &pb.Improvement{MostTime: durationpb.New(0)}},
+	} {
+		message.IntradayEvery = durationpb.New(time.Minute)
+		text := Describe(message)
+		if other, found := described[text]; found {
+			t.Errorf("%v and %v are both logged as %q", message, other, text)
+		}
+		described[text] = message
 	}
 }

@@ -68,7 +68,8 @@ def accept(folder: Path, grant: Grant, **settings: object) -> None:
     trust = Trust.parse(grant.trust.encode(), "the grant")
     held = Trust.read(folder) if (folder / FILE).exists() else trust
     config = check_folder(folder, trust, grant.role, grant.name)
-    if trust.own.serial >= held.own.serial or _is_founded_anew(folder, held, trust, grant.role):
+    # The serials of two foundings have nothing to do with each other.
+    if trust.own.serial >= held.own.serial or not is_signed(held, trust.own):
         trust.write(folder)
     files.write(stem.with_suffix(".pem"), grant.certificate.encode())
     key.replace(stem.with_suffix(".key"))
@@ -84,8 +85,8 @@ def check_folder(folder: Path, trust: Trust, role: str, name: str) -> dict[str, 
     held = Trust.read(folder) if (folder / FILE).exists() else trust
     if held.own.area != trust.own.area:
         raise BadRequestError(f"{folder}: belongs to {held.own.title}, not to {trust.own.title}")
-    if trust.own.serial < held.own.serial:
-        _is_founded_anew(folder, held, trust, role)  # for its errors
+    if not is_signed(held, trust.own):
+        _check_other_authority(folder, held, trust, role)
     path = folder / "node.json"
     try:
         config = {**json.loads(path.read_bytes())} if path.exists() else {}
@@ -103,11 +104,10 @@ def keep_or_write_token(folder: Path, token: str) -> None:
         files.write(folder / "monitor.token", token.encode(), mode=0o600)
 
 
-def _is_founded_anew(folder: Path, held: Trust, granted: Trust, role: str) -> bool:
-    """Whether a folder's trust file is of another authority, whose higher serial means nothing."""
-    if is_signed(held, granted.own):
-        return False
-    if role in NODE_ROLES:  # If it is running, it would write the file back.
+def _check_other_authority(folder: Path, held: Trust, granted: Trust, role: str) -> None:
+    """The party has been founded anew, or the folder has missed a rotation, or the grant is old."""
+    # A node that is running would write its file back over any that is not later.
+    if role in NODE_ROLES and granted.own.serial <= held.own.serial:
         raise BadRequestError(
             f"{folder / FILE}: is not signed by the grant's authority. If the party has been "
             "founded anew, stop the node and delete that file. Otherwise ask for a new grant"
@@ -117,7 +117,6 @@ def _is_founded_anew(folder: Path, held: Trust, granted: Trust, role: str) -> bo
             f"{folder / FILE}: has a later authority than the grant. Ask for a new grant, or "
             "delete that file if you know its authority to be false"
         )
-    return True
 
 
 def _founded(trust: Trust) -> datetime:
