@@ -20,3 +20,9 @@ operator had replaced, was removed; an operator's `load`; and, by the same code,
 marks the patches that `revise` loads, and no `load` deletes those, unless a local cluster's study has lost the whole
 scenario (`test_no_load_deletes_a_revised_patch`). This adds the fields `revised`, and holds for patches that are revised
 after the client and the gateway have been upgraded. A revised patch that a backup brings back stays, with a warning.
+
+**A third reader** found the same loss for an area's own file. On a local cluster, any edit of the study, even to another area's file,
+had the next `load` or `up` replace every operator's revision in silence. `loaded-areas.json` now records each file's digest, and a revision
+stays unless the study's file for that area has changed, or the revision does not fit the new grid, which gives a warning
+(`test_a_change_to_the_study_undoes_no_revision_of_another_file`, which failed first). The first load of a changed study
+after an upgrade has no such record, and still replaces every file.

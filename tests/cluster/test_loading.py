@@ -134,6 +134,41 @@ def test_no_load_deletes_a_revised_patch(rig: Rig, tmp_path: Path) -> None:
     assert not {"calm", "private"} & held()
 
 
+def test_a_change_to_the_study_undoes_no_revision_of_another_file(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    shutil.rmtree(study_of(rig.study, PERIODS) / "scenarios")
+    grid, file = (json.loads((rig.study / name).read_bytes()) for name in ("grid.json", AREA))
+    buses, (name, tie) = file["network"]["tie_bus"], min(grid["ties"].items())
+    file["network"]["tie_bus"] = buses | {"later": buses[name]}
+    write_json(rig.study / AREA, file)
+    basin = json.loads((other := rig.study / f"areas/{BASIN}.json").read_bytes())
+    basin["network"]["tie_bus"]["later"] = basin["network"]["tie_bus"][name]
+
+    def revise(patch: object) -> None:
+        write_json(tmp_path / "patch.json", patch)
+        assert rig("revise", tmp_path / "patch.json", "--patch", "--area", NORTH).status == 0
+
+    def reserves() -> object:
+        with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as gateway:
+            return json.loads(gateway.area().json)["reserves"]
+
+    with rig.running():
+        revise({"reserves": 1})
+        write_json(other, basin)
+        rig.up()
+        assert reserves() == 1
+        write_json(rig.study / "grid.json", grid | {"x-note": "edited"})
+        assert (rig("load").status, reserves()) == (0, 1)
+        write_json(rig.study / AREA, file | {"reserves": 2})
+        assert (rig("load").status, reserves()) == (0, 2)
+
+        # A revision that cannot serve the new grid would stop every run.
+        revise({"reserves": 3, "network": {"tie_bus": {"later": None}}})
+        write_json(rig.study / "grid.json", grid | {"ties": grid["ties"] | {"later": tie}})
+        assert "does not fit" in rig("load").stderr
+        assert reserves() == 2
+
+
 def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> None:
     rig = Rig(tmp_path, 1, "--replicas", 1)
     grid, file = (json.loads((rig.study / name).read_bytes()) for name in ("grid.json", AREA))

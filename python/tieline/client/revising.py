@@ -11,8 +11,10 @@ from typing import Any
 from tieline.client import unit_outages
 from tieline.client.errors import BadRequestError
 from tieline.client.gateway import Gateway
+from tieline.common.engine_error import EngineError
 from tieline.study.area_file import parse_area_sources
 from tieline.study.documents import Source, merge_patch
+from tieline.study.errors import InputError
 from tieline.v1.border_pb2 import Brief, Tie
 from tieline.v1.gateway_pb2 import GetAreaResponse
 
@@ -49,6 +51,16 @@ def load_keeping_outages(gateway: Gateway, checked: bytes) -> int:
         kept = unit_outages.carried_over(json.loads(held.json), new)
         checked = checked if kept == new else json.dumps(kept).encode()
     return _load(gateway, checked, held)
+
+
+def misfit(gateway: Gateway, checked: bytes) -> str:
+    """Why the file in force cannot serve the accepted ties, as a checked one can, or else ""."""
+    try:
+        if (file := _held(gateway)[1]).content != checked:
+            _check(_accepted(gateway), file)
+    except (BadRequestError, EngineError, InputError) as error:
+        return str(error)
+    return ""
 
 
 def change_file(gateway: Gateway, name: str, change: Callable[[dict[str, Any]], None]) -> int:

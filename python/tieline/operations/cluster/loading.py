@@ -9,7 +9,7 @@ from __future__ import annotations
 import hashlib
 import json
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
@@ -44,6 +44,8 @@ class _Loaded:
     # By scenario and area, the digests of the patches that came from the study. The others are the
     # operators' own. An empty digest means that the area may have any of the study's.
     patches: dict[str, dict[str, str]] = field(default_factory=dict)
+    # By area, the digests of the study's files that were loaded. Operators may have revised them.
+    areas: dict[str, str] = field(default_factory=dict)
 
     @classmethod
     def read(cls, cluster: Cluster) -> _Loaded:
@@ -51,11 +53,15 @@ class _Loaded:
         with suppress(FileNotFoundError):
             loaded = cls(**json.loads((cluster.folder / "loaded.json").read_bytes()))
             loaded.patches = json.loads((cluster.folder / "loaded-patches.json").read_bytes())
+            recorded = json.loads((cluster.folder / "loaded-areas.json").read_bytes())
+            # An earlier release may have loaded another study since, and left this file as it was.
+            loaded.areas = recorded.get(loaded.study, {})
         return loaded
 
     def write(self, cluster: Cluster) -> None:
         fields = asdict(self)  # An earlier release could not read loaded.json with the patches.
         files.write_json(cluster.folder / "loaded-patches.json", fields.pop("patches"))
+        files.write_json(cluster.folder / "loaded-areas.json", {self.study: fields.pop("areas")})
         files.write_json(cluster.folder / "loaded.json", fields)
 
 
@@ -102,20 +108,23 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
         loaded = _Loaded.read(cluster)
         # If this is interrupted, no digest may vouch for the mixture that it leaves.
         scenarios, known = dict.fromkeys(loaded.scenarios, ""), sorted({*ties} & {*loaded.ties})
-        mixed = replace(loaded, study=loaded.study and _PARTLY_LOADED, scenarios=scenarios)
+        digests = {a: hashlib.sha256(f).hexdigest() for a, f in checked.study.area_json.items()}
+        unchanged = dict(digests.items() & loaded.areas.items())
+        partly = loaded.study and _PARTLY_LOADED
+        mixed = replace(loaded, study=partly, scenarios=scenarios, areas=unchanged)
         replace(mixed, ties=known).write(cluster)
         # Until the coordinator has the new grid, a run may be on either.
         accepting.accept(access, {"": checked.study.grid.message()}, keep_earlier=True)
         # The grid goes first, but no run may meet a new tie before its two areas know of it.
         if areas_first := loaded.study and not set(ties) <= set(loaded.ties):
-            _load_areas(cluster, checked.study.area_json)
+            _load_areas(cluster, checked.study.area_json, unchanged)
         leaving.agree(cluster, areas)
         _load_grid(cluster, checked.study)
         leaving.record(cluster, areas)
         if not areas_first:
-            _load_areas(cluster, checked.study.area_json)
+            _load_areas(cluster, checked.study.area_json, unchanged)
         accept_study(cluster)
-        replace(mixed, study=checked.digest, ties=ties, accepted=True).write(cluster)
+        replace(mixed, study=checked.digest, ties=ties, accepted=True, areas=digests).write(cluster)
 
 
 def check_grid(cluster: Cluster, study: Study) -> None:
@@ -344,10 +353,20 @@ def _is_loaded(cluster: Cluster, scenario: str) -> bool:
         return scenario in coordinator.scenarios().scenarios
 
 
-def _load_areas(cluster: Cluster, contents: dict[str, bytes]) -> None:
-    from tieline.client.revising import load_keeping_outages
+def _load_areas(cluster: Cluster, contents: dict[str, bytes], unchanged: Container[str]) -> None:
+    """A file that has not changed in the study must not undo its operator's revision."""
+    from tieline.client import revising
 
-    ask_gateways(cluster.access(), [*contents], lambda at, a: load_keeping_outages(at, contents[a]))
+    def load(gateway: Gateway, area: str) -> None:
+        if area in unchanged:
+            if not (misfit := revising.misfit(gateway, contents[area])):
+                return
+            log.warning(
+                "the study's file replaces that of %s, which does not fit: %s", area, misfit
+            )
+        revising.load_keeping_outages(gateway, contents[area])
+
+    ask_gateways(cluster.access(), [*contents], load)
 
 
 def _digest(study: Path, scenario: str | None = None) -> str:
