@@ -17,3 +17,6 @@ proved infeasible misses its deadline and blames nobody. (b) Such an area names 
 periods names them all, although fewer might do.
 
 **A second reader** found no false proof and no blamed solver in 1,198 random runs. The periods that a reason names were not checked there.
+
+**Another reader** found that a run which missed its deadline in its first round gave "a mismatch of 0.00 MW", before any area had answered.
+The reason now leaves that figure out, and the terminal shows it as not known. The simulator's story of an area that never answers has one more assertion, which failed first.

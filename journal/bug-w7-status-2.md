@@ -33,3 +33,7 @@ study (`client/sizes.py`, `test_a_file_that_is_too_large_changes_nothing`). Pyth
 file Go's gave from 3% less to 5% more. So the command's limit is 6% below the gateway's, and a gateway tries a tighter level
 before it refuses (`TestAFileThatIsOnlyJustTooLargeForTheFastestLevelIsTaken`). The cost is that `load` rejects a file of
 between 5 and 5.33 MiB when compressed, which it took before.
+
+**A fourth reader** found a status 2 that hid a commit. On a local cluster, a `run --scenario` that was repeated with its key, as one does
+after status 4, first loaded the scenario. If that had been removed or spoilt meanwhile it exited 2, although the key's run had committed.
+The command now asks for the key first, which takes one more call (`test_the_same_key_follows_its_run_whatever_has_become_of_the_scenario`, which failed first).

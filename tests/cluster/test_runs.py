@@ -92,6 +92,20 @@ def test_the_same_key_follows_the_same_run(rig: Rig) -> None:
     assert rig.schedule()["version"] == first["version"]
 
 
+def test_the_same_key_follows_its_run_whatever_has_become_of_the_scenario(rig: Rig) -> None:
+    write_json(patch := rig.study / f"scenarios/passing/areas/{NORTH}.json", {})
+    options = ("--scenario", "passing", "--key", "passing")
+    try:
+        first = rig.run(*options).json()
+        write_json(patch, {"demand": [1, 2]})
+        assert rig.run(*options).json() == first
+    finally:
+        shutil.rmtree(patch.parents[1])
+    assert rig.run(*options).json() == first
+    rig.run("--scenario", "passing", "--key", "unused").assert_bad_input("no longer has it")
+    assert rig("load").status == 0
+
+
 def test_overlapping_runs_commit_one_after_the_other(rig: Rig) -> None:
     latest = rig.schedule()["version"]
     outs = {scenario: rig.new_result() for scenario in ("cold-snap", "wind-forecast")}

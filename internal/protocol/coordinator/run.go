@@ -328,8 +328,10 @@ func missedDeadline(progress *pb.Progress, stuck string) string {
 		return "the deadline passed while the run was queued"
 	}
 	stage := strings.ToLower(strings.TrimPrefix(progress.GetStage().String(), "STAGE_"))
-	reason := fmt.Sprintf("the deadline passed in the %s stage, at round %d, with a mismatch of %.2f MW",
-		stage, progress.GetRound(), progress.GetMismatchMw())
+	reason := fmt.Sprintf("the deadline passed in the %s stage, at round %d", stage, progress.GetRound())
+	if progress.GetRound() > 1 || progress.GetMismatchMw() > 0 { // It is not known until the first round has ended.
+		reason += fmt.Sprintf(", with a mismatch of %.2f MW", progress.GetMismatchMw())
+	}
 	if waiting := progress.GetWaitingFor(); len(waiting) > 0 {
 		reason += WaitingForClause + strings.Join(waiting, ", ")
 		if stuck != "" {

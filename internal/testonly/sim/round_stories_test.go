@@ -220,7 +220,7 @@ func TestReportsThatAreOutOfTurnChangeNothing(t *testing.T) {
 	}
 
 	reason := s.wantRefused(run, pb.Run_REFUSAL_DEADLINE, 0).Reason
-	if !strings.Contains(reason, "price stage, at round 1,") || !strings.HasSuffix(reason, "waiting for west") {
+	if !strings.Contains(reason, "price stage, at round 1,") || strings.Contains(reason, "mismatch") || !strings.HasSuffix(reason, "waiting for west") {
 		t.Errorf("the reason is %q", reason)
 	}
 }

@@ -82,7 +82,8 @@ class Client:
                 improvement=wanted,
                 allow_hold=allow_hold,
             )
-            if scenario and Cluster.is_in(self.access.folder):
+            is_local = Cluster.is_in(self.access.folder)
+            if scenario and is_local and not (key and coordinator.has_run(key)):
                 check = partial(submit, check_only=True)
                 loading.load_scenario(Cluster.open(self.access.folder), scenario, check)
             decided = coordinator.follow(submit(scenario=scenario))

@@ -89,7 +89,8 @@ def run(
             improvement=wanted,
             allow_hold=allow_hold,
         )
-        if scenario and Cluster.is_in(folder):
+        # A key's run has its outcome whatever has since become of its scenario.
+        if scenario and Cluster.is_in(folder) and not (key and coordinator.has_run(key)):
             loading.load_scenario(Cluster.open(folder), scenario, partial(submit, check_only=True))
         has_loaded = changed.anything()
         decided = _wait_for(coordinator, submit(scenario=scenario), out)

@@ -120,9 +120,11 @@ def _table(names: Sequence[str], figures: Sequence[str] = ()) -> Table:
 
 def _progress_of(run: Run) -> Text:
     progress = run.progress
+    is_known = progress.round > 1 or progress.mismatch_mw > 0
+    mismatch = f"{progress.mismatch_mw:7.2f} MW" if is_known else "not known"
     line = Text.assemble(
         (f"{stage_of(run):<8}", "bold"),
-        f"round {progress.round:<4} mismatch {progress.mismatch_mw:7.2f} MW",
+        f"round {progress.round:<4} mismatch {mismatch}",
         f"  {max(0.0, seconds_left(run)):.0f} s left",
     )
     if late := progress.waiting_for:

@@ -132,6 +132,16 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             )
         return run
 
+    def has_run(self, key: str) -> bool:
+        """Whether a run was submitted with this key. The request is one that can start none."""
+        request = pb.SubmitRunRequest(key=key, from_period=2**32 - 1)
+        request.deadline.FromSeconds(1)
+        try:
+            self.call(lambda stub: stub.SubmitRun, request, self._patience_s)
+        except (BadRequestError, TurnedAwayError):
+            return False
+        return True
+
     def follow(self, run: pb.Run, watch: Callable[[pb.Run], None] = lambda _: None) -> pb.Run:
         """Returns the run once it has an outcome, showing it to `watch` until then."""
         # This machine's clock may be wrong, so it only limits how long we wait for a reply.
