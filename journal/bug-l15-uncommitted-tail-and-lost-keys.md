@@ -1,6 +1,6 @@
 # L15: A restore could commit a decision that never was, and forget a key
 
-**State:** partly fixed. One area that lies can have a restore drop a version's origin.
+**State:** fixed.
 
 **How it showed.** In the simulator, a backup had a decision that never reached a majority, and the run was then cancelled. The restored coordinator served it as a version that no area had, or had with other flows.
 Separately, the key of a version newer than the backup published a second time.
@@ -8,7 +8,7 @@ Separately, the key of a version newer than the backup published a second time.
 **Cause.** A backup keeps its log's tail, since without a leader that may hold acknowledged writes. And the areas knew nothing of keys.
 
 **Fix.** If the areas share the backup's previous version, and every member that kept its disks has another latest version, or has neither it nor a plan for it, the recovery withdraws that version and opens its run again.
-Each version now carries its *origin* to the areas: a digest of its key, its first open period and its times. The recovery rebuilds the run from that, if the areas agree on it.
+Each version now carries its *origin* to the areas: a digest of its key, its first open period and its times. The recovery rebuilds the run from that.
 
 **Tests.** `TestADecisionThatWasOnlyInTheBackupsLogIsWithdrawn`, `TestARestoredCoordinatorKnowsTheKeysAndTimesOfItsVersions`.
 
@@ -19,7 +19,15 @@ that of version 1, nothing shows that the backup is this system's, and it is ref
 
 **A third reader** gave the same key again after each of the four restores under [L13](bug-l13-void-acknowledged-version.md), and got the committed run. No uncommitted tail was made with real processes.
 
-**Still open.** `make fuzz` fails in `FuzzRecollections`, within a second. If the areas disagree about a recovered version's origin, the restore keeps none, so that nobody
-can forge one. One lying area can therefore erase it. The version and its flows are recovered, but its key is forgotten and its market document is refused.
-A vote among the areas would not do, since only two may have heard of a version. A fix to try is to have the version's seal cover its origin. No fix has been tried.
-`TestOneAreaCannotEraseTheOriginOfAVersion` is expected to fail.
+## One area could erase or forge an origin
+
+`make fuzz` found that the restore kept no origin if the areas disagreed, so one liar could have a key forgotten. An area that alone had heard of a version could also give it any origin, or none.
+
+**Fix.** Two origins for one version are now a contradiction like any other, and the coordinator waits. That needs nothing new from the areas, so it also protects the versions that are already stored.
+For the lone witness, the seal would not do, because the time of the decision is not known when the areas prepare. So each proposal has an Ed25519 key pair of its own. The areas store the public key with their plans,
+and the version has the signature of its origin (`publish/signature.go`). A gateway checks it too, before it installs a version on one replica's word.
+
+**Tests.** `TestOneAreaCannotEraseOrForgeTheOriginOfAVersion` failed in 10 of its 15 cases before. `TestAnAreaTakesOnlyTheSignedOriginOnOneReplicasWord` is for the gateway, and `FuzzRecollections` has two more seeds.
+
+**Cost.** About 35 bytes more in a `Prepare` and 70 in a version. Both come from the coordinator, and so reveal nothing of an area. The stored proposal has a new key once more, so a leader of an earlier build
+has the areas prepare again. A lone witness can be checked only for a version that this build proposed, and by a gateway of this build. An area can still invent an origin for a version of protocol 3, which never had one.

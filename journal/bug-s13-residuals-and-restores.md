@@ -26,3 +26,6 @@ coordinator drops unknown fields from reports, and keys would then differ.
 or all of them at 5489f1a, with a backup of that build, after a void version, with a held area, with an added area, and with a gateway restored too. The version came back each time. One case waited for ever: a leader of protocol 3 took up a proposal
 that one of protocol 4 had stored, and committed it without its secret. A sealed proposal now has a key that the earlier build does not read, so such a leader has the areas prepare again, which costs it a few rounds.
 The same case then passed with real processes. `TestAnEarlierBuildFindsNoSealedProposal` failed first. Two tests name the proposal's key, and only that name changed in them.
+
+**A fourth reader** found that the secret counted only if a member showed it. If only an area without a part in the version had heard of it, as one that has left may, the restore waited for ever.
+Any area may now show it (`TestAnAreaThatHadNoPartInAVersionCanProveIt`, which failed first).

@@ -35,7 +35,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		}
 		stateGap(r.proposal, agreement)
 		l.stateHolding(r, r.proposal)
-		r.proposal.Secret = publish.SecretOf(l.Secret, key)
+		r.proposal.Secret, r.proposal.Signer = publish.SecretOf(l.Secret, key), publish.SignerOf(l.Secret, key)
 		r.prepared = map[string]bool{}
 		clear(r.orders)
 	}
@@ -46,7 +46,10 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		r.progress.WaitingFor = append(r.progress.WaitingFor, area)
 		if !r.orders.awaits(area) {
 			flows := publish.FlowsOn(publish.TiesOf(area, r.grid), agreement.Flows)
-			prepare := &pb.Prepare{Key: r.proposal.Key, State: agreement.States[area], Flows: flows, Seal: publish.SealOf(r.proposal.Secret)}
+			prepare := &pb.Prepare{
+				Key: r.proposal.Key, State: agreement.States[area], Flows: flows,
+				Seal: publish.SealOf(r.proposal.Secret), OriginKey: publish.OriginKeyOf(r.proposal.Signer),
+			}
 			l.order(r, area, &pb.Order{Want: &pb.Order_Prepare{Prepare: prepare}})
 		}
 	}

@@ -93,7 +93,7 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 		}
 		conditions = append(conditions, store.CounterAt(installedKey, base))
 	}
-	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties, Seal: order.Seal}
+	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties, Seal: order.Seal, OriginKey: order.OriginKey}
 	vote := store.Entry{Key: lastVoteKey(brief.Run), Value: []byte(key)}
 	stored, err := a.Store.Write(ctx, store.Change{
 		If:  append(conditions, store.Absent(key)),

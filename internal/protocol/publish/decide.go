@@ -32,7 +32,7 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 	_, err := l.Store.Write(ctx, store.Change{
 		If:     []store.Condition{store.Exists(OpenKey(run.Id))},
 		Put:    []store.Entry{store.Record(proposalKey(run.Id), proposal)},
-		Delete: []store.Span{store.Key(unsealedProposalKey(run.Id))},
+		Delete: []store.Span{store.Key(unsealedProposalKey(run.Id)), store.Key(unsignedProposalKey(run.Id))},
 	})
 	if err != nil {
 		return nil, err
@@ -58,17 +58,19 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 		basis := &records.Basis{Grid: proposal.Basis.GetGrid(), Prices: proposal.Basis.GetPrices(), PhysicalFlows: proposal.Basis.GetPhysicalFlows()}
 		return l.keepLatest(ctx, &records.Run{Run: run, Key: proposal.Key}, store.Record(evaluatedPrefix+run.Id, basis))
 	}
-	return l.commit(ctx, run, proposal)
+	origin := originOf(run)
+	return l.commit(ctx, run, Base{Basis: proposal.Basis, Version: &pb.Version{
+		Number: proposal.Key.BaseVersion + 1, Key: proposal.Key, Flows: proposal.Flows,
+		Secret: proposal.Secret, Origin: origin, OriginSignature: signOrigin(proposal.Signer, origin),
+	}})
 }
 
-func (l Ledger) commit(ctx context.Context, run *pb.Run, proposal *records.Proposal) (*records.Run, error) {
-	base := proposal.Key.BaseVersion
-	number := base + 1
+func (l Ledger) commit(ctx context.Context, run *pb.Run, next Base) (*records.Run, error) {
+	version, number := next.Version, next.Version.Number
 	run.Outcome, run.Version, run.LatestVersion = pb.Run_OUTCOME_COMMITTED, number, number
-	version := &pb.Version{Number: number, Key: proposal.Key, Flows: proposal.Flows, Origin: originOf(run), Secret: proposal.Secret}
-	return l.decide(ctx, &records.Run{Run: run, Key: proposal.Key, Secret: proposal.Secret}, base,
+	return l.decide(ctx, &records.Run{Run: run, Key: version.Key, Secret: version.Secret, OriginSignature: version.OriginSignature}, number-1,
 		store.Record(versionKey(number), version),
-		store.Record(basisKey(number), proposal.Basis),
+		store.Record(basisKey(number), next.Basis),
 		store.Counter(latestKey, number), store.Counter(UnheardKey, number))
 }
 

@@ -33,7 +33,7 @@ func OpenKey(run string) string { return OpenPrefix + run }
 func workPrefix(run string) string     { return "work/" + run + "/" }
 func checkpointKey(run string) string  { return workPrefix(run) + "checkpoint" }
 func progressKey(run string) string    { return workPrefix(run) + "progress" }
-func proposalKey(run string) string    { return workPrefix(run) + "sealed/proposal" }
+func proposalKey(run string) string    { return workPrefix(run) + "signed/proposal" }
 func gridReadKey(run string) string    { return workPrefix(run) + "grid-read" }
 func gridChangedKey(run string) string { return workPrefix(run) + "grid-changed" }
 func versionKey(number uint64) string  { return numbered("version", number) }
@@ -42,6 +42,9 @@ func basisKey(number uint64) string    { return numbered("basis", number) }
 // unsealedProposalKey is where a leader of protocol 3 keeps its proposal. It must not find a sealed one there, because it
 // would commit that without the secret. Finding none, it has the areas prepare again.
 func unsealedProposalKey(run string) string { return workPrefix(run) + "proposal" }
+
+// unsignedProposalKey is the same for the builds that sealed a proposal, but did not sign its origin.
+func unsignedProposalKey(run string) string { return workPrefix(run) + "sealed/proposal" }
 
 func backToKey(run, part string) string { return workPrefix(run) + "back-to-" + part }
 
@@ -195,6 +198,7 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 		record   *records.Run
 		progress *pb.Progress
 		unsealed *records.Proposal
+		unsigned *records.Proposal
 	}, len(ids))
 	var queries []store.Query
 	for i, id := range ids {
@@ -204,7 +208,8 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 			store.Count(gridReadKey(id), &f.GridReadAfter), store.Count(gridChangedKey(id), &f.GridChangedAfter),
 			store.Has(workPrefix(id)+unconfirmedKey, &f.GridUnconfirmed),
 			store.One(backToKey(id, "version"), &f.BackTo.Version), store.One(backToKey(id, "basis"), &f.BackTo.Basis),
-			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal), store.One(unsealedProposalKey(id), &f.unsealed))
+			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal),
+			store.One(unsealedProposalKey(id), &f.unsealed), store.One(unsignedProposalKey(id), &f.unsigned))
 	}
 	if err := store.Read(ctx, l.Store, queries...); err != nil {
 		return nil, err
@@ -213,8 +218,8 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 		if f.Grid != nil {
 			f.Run = f.record.Run
 			f.Run.Progress = cmp.Or(f.progress, f.Run.Progress)
-			// If there are both, the unsealed one is the later, since Publish deletes it.
-			f.Proposal = cmp.Or(f.unsealed, f.Proposal)
+			// If there are several, the earliest build wrote last, since each deletes those of the builds before it.
+			f.Proposal = cmp.Or(f.unsealed, f.unsigned, f.Proposal)
 			if f.BackTo, err = l.withCarried(ctx, f.BackTo); err != nil { // An earlier build may have made the copy.
 				return nil, err
 			}

@@ -120,7 +120,7 @@ func (a Area) isSafeToApply(ctx context.Context, version *pb.Version) (bool, err
 	err := store.Read(ctx, a.Store, store.One(preparedKey(version.Key), &plan), store.Count(installedKey, &installed))
 	voted := byVote(version) && !version.Absent && !version.Unread && sameContent(plan.GetHolding().GetVersion(), version)
 	// A vote does not show that the run committed, but the secret does: no follower has it before.
-	voted = voted && (plan.GetHolding().GetSeal() == nil || proto.Equal(plan.Holding.Seal, SealOf(version.Secret)))
+	voted = voted && opens(version, plan.GetHolding())
 	return version.Number <= installed || voted && version.Number == version.Key.BaseVersion+1, err
 }
 

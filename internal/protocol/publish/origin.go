@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -47,21 +48,9 @@ func recoveredKey(origin *pb.Origin) string {
 
 func fromUnixMS(ms int64) *timestamppb.Timestamp { return timestamppb.New(time.UnixMilli(ms)) }
 
-// origin returns what the areas say of a version's run, or nil if they say nothing or do not agree.
-func (t Recollections) origin(number uint64) (agreed *pb.Origin) {
-	for _, area := range t.areas() {
-		if origin := installed(t[area], number).GetVersion().GetOrigin(); agreed == nil {
-			agreed = origin
-		} else if origin != nil && !proto.Equal(origin, agreed) {
-			return nil
-		}
-	}
-	for _, ms := range []int64{agreed.GetSubmittedUnixMs(), agreed.GetDeadlineUnixMs(), agreed.GetDecidedUnixMs(), agreed.GetSlotUnixMs()} {
-		if !fromUnixMS(ms).IsValid() {
-			return nil
-		}
-	}
-	return agreed
+func hasValidTimes(origin *pb.Origin) bool {
+	times := []int64{origin.GetSubmittedUnixMs(), origin.GetDeadlineUnixMs(), origin.GetDecidedUnixMs(), origin.GetSlotUnixMs()}
+	return !slices.ContainsFunc(times, func(ms int64) bool { return !fromUnixMS(ms).IsValid() })
 }
 
 // standIn is what a version itself says of its run.
@@ -104,5 +93,6 @@ func rebuiltRun(base Base) []store.Entry {
 func sameVersion(a, b *pb.Version) bool {
 	a, b = proto.CloneOf(a), proto.CloneOf(b)
 	a.Origin, b.Origin, a.Secret, b.Secret = nil, nil, nil, nil
+	a.OriginSignature, b.OriginSignature = nil, nil
 	return proto.Equal(a, b)
 }

@@ -94,16 +94,16 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 	if repeats(claim, known.Version) { // It took no vote, so some areas may have no part of it.
 		return repeat(known, number), nil
 	}
-	secret, proven := provenSecret(parts)
+	proof, proven := t.proof(number, parts)
 	if !proven {
-		return Base{}, fmt.Errorf("%w: %s cannot prove that version %d was committed", ErrContradiction, witness, number)
+		return Base{}, fmt.Errorf("%w: %s cannot prove that version %d was committed, and by which run", ErrContradiction, witness, number)
 	}
 	base, whole, err := assemble(claim, parts, present)
 	switch {
 	case err != nil:
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
 	case whole:
-		base.Version.Secret = secret
+		base.Version.Secret, base.Version.Origin, base.Version.OriginSignature = proof.Secret, proof.Origin, proof.OriginSignature
 		// Only a flow tells the number of periods, and the version may have no ties.
 		base.Basis.Grid.Periods = cmp.Or(base.Basis.Grid.Periods, known.Basis.GetGrid().GetPeriods())
 		return base, nil

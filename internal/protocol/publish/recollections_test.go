@@ -53,3 +53,14 @@ func TestHonestAreasDoNotContradictEachOther(t *testing.T) {
 		t.Errorf("a repeat that would undo version 2: got %v", err)
 	}
 }
+
+func TestAnAreaThatHadNoPartInAVersionCanProveIt(t *testing.T) {
+	ties, flows := []*pb.Tie{{Name: "tie"}}, []*pb.Flow{{Tie: "tie", Mw: []float64{7}}}
+	key, secret := &pb.PlanKey{Run: "second", Digest: Digest(flows), BaseVersion: 1}, &pb.Token{Low: 7}
+	voted := &pb.Recollection{InstalledVersion: 1, Prepared: []*pb.Holding{{Version: &pb.Version{Key: key, Flows: flows}, Ties: ties, Seal: SealOf(secret)}}}
+	told := &pb.Recollection{InstalledVersion: 2, Installed: []*pb.Holding{{Version: &pb.Version{Number: 2, Key: key, Absent: true, Secret: secret}}}}
+	got, err := Recollections{"a": voted, "b": voted, "c": told}.version(2, Base{Version: &pb.Version{Number: 1}}, []string{"a", "b"})
+	if err != nil || !proto.Equal(got.Version, &pb.Version{Number: 2, Key: key, Flows: flows, Secret: secret}) {
+		t.Errorf("got %v, %v", got.Version, err)
+	}
+}

@@ -60,7 +60,9 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 		return nil, err
 	}
 	for _, plan := range prepared {
-		recollection.Prepared = append(recollection.Prepared, &pb.Holding{Version: plan.Holding.GetVersion(), Ties: plan.Holding.GetTies(), Seal: plan.Holding.GetSeal()})
+		recollection.Prepared = append(recollection.Prepared, &pb.Holding{
+			Version: plan.Holding.GetVersion(), Ties: plan.Holding.GetTies(), Seal: plan.Holding.GetSeal(), OriginKey: plan.Holding.GetOriginKey(),
+		})
 	}
 	plans := make([]*records.Prepared, nextVersions(after, recollection.InstalledVersion))
 	var queries []store.Query
@@ -139,7 +141,6 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	if err != nil {
 		return err
 	}
-	version.Origin = cmp.Or(version.Origin, areas.origin(number))
 	if len(open) == 0 {
 		change := appending(base)
 		if rebuilt := rebuiltRun(base); rebuilt != nil { // The backup's log may end with a refusal that never reached a majority.
@@ -158,7 +159,8 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	if version.Origin != nil {
 		run.Decided = fromUnixMS(version.Origin.DecidedUnixMs)
 	}
-	_, err = l.commit(ctx, run, &records.Proposal{Key: version.Key, Flows: version.Flows, Basis: base.Basis, Secret: version.Secret})
+	version.Origin = cmp.Or(version.Origin, originOf(run))
+	_, err = l.commit(ctx, run, base)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 
 // Every area may have prepared its plan for a run that was then refused. A restored coordinator must not take one
 // area's word that it committed. So each Prepare has the digest of a secret, its seal, and only the version has the secret.
-// Unlike a signature, this needs no key that a backup could lack.
+// This needs no key that a backup could lack.
 
 // SecretOf derives a proposal's secret from that of its leader's term. A proposal that is withdrawn and made again has
 // the same one, as it must, since an area keeps the first plan that it stored under a key.
@@ -34,15 +35,26 @@ func token(format string, parts ...any) *pb.Token {
 	return &pb.Token{High: binary.BigEndian.Uint64(digest[:]), Low: binary.BigEndian.Uint64(digest[8:])}
 }
 
-// provenSecret returns the secret that the parts of a version show, if any. It must fit each seal among them.
-func provenSecret(parts []*pb.Holding) (secret *pb.Token, proven bool) {
-	for _, part := range parts {
-		if shown := part.GetVersion().GetSecret(); secret == nil {
-			secret = shown
-		} else if shown != nil && !proto.Equal(shown, secret) {
+// opens reports whether a version has the secret and the signed origin for which a plan was prepared.
+func opens(version *pb.Version, plan *pb.Holding) bool {
+	return (plan.GetSeal() == nil || proto.Equal(plan.Seal, SealOf(version.Secret))) && fitsOriginKey(version, plan.GetOriginKey())
+}
+
+// proof returns the secret and the origin of a version, as the areas that have installed it show them. An area may lack
+// either, after an earlier restore. What they show must agree, and must open each plan among the parts.
+func (t Recollections) proof(number uint64, parts []*pb.Holding) (proof *pb.Version, proven bool) {
+	proof = &pb.Version{}
+	for _, area := range t.areas() {
+		shown := installed(t[area], number).GetVersion()
+		proof.Secret, proof.Origin = cmp.Or(proof.Secret, shown.GetSecret()), cmp.Or(proof.Origin, shown.GetOrigin())
+		if len(proof.OriginSignature) == 0 {
+			proof.OriginSignature = shown.GetOriginSignature()
+		}
+		if shown.GetSecret() != nil && !proto.Equal(shown.Secret, proof.Secret) ||
+			shown.GetOrigin() != nil && !proto.Equal(shown.Origin, proof.Origin) ||
+			len(shown.GetOriginSignature()) > 0 && !slices.Equal(shown.OriginSignature, proof.OriginSignature) {
 			return nil, false
 		}
 	}
-	staysShut := func(part *pb.Holding) bool { return part.Seal != nil && !proto.Equal(part.Seal, SealOf(secret)) }
-	return secret, !slices.ContainsFunc(parts, staysShut)
+	return proof, hasValidTimes(proof.Origin) && !slices.ContainsFunc(parts, func(part *pb.Holding) bool { return !opens(proof, part) })
 }

@@ -2,6 +2,8 @@ package publish
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -34,10 +36,16 @@ func TestASecretCannotBeWorkedOutFromThePlansKey(t *testing.T) {
 	}
 }
 
-// A leader of protocol 3 would commit the proposal without its secret, and no area could then prove the version.
+// An earlier leader would commit the proposal without its secret or signature, and no area could then prove the version.
 func TestAnEarlierBuildFindsNoSealedProposal(t *testing.T) {
+	for _, earlierKey := range []string{"work/run/proposal", "work/run/sealed/proposal"} {
+		leadByTurns(t, earlierKey)
+	}
+}
+
+func leadByTurns(t *testing.T, earlierKey string) {
 	disk, run := storetest.Memory{}, &pb.Run{Id: "run", Request: &pb.SubmitRunRequest{}}
-	ledger, earlierKey := Ledger{Store: disk}, "work/run/proposal"
+	ledger := Ledger{Store: disk}
 	if _, err := ledger.Accept(t.Context(), &Work{Run: run, Grid: &pb.Grid{Periods: 1}}); err != nil {
 		t.Fatal(err)
 	}
@@ -61,5 +69,25 @@ func TestAnEarlierBuildFindsNoSealedProposal(t *testing.T) {
 		unsealed := &records.Proposal{Key: &pb.PlanKey{Run: run.Id, Epoch: epoch + 1}}
 		disk[earlierKey] = store.Record(earlierKey, unsealed)
 		wantResumed(unsealed)
+	}
+}
+
+func TestAnAreaTakesOnlyTheSignedOriginOnOneReplicasWord(t *testing.T) {
+	area, key := Area{Store: storetest.Memory{}}, &pb.PlanKey{Run: "run"}
+	signer, origin := SignerOf("term", key), &pb.Origin{DecidedUnixMs: 7}
+	order := &pb.Prepare{Key: key, OriginKey: OriginKeyOf(signer)}
+	_, err := area.Store.Write(t.Context(), Join(key.Run))
+	if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: key.Run}, order, nil)); err != nil {
+		t.Fatal(err)
+	}
+	if memory, err := area.Recall(t.Context(), 0); err != nil || !slices.Equal(memory.Prepared[0].OriginKey, order.OriginKey) {
+		t.Errorf("it recalls %v: %v", memory, err)
+	}
+	for _, told := range []*pb.Origin{nil, {DecidedUnixMs: 8}, origin} {
+		version := &pb.Version{Number: 1, Key: key, Origin: told, OriginSignature: signOrigin(signer, origin)}
+		installed, err := area.ApplyNews(t.Context(), &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{version}})
+		if err != nil || (installed == 1) != (told == origin) {
+			t.Errorf("told of the origin %v, it has %d versions: %v", told, installed, err)
+		}
 	}
 }

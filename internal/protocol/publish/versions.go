@@ -156,7 +156,10 @@ func News(record *records.Run, ties []*pb.Tie) *pb.Decisions {
 	run := record.Run
 	news := &pb.Decisions{LatestVersion: run.LatestVersion, Endings: []*pb.Decisions_Ending{ending(run.Id, record)}}
 	if run.Outcome == pb.Run_OUTCOME_COMMITTED {
-		news.Versions = []*pb.Version{{Number: run.Version, Key: record.Key, Flows: FlowsOn(ties, run.Flows), Origin: originOf(run), Secret: record.Secret}}
+		news.Versions = []*pb.Version{{
+			Number: run.Version, Key: record.Key, Flows: FlowsOn(ties, run.Flows),
+			Secret: record.Secret, Origin: originOf(run), OriginSignature: record.OriginSignature,
+		}}
 	}
 	return news
 }

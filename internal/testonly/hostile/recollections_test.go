@@ -22,8 +22,9 @@ type history struct {
 	versions []publish.Base
 	// unaware lists the areas that have yet to hear of the last decision.
 	unaware []string
-	// seal is what the areas were given when they last prepared.
-	seal *pb.Token
+	// seal and originKey are what the areas were given when they last prepared.
+	seal      *pb.Token
+	originKey []uint64
 }
 
 func newHistory(t testing.TB) *history {
@@ -34,7 +35,7 @@ func newHistory(t testing.TB) *history {
 		h.submit()
 		h.serve(func(l letter) {
 			if prepare := l.GetOrder().GetPrepare(); prepare != nil {
-				h.seal = prepare.Seal
+				h.seal, h.originKey = prepare.Seal, prepare.OriginKey
 			}
 			h.obey(l)
 		})
@@ -60,6 +61,7 @@ func (h *history) memoryOf(area string, after uint64) *pb.Recollection {
 		holding := &pb.Holding{Version: version, Ties: ties}
 		if slices.Contains(h.unaware, area) && version.Number == 3 {
 			version.Number, version.Secret, holding.Seal, memory.Prepared = 0, nil, h.seal, []*pb.Holding{holding}
+			version.Origin, version.OriginSignature, holding.OriginKey = nil, nil, h.originKey
 		} else if memory.InstalledVersion = version.Number; version.Number > after {
 			memory.Installed = append(memory.Installed, holding)
 		}
@@ -96,9 +98,7 @@ func FuzzRecollections(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		lie, h := decode(t, wire, &pb.Recollection{}), newHistory(t)
-		clear(h.store)
-		maps.Copy(h.store, h.backup)
-		h.store[store.RestoredKey] = store.Entry{Key: store.RestoredKey}
+		h.restore()
 		h.recover(lie)
 		h.recover(nil)
 
@@ -126,6 +126,8 @@ var lies = map[string]func(*pb.Recollection){
 	"a version has no key":        func(r *pb.Recollection) { r.Installed[0].Version.Key = nil },
 	"a version repeats the first": func(r *pb.Recollection) { r.Installed[1].Version.Repeats = 1 },
 	"another secret":              func(r *pb.Recollection) { r.Installed[0].Version.Secret = &pb.Token{} },
+	"another origin":              func(r *pb.Recollection) { r.Installed[0].Version.Origin.SubmittedUnixMs++ },
+	"another signature":           func(r *pb.Recollection) { r.Installed[0].Version.OriginSignature = []uint64{1} },
 	"a holding is empty":          func(r *pb.Recollection) { r.Installed[0].Reset() },
 	"another flow":                func(r *pb.Recollection) { r.Installed[0].Version.Flows[0].Mw[0]++ },
 	"a tie ends elsewhere":        func(r *pb.Recollection) { r.Installed[0].Ties[0].ToArea = "west" },
@@ -154,9 +156,7 @@ func restoredWithOneWitness(t *testing.T, secret func(*history) *pb.Token) (got,
 	h := newHistory(t)
 	claim := h.memoryOf("rogue", 1)
 	claim.Installed[1].Version.Secret = secret(h)
-	clear(h.store)
-	maps.Copy(h.store, h.backup)
-	h.store[store.RestoredKey] = store.Entry{Key: store.RestoredKey}
+	h.restore()
 	h.unaware = []string{"south", "west"}
 	h.recover(claim)
 
@@ -184,22 +184,31 @@ func TestAVersionOfWhichOnlyOneAreaHeardIsRecovered(t *testing.T) {
 	}
 }
 
-func TestOneAreaCannotEraseTheOriginOfAVersion(t *testing.T) {
-	h := newHistory(t)
-	lie := h.memoryOf("rogue", 1)
-	lie.Installed[0].Version.Origin.DecidedUnixMs++
+func (h *history) restore() {
 	clear(h.store)
 	maps.Copy(h.store, h.backup)
 	h.store[store.RestoredKey] = store.Entry{Key: store.RestoredKey}
-	h.recover(lie)
-	h.recover(nil)
+}
 
-	switch got := h.version(2).Version.Origin; {
-	case got == nil:
-		t.Skip("known issue L15: one area that lies about a version's origin has a restore drop that origin")
-	case proto.Equal(got, h.versions[1].Version.Origin):
-		t.Fatal("known issue L15 is gone: the true origin was recovered")
-	default:
-		t.Fatalf("recovered the false origin %v", got)
+func TestOneAreaCannotEraseOrForgeTheOriginOfAVersion(t *testing.T) {
+	for name, lie := range map[string]func(*pb.Version){
+		"none":         func(v *pb.Version) { v.Origin, v.OriginSignature = nil, nil },
+		"no signature": func(v *pb.Version) { v.OriginSignature = nil },
+		"another time": func(v *pb.Version) { v.Origin.DecidedUnixMs++ },
+		"no such time": func(v *pb.Version) { v.Origin.DecidedUnixMs = math.MaxInt64 },
+		"another key":  func(v *pb.Version) { v.Origin.KeyDigestLow++ },
+	} {
+		for _, unaware := range [][]string{nil, {"west"}, {"south", "west"}} {
+			h := newHistory(t)
+			h.unaware = unaware
+			claim := h.memoryOf("rogue", 1)
+			lie(claim.Installed[1].Version)
+			h.restore()
+			h.recover(claim)
+			h.recover(nil)
+			if got, want := h.version(3).Version, h.versions[2].Version; !proto.Equal(got, want) {
+				t.Errorf("%s, with %v unaware: recovered the origin %v instead of %v", name, unaware, got.Origin, want.Origin)
+			}
+		}
 	}
 }

@@ -1267,6 +1267,7 @@ class Prepare(_message.Message):
     STATE_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
     SEAL_FIELD_NUMBER: _builtins.int
+    ORIGIN_KEY_FIELD_NUMBER: _builtins.int
     state: _builtins.int
     """The `state` of the Answer that confirmed the plan."""
     @_builtins.property
@@ -1279,6 +1280,12 @@ class Prepare(_message.Message):
     def seal(self) -> Global___Token:
         """The digest of the `secret` that the version will have. Earlier releases neither send nor store it."""
 
+    @_builtins.property
+    def origin_key(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The Ed25519 public key, in four words, that checks the version's `origin_signature`. Earlier releases neither
+        send nor store it.
+        """
+
     def __init__(
         self,
         *,
@@ -1286,10 +1293,11 @@ class Prepare(_message.Message):
         state: _builtins.int = ...,
         flows: _abc.Iterable[Global___Flow] | None = ...,
         seal: Global___Token | None = ...,
+        origin_key: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "seal", b"seal"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "seal", b"seal", "state", b"state"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "origin_key", b"origin_key", "seal", b"seal", "state", b"state"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1695,6 +1703,7 @@ class Version(_message.Message):
     UNREAD_FIELD_NUMBER: _builtins.int
     ORIGIN_FIELD_NUMBER: _builtins.int
     SECRET_FIELD_NUMBER: _builtins.int
+    ORIGIN_SIGNATURE_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     void: _builtins.bool
     """The number may have been used before the coordinator was restored. It has no content."""
@@ -1718,6 +1727,10 @@ class Version(_message.Message):
     def secret(self) -> Global___Token:
         """The coordinator tells this to nobody unless the run commits. With it, one area can prove that it did."""
 
+    @_builtins.property
+    def origin_signature(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """In eight words. With it, one area can prove the origin too."""
+
     def __init__(
         self,
         *,
@@ -1730,10 +1743,11 @@ class Version(_message.Message):
         unread: _builtins.bool = ...,
         origin: Global___Origin | None = ...,
         secret: Global___Token | None = ...,
+        origin_signature: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "origin", b"origin", "secret", b"secret"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "repeats", b"repeats", "secret", b"secret", "unread", b"unread", "void", b"void"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "origin_signature", b"origin_signature", "repeats", b"repeats", "secret", b"secret", "unread", b"unread", "void", b"void"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1867,6 +1881,7 @@ class Holding(_message.Message):
     VERSION_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
     SEAL_FIELD_NUMBER: _builtins.int
+    ORIGIN_KEY_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def version(self) -> Global___Version: ...
     @_builtins.property
@@ -1875,16 +1890,19 @@ class Holding(_message.Message):
     def seal(self) -> Global___Token:
         """As in the Prepare, for a plan that is undecided."""
 
+    @_builtins.property
+    def origin_key(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     def __init__(
         self,
         *,
         version: Global___Version | None = ...,
         ties: _abc.Iterable[Global___Tie] | None = ...,
         seal: Global___Token | None = ...,
+        origin_key: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["seal", b"seal", "version", b"version"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["seal", b"seal", "ties", b"ties", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["origin_key", b"origin_key", "seal", b"seal", "ties", b"ties", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -2729,7 +2729,10 @@ type Prepare struct {
 	// The agreed flows on the area's own ties.
 	Flows []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	// The digest of the `secret` that the version will have. Earlier releases neither send nor store it.
-	Seal          *Token `protobuf:"bytes,21,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal *Token `protobuf:"bytes,21,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The Ed25519 public key, in four words, that checks the version's `origin_signature`. Earlier releases neither
+	// send nor store it.
+	OriginKey     []uint64 `protobuf:"fixed64,22,rep,packed,name=origin_key,json=originKey,proto3" json:"origin_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2788,6 +2791,13 @@ func (x *Prepare) GetFlows() []*Flow {
 func (x *Prepare) GetSeal() *Token {
 	if x != nil {
 		return x.Seal
+	}
+	return nil
+}
+
+func (x *Prepare) GetOriginKey() []uint64 {
+	if x != nil {
+		return x.OriginKey
 	}
 	return nil
 }
@@ -3443,9 +3453,11 @@ type Version struct {
 	// Earlier releases did not record it.
 	Origin *Origin `protobuf:"bytes,22,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The coordinator tells this to nobody unless the run commits. With it, one area can prove that it did.
-	Secret        *Token `protobuf:"bytes,23,opt,name=secret,proto3" json:"secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Secret *Token `protobuf:"bytes,23,opt,name=secret,proto3" json:"secret,omitempty"`
+	// In eight words. With it, one area can prove the origin too.
+	OriginSignature []uint64 `protobuf:"fixed64,24,rep,packed,name=origin_signature,json=originSignature,proto3" json:"origin_signature,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -3537,6 +3549,13 @@ func (x *Version) GetOrigin() *Origin {
 func (x *Version) GetSecret() *Token {
 	if x != nil {
 		return x.Secret
+	}
+	return nil
+}
+
+func (x *Version) GetOriginSignature() []uint64 {
+	if x != nil {
+		return x.OriginSignature
 	}
 	return nil
 }
@@ -3795,7 +3814,8 @@ type Holding struct {
 	Version *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	Ties    []*Tie                 `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
 	// As in the Prepare, for a plan that is undecided.
-	Seal          *Token `protobuf:"bytes,21,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal          *Token   `protobuf:"bytes,21,opt,name=seal,proto3" json:"seal,omitempty"`
+	OriginKey     []uint64 `protobuf:"fixed64,22,rep,packed,name=origin_key,json=originKey,proto3" json:"origin_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3847,6 +3867,13 @@ func (x *Holding) GetTies() []*Tie {
 func (x *Holding) GetSeal() *Token {
 	if x != nil {
 		return x.Seal
+	}
+	return nil
+}
+
+func (x *Holding) GetOriginKey() []uint64 {
+	if x != nil {
+		return x.OriginKey
 	}
 	return nil
 }
@@ -4169,12 +4196,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aprepare\x18\x05 \x01(\v2\x13.tieline.v1.PrepareH\x00R\aprepare\x12.\n" +
 	"\x04hold\x18\x14 \x01(\v2\x18.tieline.v1.HoldQuestionH\x00R\x04holdB\x06\n" +
 	"\x04want\"\x0e\n" +
-	"\fHoldQuestion\"\x95\x01\n" +
+	"\fHoldQuestion\"\xb4\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12%\n" +
-	"\x04seal\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x04seal\"-\n" +
+	"\x04seal\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x04seal\x12\x1d\n" +
+	"\n" +
+	"origin_key\x18\x16 \x03(\x06R\toriginKey\"-\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x06R\x03low\"\xba\x02\n" +
@@ -4243,7 +4272,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xa5\x02\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xd0\x02\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
@@ -4253,7 +4282,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06absent\x18\x06 \x01(\bR\x06absent\x12\x16\n" +
 	"\x06unread\x18\x15 \x01(\bR\x06unread\x12*\n" +
 	"\x06origin\x18\x16 \x01(\v2\x12.tieline.v1.OriginR\x06origin\x12)\n" +
-	"\x06secret\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\x06secret\"\xbd\x02\n" +
+	"\x06secret\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
+	"\x10origin_signature\x18\x18 \x03(\x06R\x0foriginSignature\"\xbd\x02\n" +
 	"\x06Origin\x12&\n" +
 	"\x0fkey_digest_high\x18\x01 \x01(\x06R\rkeyDigestHigh\x12$\n" +
 	"\x0ekey_digest_low\x18\x02 \x01(\x06R\fkeyDigestLow\x12\x1f\n" +
@@ -4274,11 +4304,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bprepared\x18\x04 \x03(\v2\x13.tieline.v1.HoldingR\bprepared\x12\x1a\n" +
 	"\brestored\x18\x05 \x01(\bR\brestored\x12\x18\n" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12-\n" +
-	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\"\x84\x01\n" +
+	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\"\xa3\x01\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
 	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12%\n" +
-	"\x04seal\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x04seal*\xb5\x01\n" +
+	"\x04seal\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x04seal\x12\x1d\n" +
+	"\n" +
+	"origin_key\x18\x16 \x03(\x06R\toriginKey*\xb5\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVOTE_PREPARED\x10\x01\x12\x12\n" +

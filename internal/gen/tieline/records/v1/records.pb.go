@@ -130,9 +130,10 @@ type Run struct {
 	// The plans of a committed or evaluated run.
 	Key *v1.PlanKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// As in the version, if the run committed.
-	Secret        *v1.Token `protobuf:"bytes,21,opt,name=secret,proto3" json:"secret,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Secret          *v1.Token `protobuf:"bytes,21,opt,name=secret,proto3" json:"secret,omitempty"`
+	OriginSignature []uint64  `protobuf:"fixed64,22,rep,packed,name=origin_signature,json=originSignature,proto3" json:"origin_signature,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -182,6 +183,13 @@ func (x *Run) GetKey() *v1.PlanKey {
 func (x *Run) GetSecret() *v1.Token {
 	if x != nil {
 		return x.Secret
+	}
+	return nil
+}
+
+func (x *Run) GetOriginSignature() []uint64 {
+	if x != nil {
+		return x.OriginSignature
 	}
 	return nil
 }
@@ -412,7 +420,9 @@ type Proposal struct {
 	NoGapBound string `protobuf:"bytes,10,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
 	WideGap    bool   `protobuf:"varint,11,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
 	// As in the version that it may become.
-	Secret        *v1.Token `protobuf:"bytes,21,opt,name=secret,proto3" json:"secret,omitempty"`
+	Secret *v1.Token `protobuf:"bytes,21,opt,name=secret,proto3" json:"secret,omitempty"`
+	// The seed of the key that signs that version's origin. It never leaves the coordinator.
+	Signer        *v1.Token `protobuf:"bytes,22,opt,name=signer,proto3" json:"signer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +509,13 @@ func (x *Proposal) GetWideGap() bool {
 func (x *Proposal) GetSecret() *v1.Token {
 	if x != nil {
 		return x.Secret
+	}
+	return nil
+}
+
+func (x *Proposal) GetSigner() *v1.Token {
+	if x != nil {
+		return x.Signer
 	}
 	return nil
 }
@@ -1114,11 +1131,12 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"6\n" +
 	"\bPresence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"z\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xa5\x01\n" +
 	"\x03Run\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12)\n" +
-	"\x06secret\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x06secret\"x\n" +
+	"\x06secret\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
+	"\x10origin_signature\x18\x16 \x03(\x06R\x0foriginSignature\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
 	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xba\x02\n" +
@@ -1140,7 +1158,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
 	"\ato_area\x18\x03 \x01(\tR\x06toArea\x12\x0e\n" +
-	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\xc1\x02\n" +
+	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\xec\x02\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
@@ -1151,7 +1169,8 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	" \x01(\tR\n" +
 	"noGapBound\x12\x19\n" +
 	"\bwide_gap\x18\v \x01(\bR\awideGap\x12)\n" +
-	"\x06secret\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x06secret\"\xb6\x01\n" +
+	"\x06secret\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
+	"\x06signer\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\x06signer\"\xb6\x01\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
@@ -1256,17 +1275,18 @@ var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	4,  // 13: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
 	24, // 14: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
 	18, // 15: tieline.records.v1.Proposal.secret:type_name -> tieline.v1.Token
-	24, // 16: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	25, // 17: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	20, // 18: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	26, // 19: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	27, // 20: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	28, // 21: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 16: tieline.records.v1.Proposal.signer:type_name -> tieline.v1.Token
+	24, // 17: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	25, // 18: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	20, // 19: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	26, // 20: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	27, // 21: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	28, // 22: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
