@@ -1,6 +1,6 @@
 # S4: one message could crash, shut or exhaust a gateway
 
-**State:** fixed for the three cases. One lying replica is still believed in two answers that a gateway does not store.
+**State:** fixed.
 
 **How it showed.** An order without a brief, or a `Prepare` without a key, crashed each replica of a gateway in turn
 (a). The epoch 2^64 − 1 shut it for good (b). An order of 8 kB, compressed, took 560 MB (c).
@@ -63,8 +63,18 @@ The moved test of the codec is as strict as before.
 - A follower could install a version for which the area had voted, although the run might yet be refused. Without the
   secret of the plan's seal, that now takes a majority too. This holds once the coordinator has been upgraded.
 
-One replica is still believed in what leaves nothing behind: which version is the latest, if the area has to ask, and
-the flows of a version that was installed unread.
-
 A fault run of the partial partitions kept every promise before these changes. After them, a restored gateway caught up
 with a coordinator of 5489f1a of which one replica was paused, and the next run committed.
+
+**A fourth reader** showed that one replica was still believed in three things, and fixed them in `publish/latest.go`. Each test failed first.
+
+- It could keep back a version, so that a gateway that had to ask gave an old one as the latest, or denied the new one
+  (`TestOneReplicaCannotPassOffAnOldVersionAsTheLatest`). Such a gateway now takes the latest version that any of a
+  majority has. One replica is still enough if it proves the version for which the area has voted, and for taking part in runs.
+- It could keep back an open run from a gateway that had been restored, or from a gateway of one after its start. That
+  gateway then answered alone although it might have forgotten a vote (`TestOneReplicaCannotHideAnOpenRunFromAGatewayThatHasGoneBack`).
+- It could forge the flows of a version that was installed unread (`TestOneReplicaCannotForgeTheFlowsOfAVersionThatIsInstalledUnread`).
+
+This costs a second inquiry for each read that has to ask. A gateway that reaches only a minority of the coordinator's
+replicas says that it does not know in those cases, and cannot end its own restore. An unread version needs a majority
+that can read the archive. A lying replica can still make such a read fail.

@@ -21,4 +21,14 @@ taken part in another version.
 the area had been a member, no longer said that it was leaving, and had no part in the next version, which counted as a contradiction. An area's own word that it had no part in a version is now enough, as its word that it
 is leaving already was. The other members must still confirm the version, and its digest the flows. `TestABackupFromBeforeAnAreaLeftAndReturnedCanBeRestored` failed without that.
 
-**Suspected, from reading alone.** A returned area whose new store has not yet caught up may still hold up a restore from a backup that was taken before it left. No test shows that yet.
+**A fourth reader** found three more cases, and fixed each with a test that failed first.
+
+- **A new store held up a restore for ever,** if it had not caught up and the backup still had the area as a member. It also counted as a witness that no later version existed.
+  A store that had no part in its last version now says that versions may have committed without it, as one that is leaving does. The first version still needs two witnesses.
+  See `TestAnAreaThatHasReturnedWithAnEmptyStoreDoesNotHoldUpARestore` and `TestANewStoreIsNoWitnessThatNothingHasCommitted`.
+- **A new store gave an old version as the latest** while it caught up, since it took the versions of the area's earlier store for its own. Only its own vote, or a restore, now makes it a member
+  (`TestANewStoreDoesNotAnswerAloneForTheVersionsOfAnEarlierOne`).
+- **A gateway that was restored from before `tieline leave`** answered alone again, and gave an old version once it was cut off. A restored member, or one of one replica after its start, now asks whether the grid has it
+  as leaving (`TestAnAreaThatIsRestoredFromBeforeItAgreedToLeaveDoesNotAnswerAlone`). That takes one flag in each direction, and holds once the coordinator has been upgraded.
+
+That reader also weighed a lease again: see [the limits that have no fix](limits-without-a-fix.md#an-area-is-expelled-while-it-is-cut-off).

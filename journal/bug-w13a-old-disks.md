@@ -1,6 +1,6 @@
 # W13a: an old version was served from a disk that was damaged after its inspection, or old
 
-**State:** partly fixed. On an old disk, a coordinator of one still names an old version in a refusal, and says that there is none if the disk is from before its first start.
+**State:** fixed.
 
 **How it showed.** A bit of the key `latest` flipped while its replica waited to rejoin. The replica then answered that there was no version.
 
@@ -32,9 +32,12 @@ It has no other member to ask, so it served its old version as the latest. It no
 without the coordinator still served schedules and plans by number, its status and its file, and took a change. A coordinator that restarted without any area served its status, health and timetable,
 took a change, and refused a run with exit status 3. Each named the latest version again once one other group was back.
 
-**What remains.** A refusal always names the version that its coordinator has, because it must be readable while every area is away. A coordinator that is rolled back to
-a copy from before its very first start cannot be told from one that was founded anew.
+**A third reader** found two things left, which are now fixed. Both tests failed first.
 
-**A third reader** reproduced both, as the expected failures `TestARefusalOnAnOldDiskDoesNotNameAnOldVersionAsTheLatest` and
-`TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart`. No fix was attempted. The first needs a way for a refusal to say that it does not know
-the version. The second needs a new coordinator to wait for an area too, before it says that it has no version.
+- A refusal named the disk's version. It must be readable while every area is away, so it is not withheld. It waits up to 2.5 s for an area, and is then marked
+  `latest_version_unconfirmed`. The command line and the Python API then name no version (`TestARefusalOnAnOldDiskDoesNotNameAnOldVersionAsTheLatest`).
+  The number stays in the message, since an earlier client would take its absence to mean that there is no version.
+- A copy from before the first start was taken for a new founding. The two are the same, so a new coordinator of one now asks the areas too
+  (`TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart`). One that has seen no run is enough, unless another knows better.
+
+**Cost.** A new coordinator of one that has admitted an area lists no runs until a gateway is up. Until the first version, its gateways need it to say that there is none.

@@ -30,3 +30,11 @@ are all replaced by earlier copies, the group is in a state in which it really o
 It does not hold for the system as a whole, since other groups remember. A gateway tells a coordinator that has gone back that it knows a later epoch or version, and runs are then refused. A group of one asks another
 group before it names the latest version. A larger group could ask too, but then could not answer alone after a power cut, so that is a choice and not an impossibility. Nor does the argument cover disks of
 *another* group, which [each replica now recognises by itself](bug-l4-group-identity.md).
+
+## An area is expelled while it is cut off
+
+**The argument holds.** Three things are promised. An area with no vote outstanding tells the latest version however long it is cut off. No area gives an old version as the latest. And an area that is gone for good can be
+expelled, after which versions commit without it. A gateway that is cut off sees the same whether or not it has been expelled, and the coordinator sees the same whether it is cut off or gone. So one of the three must give way.
+
+A lease gives up the first, for every area and in every long cut, and it makes each expulsion wait for the lease to end. To mark an answer as unconfirmed would mark every answer that is given while cut off, and leave the wrong one
+as it is. To wait for the area gives up the third. An operator can avoid the case, since [`tieline leave`](../docs/runbook.md#remove-an-area) comes first whenever the area can be reached. This is [W13](bug-w13-returned-and-expelled-areas.md).

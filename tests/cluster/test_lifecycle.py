@@ -13,7 +13,7 @@ import psutil
 import pytest
 from tieline.client.trust import Trust
 from tieline.generate import Settings, generate
-from tieline.operations.cluster import processes
+from tieline.operations.cluster import Cluster, processes
 from tieline.operations.party.party import Party
 
 from tests.cluster.rig import BASIN, NORTH, Rig, tieline, write_json
@@ -168,3 +168,16 @@ def test_workers_find_a_gateway_of_one_whose_machine_was_lost(tmp_path: Path) ->
         assert "enrol each of them again" not in said
         worker = rig.folder / "nodes" / f"{NORTH}-worker-0"
         eventually(lambda: Trust.read(worker).own.replicas == party.trust.own.replicas)
+
+
+def test_a_lone_coordinator_refuses_runs_before_any_area_has_confirmed_its_disk(
+    tmp_path: Path,
+) -> None:
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        version, cluster = rig.commit(), Cluster.open(rig.folder)
+        assert rig("down").status == 0
+        processes.start(cluster.replicas(None)[0])
+        assert rig.run("--key", "early", deadline=1).json(3)["latest_version"] is None
+        rig.up()
+        eventually(lambda: rig("schedule").status == 0)
+        assert rig.run("--key", "early").json(3)["latest_version"] == version

@@ -6,6 +6,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
 )
 
@@ -26,7 +27,17 @@ func (d Frontend) Inquire(ctx context.Context, area string, inquiry *pb.Inquiry)
 			return nil, err
 		}
 	}
-	return d.Ledger.Decisions(ctx, area, inquiry)
+	var grid *pb.Grid
+	if inquiry.Forgetful {
+		if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid)); err != nil {
+			return nil, err
+		}
+	}
+	decisions, err := d.Ledger.Decisions(ctx, area, inquiry)
+	if err == nil {
+		decisions.Leaving = slices.Contains(grid.GetLeavingAreas(), area) || slices.Contains(grid.GetFormerAreas(), area)
+	}
+	return decisions, err
 }
 
 // letLeave completes a new grid with the areas that have left, or says which of `members` it must keep.

@@ -17,8 +17,8 @@ const (
 	// preparedPrefix has the undecided plans. All of them follow the installed version: Prepare
 	// checks that, and installing the next version deletes them.
 	preparedPrefix = "prepared/"
-	// memberKey exists if the area took part in the last version that it installed. Every later one
-	// then needs its plan.
+	// memberKey exists if the area took part in the last version that it installed, and with this store. Every
+	// later one then needs its plan.
 	memberKey = "member"
 	// founderKey says the same before the first version: see JoinAs. It counts only while there is
 	// no founderInDoubtKey, which says that a restore may have made the coordinator forget its first run.
@@ -73,6 +73,7 @@ type Area struct {
 	// Inquire asks the coordinator for Ledger.Decisions.
 	Inquire func(context.Context, *pb.Inquiry) (*pb.Decisions, error)
 	// Poll, if it is set, returns nil once a majority of the coordinator's replicas has given a reply that agrees.
+	// It shows the replies one at a time.
 	Poll func(ctx context.Context, inquiry *pb.Inquiry, agrees func(*pb.Decisions) bool) error
 	// Unconfirmed, if it is set, is called whenever the area cannot catch up for want of that majority.
 	Unconfirmed func()
@@ -138,21 +139,6 @@ func (a Area) Installed(ctx context.Context) (installed uint64, err error) {
 	return installed, err
 }
 
-// Latest returns the latest version's number. No version commits without a member's prepared
-// plan, so a member that holds none can answer alone. Any other area has to ask.
-func (a Area) Latest(ctx context.Context) (uint64, error) {
-	doubted := a.Doubt.stands() // first, since it ends only after the writes that the read must see
-	s, err := a.standing(ctx)
-	if err != nil || s.member && len(s.prepared) == 0 && !doubted {
-		return s.installed, err
-	}
-	decisions, err := a.catchUp(ctx, s)
-	if err != nil {
-		return 0, fmt.Errorf("a version after %d may have been committed: %w", s.installed, err)
-	}
-	return decisions.LatestVersion, nil
-}
-
 // Schedule reads the flows on the area's own ties in a version, or for 0 in the latest.
 func (a Area) Schedule(ctx context.Context, number uint64) (*pb.Schedule, error) {
 	number, err := a.resolve(ctx, number)
@@ -189,16 +175,23 @@ func (a Area) resolve(ctx context.Context, number uint64) (uint64, error) {
 	if number == 0 {
 		return a.Latest(ctx)
 	}
-	return number, a.reach(ctx, number)
+	installed, err := a.Installed(ctx)
+	if err == nil && installed < number {
+		_, err = a.Latest(ctx)
+	}
+	return number, err
 }
 
-// reach installs the versions up to a number, as far as they exist.
+// reach installs the versions up to a number, as far as one replica of the coordinator gives them.
 func (a Area) reach(ctx context.Context, number uint64) error {
-	var installed uint64
-	if err := store.Read(ctx, a.Store, store.Count(installedKey, &installed)); err != nil || installed >= number {
+	installed, err := a.Installed(ctx)
+	if err != nil || installed >= number {
 		return err
 	}
-	_, err := a.Latest(ctx)
+	s, alone, err := a.answersAlone(ctx)
+	if err == nil && !alone {
+		_, err = a.catchUp(ctx, s)
+	}
 	return err
 }
 

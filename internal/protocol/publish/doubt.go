@@ -52,14 +52,15 @@ func (d *Doubt) mayEnd(open []string) bool {
 // Confirm reports whether the areas' replies show that no client has been told of a version after `latest`, whose
 // areas are `members`. The next would need a plan from each of them, and is told only once some area has installed it.
 func (areas Recollections) Confirm(latest uint64, members []string) bool {
-	all := true
+	all, later := true, false
 	for _, member := range members {
 		reply := areas[member]
 		knowsNoLater := reply != nil && !reply.Restored && reply.InstalledVersion <= latest
 		if knowsNoLater && !reply.Leaving && reply.InstalledVersion == latest && len(reply.Prepared) == 0 {
 			return true
 		}
-		all = all && knowsNoLater
+		all, later = all && knowsNoLater, later || reply != nil && (!knowsNoLater || len(reply.Prepared) > 0)
 	}
-	return all
+	// Before the first run no area can say more than that it has seen none, and a new system must not wait for them all.
+	return all || latest == 0 && !later && slices.ContainsFunc(members, func(member string) bool { return areas[member] != nil })
 }

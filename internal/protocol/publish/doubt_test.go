@@ -40,3 +40,13 @@ func TestWhichRepliesConfirmTheLatestVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAreaThatHasSeenNoRunConfirmsAnEmptyLedgerUnlessAnotherKnowsBetter(t *testing.T) {
+	blank, members := &pb.Recollection{Leaving: true}, []string{"a", "b"}
+	if !(Recollections{"a": blank}).Confirm(0, members) {
+		t.Error("a new system must wait for all its areas")
+	}
+	if (Recollections{"a": blank, "b": {InstalledVersion: 1}}).Confirm(0, members) {
+		t.Error("an area that has just been admitted outweighs one that has a version")
+	}
+}

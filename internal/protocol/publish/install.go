@@ -31,7 +31,12 @@ func (a Area) Follow(ctx context.Context, agenda *pb.Agenda) error {
 	}
 	over := func(run string) bool { return !slices.Contains(agenda.OpenRuns, run) }
 	if err == nil && (s.installed != agenda.LatestVersion || slices.ContainsFunc(s.joined, over) || a.Doubt.mayEnd(agenda.OpenRuns)) {
-		_, err = a.catchUp(ctx, s)
+		var decisions *pb.Decisions
+		if decisions, err = a.catchUp(ctx, s); err == nil && a.Doubt.mayEnd(decisions.OpenRuns) {
+			ctx, cancel := context.WithTimeout(ctx, doubtfulPatience)
+			defer cancel()
+			_, _ = a.confirmPresent(ctx, decisions) // Runs need no majority, and a read would ask again.
+		}
 	}
 	return err
 }
@@ -49,13 +54,15 @@ func (a Area) SharesHistory(ctx context.Context) bool {
 	return err == nil && len(decisions.Versions) > 0 && proto.Equal(decisions.Versions[0].Key, own.Key)
 }
 
-// catchUp installs every version committed before the call, and returns the last reply.
+// catchUp installs every version that was committed before the call, if the replies are true, and returns the last reply.
 func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: fitInquiry(s.joined), Leaving: s.leaving}
 	if len(s.prepared) == 0 || s.restored { // Otherwise the next version may have a plan to claim.
 		inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_UNREADABLE
 	}
+	forgetful := s.member && (s.restored || a.Doubt.stands())
 	for {
+		inquiry.Forgetful = forgetful
 		decisions, err := a.Inquire(ctx, inquiry)
 		if err != nil {
 			return nil, err
@@ -70,12 +77,12 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		decisions.Leaving = decisions.Leaving && forgetful
 		installed, err := a.Apply(ctx, decisions)
 		if err != nil {
 			return decisions, err
 		}
 		if installed >= decisions.LatestVersion {
-			a.Doubt.note(decisions.OpenRuns)
 			return decisions, nil
 		}
 		if installed == inquiry.InstalledVersion {
@@ -134,11 +141,15 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 	}
 	var installed uint64
 	var plan []byte
+	var restored bool
 	var made sources
-	err := store.Read(ctx, a.Store, made.briefOf(version.Key), store.Count(installedKey, &installed), store.Bytes(source, &plan))
+	err := store.Read(ctx, a.Store, made.briefOf(version.Key), store.Count(installedKey, &installed), store.Bytes(source, &plan),
+		store.Has(store.RestoredKey, &restored))
 	if err != nil || installed+1 != version.Number {
 		return err
 	}
+	// Otherwise an earlier store of the area may have voted, and then agreed to leave.
+	ownVote := plan != nil || restored
 	if err := made.readInputs(ctx, a.Store); err != nil {
 		return err
 	}
@@ -159,7 +170,7 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 	}
 	if version.Absent {
 		change.Delete = append(change.Delete, store.Key(memberKey))
-	} else if !version.Void {
+	} else if !version.Void && ownVote {
 		change.Put = append(change.Put, store.Entry{Key: memberKey})
 	}
 	made.keepForVersion(&change, version.Number)

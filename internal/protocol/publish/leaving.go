@@ -9,7 +9,8 @@ import (
 )
 
 // leavingKey says that versions may commit without the area, so that it must not answer reads alone. It is
-// never deleted, because the area cannot know that the coordinator will not yet act on an old inquiry.
+// never deleted, because the area cannot know that the coordinator will not yet act on an old inquiry. A store that
+// has gone back learns it again from the coordinator: see confirmPresent.
 const leavingKey = "leaving"
 
 // Leave lets the coordinator take the area out of the grid. It returns nil once the coordinator knows.
@@ -30,4 +31,16 @@ func (a Area) TurnedAway(ctx context.Context) error {
 		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: founderInDoubtKey}}, Delete: []store.Span{store.Key(memberKey)}})
 	}
 	return err
+}
+
+// isNewcomer reports whether the area's store has had no part in the last version that it installed, or in the first
+// run if there is none. It may then have replaced one that agreed to leave.
+func (a Area) isNewcomer(ctx context.Context, installed uint64) (bool, error) {
+	part := planKey(installed)
+	if installed == 0 {
+		part = founderKey
+	}
+	var member, hadPart bool
+	err := store.Read(ctx, unshelved(a.Store), store.Has(memberKey, &member), store.Has(part, &hadPart))
+	return !member && !hadPart, err
 }

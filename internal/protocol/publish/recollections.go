@@ -50,7 +50,7 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 	first := slices.IndexFunc(areas, func(area string) bool { return installed(t[area], number) != nil })
 	if first < 0 { // Only areas that have it unread know of it.
 		if i := slices.IndexFunc(areas, func(area string) bool {
-			return !t[area].Restored && slices.Contains(members, area) && !unread(t[area], number)
+			return !t[area].Restored && !t[area].Leaving && slices.Contains(members, area) && !unread(t[area], number)
 		}); i >= 0 {
 			return Base{}, fmt.Errorf("%w: %s knows nothing of version %d", ErrContradiction, areas[i], number)
 		}
@@ -85,7 +85,7 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 			unsure++
 		}
 	}
-	if len(members) == 0 && byVote(claim) && unaware > 0 && unaware == len(areas)-1 {
+	if (len(members) == 0 || number == 1) && byVote(claim) && unaware > 0 && unaware == len(areas)-1 {
 		return Base{}, fmt.Errorf("%w: only %s knows of version %d", ErrContradiction, witness, number)
 	}
 	if claim.Void {

@@ -23,6 +23,11 @@ func (a Area) reconcile(ctx context.Context, s standing) error {
 		return explain(ctx, a.Store, err)
 	}
 	decisions, err := a.catchUp(ctx, s)
+	if err == nil {
+		if decisions, err = a.confirmPresent(ctx, decisions); err != nil && a.Unconfirmed != nil {
+			a.Unconfirmed()
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -50,6 +55,9 @@ func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error
 	err := store.Read(ctx, a.Store, store.Count(installedKey, &recollection.InstalledVersion),
 		store.Has(store.RestoredKey, &recollection.Restored), store.Has(leavingKey, &recollection.Leaving),
 		store.All(store.Under(preparedPrefix), &prepared))
+	if err == nil && !recollection.Leaving && !recollection.Restored && len(prepared) == 0 {
+		recollection.Leaving, err = a.isNewcomer(ctx, recollection.InstalledVersion)
+	}
 	if err == nil && recollection.InstalledVersion == 0 {
 		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: founderInDoubtKey}}})
 	}

@@ -50,7 +50,12 @@ func (a Area) version(ctx context.Context, number uint64) (version *pb.Version, 
 	if err := store.Read(ctx, a.Store, store.One(versionKey(number), &version)); err != nil || !version.GetUnread() {
 		return version, err
 	}
-	decisions, err := a.Inquire(ctx, &pb.Inquiry{InstalledVersion: number - 1})
+	inquiry := &pb.Inquiry{InstalledVersion: number - 1}
+	decisions, err := a.Inquire(ctx, inquiry)
+	if err == nil && len(decisions.Versions) > 0 && a.Poll != nil {
+		first := &pb.Decisions{Versions: decisions.Versions[:1]}
+		err = a.Poll(ctx, inquiry, func(other *pb.Decisions) bool { return bearsOut(other, first) })
+	}
 	if err != nil {
 		return nil, fmt.Errorf("version %d is only in the coordinator's archive: %w", number, err)
 	}

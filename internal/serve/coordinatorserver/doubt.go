@@ -66,6 +66,14 @@ func needsLatestDisk(request any, err error) bool {
 	return false
 }
 
+// qualify marks the version that a run without one of its own has kept, unless the disk is confirmed in time. To withhold
+// the run would not do, since a refusal must be readable while every area is away.
+func (d doubt) qualify(ctx context.Context, response any) {
+	if r, ok := response.(interface{ GetRun() *pb.Run }); ok && r.GetRun().GetOutcome() != pb.Run_OUTCOME_UNSPECIFIED && r.GetRun().Version == 0 {
+		r.GetRun().LatestVersionUnconfirmed = d.await(ctx) != nil
+	}
+}
+
 // recollect takes a report if it replies to settleDoubt. A Recovery's questions are not for this, and no order has their sequence.
 func (s *session) recollect(area string, report *pb.Report) bool {
 	_, reconciled := s.machine.(*coordinator.Leader)
@@ -80,9 +88,6 @@ func (s *session) recollect(area string, report *pb.Report) bool {
 func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 	if _, reconciled := s.machine.(*coordinator.Leader); !reconciled {
 		return
-	}
-	if s.epoch == 1 { // The group has just been founded, and has no earlier life to have forgotten.
-		b.doubt.settle()
 	}
 	for pause := machine.TickInterval; b.doubt.settled.Err() == nil && machine.AwaitBeat(s.ctx, pause); {
 		var replies publish.Recollections

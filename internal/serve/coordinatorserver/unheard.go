@@ -26,6 +26,7 @@ func (s *Service) withholding() connect.HandlerOption {
 				err = cmp.Or(s.border.doubt.await(ctx), err)
 			}
 			if err == nil {
+				s.border.doubt.qualify(ctx, response.Any())
 				err = s.awaitHeard(ctx, newestVersionIn(response.Any()))
 			}
 			if err != nil {

@@ -131,10 +131,21 @@ func TestARefusalOnAnOldDiskDoesNotNameAnOldVersionAsTheLatest(t *testing.T) {
 	c.halt("south")
 	c.rollBack("")
 	run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "third", Deadline: durationpb.New(time.Second)}))
-	if run.LatestVersion == 1 {
-		t.Skip("known issue W13a: a refusal at a coordinator of one on an old disk names that disk's version as the one that was kept")
+	if run.Outcome != pb.Run_OUTCOME_REFUSED || !run.LatestVersionUnconfirmed {
+		t.Errorf("it gives %v", run)
 	}
-	t.Fatalf("known issue W13a is gone: %v", run)
+}
+
+func TestARefusalNamesItsVersionOnceAnAreaHasConfirmedTheDisk(t *testing.T) {
+	c := startLoneGroups(t, "")
+	c.halt("south")
+	c.halt("")
+	c.resume("")
+	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t)
+	run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "third", Deadline: durationpb.New(time.Second)}))
+	if run.Outcome != pb.Run_OUTCOME_REFUSED || run.LatestVersion != 2 || run.LatestVersionUnconfirmed {
+		t.Errorf("it gives %v", run)
+	}
 }
 
 func TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart(t *testing.T) {
@@ -150,9 +161,9 @@ func TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart(t *testing.T) {
 		t.Fatal(run)
 	}
 	c.rollBack("")
-	seen, err := call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{})
-	if err == nil && seen.Schedule.GetVersion() == 0 {
-		t.Skip("known issue W13a: a coordinator of one on a disk from before its first start says that there is no version")
+	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetStatus, &pb.GetStatusRequest{}))(t)
+	seen, err := c.coordinator.clients[0].GetSchedule(t.Context(), &pb.GetScheduleRequest{})
+	if err == nil || !strings.Contains(err.Error(), "older copy") {
+		t.Errorf("it gives %v and %v", seen, err)
 	}
-	t.Fatalf("known issue W13a is gone: it gives %v and %v", seen, err)
 }

@@ -178,6 +178,10 @@ func (r archiving) Inquire(_ context.Context, inquiry *pb.Inquiry) (*pb.Decision
 	return &pb.Decisions{LatestVersion: 2, Versions: versions[inquiry.InstalledVersion:]}, nil
 }
 
+func having(mw float64) archiving {
+	return archiving{first: &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "r"}, Flows: []*pb.Flow{{Tie: "t", Mw: []float64{mw}}}}}
+}
+
 // paused is a replica that never replies.
 type paused struct{ api.BorderServiceClient }
 
@@ -187,9 +191,6 @@ func (paused) Inquire(ctx context.Context, _ *pb.Inquiry) (*pb.Decisions, error)
 }
 
 func TestAnArchivedVersionIsInstalledAsAMajorityHasItOrElseUnread(t *testing.T) {
-	having := func(mw float64) archiving {
-		return archiving{first: &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "r"}, Flows: []*pb.Flow{{Tie: "t", Mw: []float64{mw}}}}}
-	}
 	const unread = -1
 	for name, c := range map[string]struct {
 		replicas []api.BorderServiceClient
@@ -205,7 +206,7 @@ func TestAnArchivedVersionIsInstalledAsAMajorityHasItOrElseUnread(t *testing.T) 
 		area := hearingFirst(groupWith(c.replicas))
 		mw := 0.0
 		if _, err := area.Latest(t.Context()); err == nil {
-			area.Inquire = having(unread).Inquire
+			area.Inquire, area.Poll = having(unread).Inquire, nil
 			schedule, _ := area.Schedule(t.Context(), 1)
 			mw = schedule.Flows[0].Mw[0]
 		}
@@ -260,5 +261,60 @@ func TestALeaderThatReachesTooFewReplicasToCatchUpGivesWay(t *testing.T) {
 	}
 	if _, err := hearingFirst(group).Latest(t.Context()); err == nil || !group.distance(one).IsCut() || group.distance(two).IsCut() {
 		t.Errorf("after %v, it is %v away by one route and %v by two", err, group.distance(one), group.distance(two))
+	}
+}
+
+func TestOneReplicaCannotPassOffAnOldVersionAsTheLatest(t *testing.T) {
+	committed := upTo(prepare(t, publish.Area{Store: storetest.Memory{}}))
+	for name, c := range map[string]struct {
+		replies []*pb.Decisions
+		known   bool
+	}{
+		"one hides it":             {[]*pb.Decisions{{}, committed, nil}, true},
+		"one hides it, alone":      {[]*pb.Decisions{{}, nil, nil}, false},
+		"one shows it, with proof": {[]*pb.Decisions{committed, nil, nil}, true},
+	} {
+		area := hearingFirst(groupOf(t, c.replies))
+		prepare(t, area)
+		if latest, err := area.Latest(t.Context()); (err == nil) != c.known || c.known && latest != 1 {
+			t.Errorf("%s: the latest version is %d (%v)", name, latest, err)
+		}
+		area.Store = storetest.Memory{}
+		prepare(t, area)
+		if _, err := area.Schedule(t.Context(), 1); errors.Is(err, publish.ErrNotFound) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// It may have forgotten its vote for run s, and must not answer alone while that is open.
+func TestOneReplicaCannotHideAnOpenRunFromAGatewayThatHasGoneBack(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		area := publish.Area{Store: storetest.Memory{}}
+		_, err := area.ApplyNews(t.Context(), upTo(prepare(t, area)))
+		group := groupOf(t, []*pb.Decisions{{LatestVersion: 1}, {LatestVersion: 1, OpenRuns: []string{"s"}}, nil})
+		area.Inquire, area.Poll = group.replicas[0].Inquire, group.poll
+		if restored {
+			_, _ = area.Store.Write(t.Context(), store.Change{Put: []store.Entry{{Key: store.RestoredKey}}})
+		} else {
+			area.Doubt = &publish.Doubt{}
+		}
+		if err = errors.Join(err, area.Follow(t.Context(), &pb.Agenda{LatestVersion: 1})); err != nil {
+			t.Fatal(err)
+		}
+		area.Inquire = groupOf(t, []*pb.Decisions{nil}).inquire
+		if _, err := area.Latest(t.Context()); err == nil {
+			t.Errorf("it answers alone (restored: %v)", restored)
+		}
+	}
+}
+
+func TestOneReplicaCannotForgeTheFlowsOfAVersionThatIsInstalledUnread(t *testing.T) {
+	for _, mw := range []float64{5, 777} {
+		area := hearingFirst(groupWith([]api.BorderServiceClient{having(mw), having(5), having(5)}))
+		_, _ = area.Apply(t.Context(), upTo(&pb.Version{Number: 1, Unread: true, Absent: true}))
+		if schedule, err := area.Schedule(t.Context(), 1); (err == nil) != (mw == 5) {
+			t.Errorf("told of %v MW, it gives %v (%v)", mw, schedule, err)
+		}
 	}
 }

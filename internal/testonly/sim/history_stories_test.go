@@ -239,3 +239,19 @@ func TestABackupFromBeforeAnAreaLeftAndReturnedCanBeRestored(t *testing.T) {
 	s.must(func() error { return publish.ConfirmFiles(ctx, s.anyReplica(s.coordinator)) })
 	s.wantTies(s.wantCommitted(s.submit(dayAhead(time.Minute)), 4), 2)
 }
+
+func TestAnAreaThatHasReturnedWithAnEmptyStoreDoesNotHoldUpARestore(t *testing.T) {
+	s := newStory(t, 1)
+	s.operatorsTake = 1000 * time.Hour
+	s.commit(1, 1)
+	restore := s.backUp(s.coordinator)
+	s.leave()
+	s.commit(2, 3)
+
+	restore()
+	own := s.west.entries
+	s.west.entries = nil
+	s.runFor(restoreTakes + 5*time.Second)
+	s.wantLatest(3, s.groups()...)
+	s.west.entries = own // The audit looks for its plan of version 1.
+}

@@ -131,3 +131,19 @@ func TestAnAreaThatIsExpelledWhileItIsCutOffGivesNoOldVersionAsTheLatest(t *test
 	}
 	t.Skip("known issue W13: an area that is expelled while it is cut off gives its last version as the latest until its link is back")
 }
+
+func TestAnAreaThatIsRestoredFromBeforeItAgreedToLeaveDoesNotAnswerAlone(t *testing.T) {
+	s := newStory(t, 1)
+	s.commit(1, 1)
+	restore := s.backUp(s.west)
+	s.leave()
+	restore()
+	s.runFor(restoreTakes + 5*time.Second)
+	s.wantLatest(1, s.west)
+	s.awaitOperators()
+
+	s.cutOff(s.west, 20*time.Second, 20*time.Second)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
+	s.wantNoAnswer(s.west)
+	s.runFor(25 * time.Second)
+}

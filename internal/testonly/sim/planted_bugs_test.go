@@ -23,8 +23,8 @@ var plantedBugs = []struct {
 		"decided, err := l.Store.Write(ctx, decision)", "_, _ = l.Store.Write(ctx, decision); decided, err := true, error(nil)", "BROKEN",
 	},
 	{
-		"an area in doubt gives a stale read", "protocol/publish/area.go",
-		"s.member && len(s.prepared) == 0 && !doubted {", "s.member && len(s.prepared) >= 0 && !doubted {", wholeVersions,
+		"an area in doubt gives a stale read", "protocol/publish/latest.go",
+		"s.member && len(s.prepared) == 0 && !doubted,", "s.member && len(s.prepared) >= 0 && !doubted,", wholeVersions,
 	},
 	{
 		"an area votes before its plan is durable", "protocol/publish/area.go",

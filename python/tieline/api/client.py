@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Self
 from tieline.api.schedule import Schedule
 from tieline.api.trace import Trace
 from tieline.client import Access, ControlRoom, Coordinator, Gateway, results
+from tieline.client.coordinator import what_is_in_force
 from tieline.client.improving import improvement
 from tieline.operations.cluster import Cluster, Settings, loading
 from tieline.v1.coordinator_pb2 import Run
@@ -22,12 +23,13 @@ if TYPE_CHECKING:
 
 
 class RefusedError(Exception):
-    """A run was refused. `run.latest_version` stays in force."""
+    """A run was refused. `run.latest_version` stays in force, unless it is unconfirmed."""
 
     def __init__(self, run: Run, failures: dict[str, str]) -> None:
-        kept = f"version {run.latest_version}" if run.latest_version else "no version"
         details = "".join(f"\n{area}: {text}" for area, text in failures.items())
-        super().__init__(f"run {run.id} was refused: {run.reason}; {kept} is in force{details}")
+        super().__init__(
+            f"run {run.id} was refused: {run.reason}; {what_is_in_force(run)}{details}"
+        )
         self.run = run
 
 

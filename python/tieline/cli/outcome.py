@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from tieline.client.coordinator import seconds_taken
+from tieline.client.coordinator import seconds_taken, what_is_in_force
 from tieline.client.improving import gap_bound_of, gap_note_of
 from tieline.v1.coordinator_pb2 import Progress, Run
 
@@ -34,7 +34,7 @@ def report_of(run: Run) -> dict[str, object]:
         "reason": run.reason or None,
         "warnings": list(run.warnings),
         "version": run.version or None,
-        "latest_version": run.latest_version,
+        "latest_version": None if run.latest_version_unconfirmed else run.latest_version,
         "seconds": round(seconds_taken(run), 3),
         "rounds": run.progress.round,
         "solves": dict(sorted(run.progress.solves.items())),
@@ -46,18 +46,19 @@ def report_of(run: Run) -> dict[str, object]:
 
 
 def summary_of(run: Run) -> str:
-    latest = f"version {run.latest_version}" if run.latest_version else "no version"
     effort = (
         f"Run {run.id} took {seconds_taken(run):.1f} s, {run.progress.round} rounds "
         f"and {sum(run.progress.solves.values())} solves."
     )
     if run.outcome == Run.OUTCOME_REFUSED:
         by = f" by {run.cancelled_by}" if run.cancelled_by else ""
-        return f"Refused: {run.reason}{by}\nNothing was published; {latest} is in force.\n{effort}"
+        return (
+            f"Refused: {run.reason}{by}\nNothing was published; {what_is_in_force(run)}.\n{effort}"
+        )
     headline = (
         f"Committed version {run.version} in every area."
         if run.version
-        else f"Evaluated. Nothing was published; {latest} is in force."
+        else f"Evaluated. Nothing was published; {what_is_in_force(run)}."
     )
     bound = f"The schedule costs at most {run.gap_bound:,.2f} more than the central optimum."
     gap = [None if gap_bound_of(run) is None else bound, gap_note_of(run)]

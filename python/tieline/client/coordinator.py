@@ -211,6 +211,17 @@ def seconds_left(run: pb.Run) -> float:
     return run.deadline.ToNanoseconds() / 1e9 - time.time()
 
 
+def what_is_in_force(run: pb.Run) -> str:
+    """For a run that has published nothing."""
+    if run.latest_version_unconfirmed:
+        return "the coordinator cannot tell which version is in force until an area confirms it"
+    return (
+        f"version {run.latest_version} is in force"
+        if run.latest_version
+        else "no version is in force"
+    )
+
+
 def seconds_taken(run: pb.Run) -> float:
     """From submission to the outcome, or until now if there is none yet."""
     end_ns = run.decided.ToNanoseconds() if run.HasField("decided") else time.time_ns()

@@ -1604,10 +1604,13 @@ class Inquiry(_message.Message):
     RUNS_FIELD_NUMBER: _builtins.int
     LEAVING_FIELD_NUMBER: _builtins.int
     ARCHIVED_FIELD_NUMBER: _builtins.int
+    FORGETFUL_FIELD_NUMBER: _builtins.int
     installed_version: _builtins.int
     leaving: _builtins.bool
     """The area no longer answers reads alone, so it may be taken out of the grid."""
     archived: Global___Inquiry.Archived.ValueType
+    forgetful: _builtins.bool
+    """The area's store has been restored, or may be an older copy. It asks whether it has agreed to leave."""
     @_builtins.property
     def runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
@@ -1617,10 +1620,11 @@ class Inquiry(_message.Message):
         runs: _abc.Iterable[_builtins.str] | None = ...,
         leaving: _builtins.bool = ...,
         archived: Global___Inquiry.Archived.ValueType = ...,
+        forgetful: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "installed_version", b"installed_version", "leaving", b"leaving", "runs", b"runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "forgetful", b"forgetful", "installed_version", b"installed_version", "leaving", b"leaving", "runs", b"runs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1661,7 +1665,10 @@ class Decisions(_message.Message):
     VERSIONS_FIELD_NUMBER: _builtins.int
     ENDINGS_FIELD_NUMBER: _builtins.int
     OPEN_RUNS_FIELD_NUMBER: _builtins.int
+    LEAVING_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
+    leaving: _builtins.bool
+    """For a forgetful Inquiry: the grid has the area as leaving or gone."""
     @_builtins.property
     def versions(self) -> _containers.RepeatedCompositeFieldContainer[Global___Version]:
         """Consecutive versions, with the area's own ties only. A long gap takes several inquiries."""
@@ -1679,10 +1686,11 @@ class Decisions(_message.Message):
         versions: _abc.Iterable[Global___Version] | None = ...,
         endings: _abc.Iterable[Global___Decisions.Ending] | None = ...,
         open_runs: _abc.Iterable[_builtins.str] | None = ...,
+        leaving: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endings", b"endings", "latest_version", b"latest_version", "open_runs", b"open_runs", "versions", b"versions"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endings", b"endings", "latest_version", b"latest_version", "leaving", b"leaving", "open_runs", b"open_runs", "versions", b"versions"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1838,7 +1846,7 @@ class Recollection(_message.Message):
     restored: _builtins.bool
     """The area has been restored from a backup too, and may have forgotten some."""
     leaving: _builtins.bool
-    """As in Inquiry. Versions may have committed without the area."""
+    """Versions may have committed without the area. It has agreed to leave, or its store is too new to know."""
     @_builtins.property
     def installed(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]:
         """The first few versions after the one asked for."""

@@ -473,6 +473,7 @@ class Run(_message.Message):
     AREAS_AT_FAULT_FIELD_NUMBER: _builtins.int
     VERSION_FIELD_NUMBER: _builtins.int
     LATEST_VERSION_FIELD_NUMBER: _builtins.int
+    LATEST_VERSION_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     GAP_BOUND_FIELD_NUMBER: _builtins.int
     NO_GAP_BOUND_FIELD_NUMBER: _builtins.int
     WIDE_GAP_FIELD_NUMBER: _builtins.int
@@ -495,6 +496,10 @@ class Run(_message.Message):
     """The version that the run committed, or 0."""
     latest_version: _builtins.int
     """The latest version once the run was decided: for a refusal, the one that was kept."""
+    latest_version_unconfirmed: _builtins.bool
+    """The coordinator has one replica, and no area has confirmed since its start that its disk is no older copy.
+    `latest_version` is then only what that disk had, and must not be taken for the version in force.
+    """
     gap_bound: _builtins.float
     """The schedule costs at most this much more than the central optimum, in currency. It is infinite if
     there is no bound, and `no_gap_bound` then says why.
@@ -560,6 +565,7 @@ class Run(_message.Message):
         areas_at_fault: _abc.Iterable[_builtins.str] | None = ...,
         version: _builtins.int = ...,
         latest_version: _builtins.int = ...,
+        latest_version_unconfirmed: _builtins.bool = ...,
         gap_bound: _builtins.float = ...,
         no_gap_bound: _builtins.str = ...,
         wide_gap: _builtins.bool = ...,
@@ -576,7 +582,7 @@ class Run(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "decided", b"decided", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -3300,8 +3300,10 @@ type Inquiry struct {
 	InstalledVersion uint64                 `protobuf:"varint,1,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"`
 	Runs             []string               `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
 	// The area no longer answers reads alone, so it may be taken out of the grid.
-	Leaving       bool             `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Archived      Inquiry_Archived `protobuf:"varint,21,opt,name=archived,proto3,enum=tieline.v1.Inquiry_Archived" json:"archived,omitempty"`
+	Leaving  bool             `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Archived Inquiry_Archived `protobuf:"varint,21,opt,name=archived,proto3,enum=tieline.v1.Inquiry_Archived" json:"archived,omitempty"`
+	// The area's store has been restored, or may be an older copy. It asks whether it has agreed to leave.
+	Forgetful     bool `protobuf:"varint,22,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3364,6 +3366,13 @@ func (x *Inquiry) GetArchived() Inquiry_Archived {
 	return Inquiry_ARCHIVED_UNSPECIFIED
 }
 
+func (x *Inquiry) GetForgetful() bool {
+	if x != nil {
+		return x.Forgetful
+	}
+	return false
+}
+
 // Decisions are facts: once true they stay true, whoever sent them and whenever they arrive.
 type Decisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3372,7 +3381,9 @@ type Decisions struct {
 	Versions []*Version          `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
 	Endings  []*Decisions_Ending `protobuf:"bytes,3,rep,name=endings,proto3" json:"endings,omitempty"`
 	// The runs that were undecided when an Inquiry was answered.
-	OpenRuns      []string `protobuf:"bytes,4,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
+	OpenRuns []string `protobuf:"bytes,4,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
+	// For a forgetful Inquiry: the grid has the area as leaving or gone.
+	Leaving       bool `protobuf:"varint,21,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3433,6 +3444,13 @@ func (x *Decisions) GetOpenRuns() []string {
 		return x.OpenRuns
 	}
 	return nil
+}
+
+func (x *Decisions) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
 }
 
 // Version is a committed schedule.
@@ -3720,7 +3738,7 @@ type Recollection struct {
 	Prepared []*Holding `protobuf:"bytes,4,rep,name=prepared,proto3" json:"prepared,omitempty"`
 	// The area has been restored from a backup too, and may have forgotten some.
 	Restored bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
-	// As in Inquiry. Versions may have committed without the area.
+	// Versions may have committed without the area. It has agreed to leave, or its store is too new to know.
 	Leaving bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The last two versions that it has up to the one asked for, without their flows. They show whether
 	// the backup has the same history.
@@ -4255,21 +4273,23 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
 	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\x12\x1f\n" +
 	"\vcard_serial\x18\x04 \x01(\x04R\n" +
-	"cardSerial\"\xf9\x01\n" +
+	"cardSerial\"\x97\x02\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +
 	"\aleaving\x18\x03 \x01(\bR\aleaving\x128\n" +
-	"\barchived\x18\x15 \x01(\x0e2\x1c.tieline.v1.Inquiry.ArchivedR\barchived\"Y\n" +
+	"\barchived\x18\x15 \x01(\x0e2\x1c.tieline.v1.Inquiry.ArchivedR\barchived\x12\x1c\n" +
+	"\tforgetful\x18\x16 \x01(\bR\tforgetful\"Y\n" +
 	"\bArchived\x12\x18\n" +
 	"\x14ARCHIVED_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ARCHIVED_SKIP_UNREADABLE\x10\x01\x12\x15\n" +
-	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\x87\x02\n" +
+	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\xa1\x02\n" +
 	"\tDecisions\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12/\n" +
 	"\bversions\x18\x02 \x03(\v2\x13.tieline.v1.VersionR\bversions\x126\n" +
 	"\aendings\x18\x03 \x03(\v2\x1c.tieline.v1.Decisions.EndingR\aendings\x12\x1b\n" +
-	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x1aM\n" +
+	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x12\x18\n" +
+	"\aleaving\x18\x15 \x01(\bR\aleaving\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
 	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xd0\x02\n" +

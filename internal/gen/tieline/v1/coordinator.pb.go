@@ -849,6 +849,9 @@ type Run struct {
 	Version uint64 `protobuf:"varint,11,opt,name=version,proto3" json:"version,omitempty"`
 	// The latest version once the run was decided: for a refusal, the one that was kept.
 	LatestVersion uint64 `protobuf:"varint,12,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
+	// The coordinator has one replica, and no area has confirmed since its start that its disk is no older copy.
+	// `latest_version` is then only what that disk had, and must not be taken for the version in force.
+	LatestVersionUnconfirmed bool `protobuf:"varint,53,opt,name=latest_version_unconfirmed,json=latestVersionUnconfirmed,proto3" json:"latest_version_unconfirmed,omitempty"`
 	// The schedule costs at most this much more than the central optimum, in currency. It is infinite if
 	// there is no bound, and `no_gap_bound` then says why.
 	GapBound   float64 `protobuf:"fixed64,13,opt,name=gap_bound,json=gapBound,proto3" json:"gap_bound,omitempty"`
@@ -991,6 +994,13 @@ func (x *Run) GetLatestVersion() uint64 {
 		return x.LatestVersion
 	}
 	return 0
+}
+
+func (x *Run) GetLatestVersionUnconfirmed() bool {
+	if x != nil {
+		return x.LatestVersionUnconfirmed
+	}
+	return false
 }
 
 func (x *Run) GetGapBound() float64 {
@@ -3610,8 +3620,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tSTAGE_FIX\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xe5\n" +
-	"\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xa3\v\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -3625,7 +3634,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x0eareas_at_fault\x18\n" +
 	" \x03(\tR\fareasAtFault\x12\x18\n" +
 	"\aversion\x18\v \x01(\x04R\aversion\x12%\n" +
-	"\x0elatest_version\x18\f \x01(\x04R\rlatestVersion\x12\x1b\n" +
+	"\x0elatest_version\x18\f \x01(\x04R\rlatestVersion\x12<\n" +
+	"\x1alatest_version_unconfirmed\x185 \x01(\bR\x18latestVersionUnconfirmed\x12\x1b\n" +
 	"\tgap_bound\x18\r \x01(\x01R\bgapBound\x12 \n" +
 	"\fno_gap_bound\x18\x1e \x01(\tR\n" +
 	"noGapBound\x12\x19\n" +
