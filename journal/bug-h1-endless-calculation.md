@@ -48,3 +48,8 @@ A leader that was stopped for 62 s in the middle of a step refused nothing. Nor 
 The limits on memory could refuse a sound run in three ways, which are fixed. The stacks of 4,000 waiting requests counted as its recursion. So did the garbage of a heap of over 2 GB, as its allocation. And if a what-if ran away
 during another run's long step, either was blamed at random; now it is the one that began last, which is still only a guess. Runaway memory is therefore caught later: 64 kB for each goroutine, and the heap's size once more.
 The tests are `TestRequestsThatWaitForALongStep...`, `TestGarbageBesideALargeHeap...` and `TestMemoryThatRunsAwayIsNotBlamed...`, and each failed before.
+
+**A fourth reader** planted a recursion with frames of 8 kB in a real cluster of three replicas. It overflowed within a second, which is before the watchdog's second beat.
+In 9 trials a leader died six times, three times before it had stored the refusal, so that the next leader took the run up again. The memory is now also read with every tick, and work
+is given up at once if the memory runs away while it is the only run being calculated. The same 9 trials were then refused within 0.3 s, and no replica died. So were one with small frames and,
+after 1.5 s, an endless allocation. `TestWorkThatRunsAwayAloneIsStuckBeforeTheNextBeat` tests the new function, so only the trials have a "before". Beside another run's long step, the beats still decide.

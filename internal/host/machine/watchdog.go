@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"syscall"
@@ -15,6 +16,8 @@ const (
 	stuckAfter   = 15 * time.Second
 	watchdogBeat = 500 * time.Millisecond
 	idleShare    = 0.25
+	// A recursion can overflow its stack within a second, so the memory is looked at with every tick.
+	glancesPerBeat = int(watchdogBeat / TickInterval)
 	// probeTime is several of the slices for which a scheduler favours a thread that has just woken.
 	probeTime = 25 * time.Millisecond
 )
@@ -46,8 +49,9 @@ type watchdog struct {
 type work struct {
 	subject      string
 	had, allowed time.Duration
-	// found is the memory that was in use at its first beat.
-	found memory
+	// found is the memory that was in use at its first beat, and glimpsed that at its first glance.
+	found    memory
+	glimpsed *memory
 }
 
 func (w *watchdog) begin(subject string, more time.Duration) (done func()) {
@@ -72,7 +76,13 @@ func (w *watchdog) note(change func()) {
 }
 
 func (w *watchdog) keepWatch(ctx context.Context) error {
-	for before := processorTime(); AwaitBeat(ctx, watchdogBeat); {
+	for before, glances := processorTime(), 1; AwaitBeat(ctx, TickInterval); glances++ {
+		if stuck := w.glance(memoryInUse); stuck != nil {
+			return stuck
+		}
+		if glances%glancesPerBeat != 0 {
+			continue
+		}
 		now, share := processorTime(), 1.0
 		used := now - before
 		if w.lingers() && float64(used) < idleShare*float64(watchdogBeat) {
@@ -84,6 +94,30 @@ func (w *watchdog) keepWatch(ctx context.Context) error {
 			return stuck
 		}
 		before = now
+	}
+	return nil
+}
+
+// glance returns the work under which the memory has run away, if no other subject's could be to blame.
+func (w *watchdog) glance(inUse func() memory) *Stuck {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var works []*work
+	for each := range w.works {
+		if each.subject != "" {
+			works = append(works, each)
+		}
+	}
+	if len(works) == 0 {
+		return nil
+	}
+	now, alone, runaway := inUse(), true, false
+	for _, each := range works {
+		each.glimpsed = cmp.Or(each.glimpsed, &now)
+		alone, runaway = alone && each.subject == works[0].subject, runaway || now.hasRunAwayFrom(*each.glimpsed)
+	}
+	if alone && runaway {
+		return &Stuck{works[0].subject}
 	}
 	return nil
 }

@@ -136,3 +136,20 @@ func TestMemoryThatRunsAwayIsNotBlamedOnWorkThatWasSoundBefore(t *testing.T) {
 		}
 	}
 }
+
+// A recursion with large frames overflows its stack in less than two beats.
+func TestWorkThatRunsAwayAloneIsStuckBeforeTheNextBeat(t *testing.T) {
+	var w watchdog
+	w.begin("", 0)
+	w.begin("run 7", 0)
+	grown := func() memory { return memory{stacks: 128 << 20} }
+	w.glance(func() memory { return memory{} })
+	done := w.begin("another run", 0)
+	if stuck := w.glance(grown); stuck != nil {
+		t.Fatalf("with two to choose from: %v", stuck)
+	}
+	done()
+	if stuck := w.glance(grown); stuck == nil || stuck.Subject != "run 7" {
+		t.Fatalf("got %v", stuck)
+	}
+}
