@@ -13,3 +13,6 @@
 **The cost.** One publishing run fewer can use the pauses of the most urgent one, and the documented share of the what-ifs now slows such a queue too.
 
 **A second reader** read the fix, also for a worker with one seat, and found nothing. Its test only gained cases.
+
+**A third reader** opened ten publishing runs and three what-ifs on a real cluster with two workers in each area, and calls of 1 or 2 s. Within 40 s four runs had committed, and the what-if with the earliest deadline
+had been answered by every area, once. So it has its seat everywhere, but a small share.

@@ -10,3 +10,7 @@
 | d | After a restore, an intraday version was exported as a day-ahead document of 1970, under the same mRID. | Its run was lost. | The run is rebuilt from [the version's origin](bug-l15-uncommitted-tail-and-lost-keys.md). Without one, the export is refused. | `test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents` |
 
 **Cost.** The leader reads the grid whenever it changes. An ordinary area without any unit is also shown "not known".
+
+**Another reader** found that the page's comparison of two versions misread a tie whose ends had been swapped, as `diff` once did ([W18](bug-w18-odd-units-and-grids.md)).
+An unchanged flow of 50 MW showed as a change of 100. It is mended (`test_a_tie_whose_ends_were_swapped_is_compared_the_same_way_round`, which failed first).
+With an area's keys, no call to the coordinator gave another area's flow after a roll, an outage, a what-if or a hold.

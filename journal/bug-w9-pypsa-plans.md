@@ -18,3 +18,6 @@ the file is rejected with what to do. `write_area` rejects (e) and (f).
 before, from one horizon and today's components. A store loses nothing by standing while the file lacks it, since its rate is then not known.
 
 **A second reader** revised a budget, dropped it for a run and brought it back across rolls. It was kept exactly.
+
+**A third reader** wrote 190 random networks with most of the supported attributes and some others. `write_area` rejected 30 for an unsupported attribute. For 154 the adapter's plan passed
+its check and cost what PyPSA's own optimum did, and neither found a plan for the other 6. These were single horizons without ties.

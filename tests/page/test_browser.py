@@ -153,6 +153,23 @@ def test_versions_of_different_days_are_compared_hour_by_hour(room: Room, page: 
     assert changes == ["10", "NaN"]
 
 
+def test_a_tie_whose_ends_were_swapped_is_compared_the_same_way_round(
+    room: Room, page: Page
+) -> None:
+    page.goto(room.links()[0])
+    seen = page.evaluate("""async () => {
+        const { readDetail, tiesIn } = await import("./detail.js");
+        const version = (fromArea, toArea, sign) => readDetail({
+            grid: { periods: 1,
+                ties: [{ name: "t", fromArea, toArea, limitMw: [50], reverseLimitMw: [50] }] },
+            flows: [{ tie: "t", mw: [50 * sign] }],
+            prices: [{ tie: "t", perMwh: [30], spreadPerMwh: [20 * sign] }] });
+        const [{ mw, prices, was }] = tiesIn(version("b", "a", -1), version("a", "b", 1), 0);
+        return [mw, prices, was.prices];
+    }""")
+    assert seen == [0, [40, 20], [40, 20]]
+
+
 def test_the_page_outlives_its_replica_and_says_when_it_is_stale(room: Room, page: Page) -> None:
     page.goto(room.links()[0])
     expect(page.get_by_role("status")).to_have_text("Coordinator and 3 areas in touch")

@@ -51,10 +51,23 @@ export function tiesIn(shown, other, period) {
   return [...new Map([...theirs, ...mine]).values()].map((tie) => {
     const now = standing(shown, mine.get(tie.name), period);
     if (!other) return { tie, ...now, mw: now.flowMw };
-    const was = standing(other, theirs.get(tie.name), matchingPeriod(shown, other, period));
+    const earlier = theirs.get(tie.name);
+    const stood = standing(other, earlier, matchingPeriod(shown, other, period));
+    const was = earlier && endsSwapped(earlier, tie) ? reversed(stood) : stood;
     return { tie, ...now, was, mw: now.flowMw - was.flowMw };
   });
 }
+
+const endsSwapped = (one, other) =>
+  one.fromArea !== other.fromArea &&
+  (one.fromArea === other.toArea || one.toArea === other.fromArea);
+
+const reversed = (stood) => ({
+  ...stood,
+  flowMw: -stood.flowMw,
+  physicalMw: -stood.physicalMw,
+  prices: stood.prices.toReversed(),
+});
 
 function standing(detail, tie, period) {
   if (!tie) {
