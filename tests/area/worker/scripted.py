@@ -4,6 +4,7 @@ import ctypes
 import os
 import sys
 import threading
+import time
 from pathlib import Path
 
 from tieline.area.tasks.responder import Responder
@@ -27,6 +28,10 @@ def _answer(_: Responder, job: Job) -> FinishJobRequest:
                 threading.Event().wait()
             Path(marker).write_text(str(orphan))
             os._exit(1)
+        case ["compute", seconds]:
+            end = time.process_time() + float(seconds)
+            while time.process_time() < end:
+                pass
         case ["program", seconds]:  # PyDLL holds the interpreter's lock.
             ctypes.PyDLL(None).system(f"{sys.executable} -c '{_SPIN.format(seconds)}'".encode())
     return FinishJobRequest(answer=Answer(status=Answer.STATUS_SOLVED))

@@ -8,6 +8,7 @@ import json
 import math
 import os
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
@@ -32,6 +33,13 @@ from tests.waiting import PATIENCE_S, eventually
 FLOOR_S = 0.3
 ROOT = Path(__file__).parents[3]
 SCRIPTED = "tests.area.worker.scripted:Scripted"
+# A test machine may be saturated itself, so each test says whether a solver can count as starved.
+WORKER = """
+from tieline.area.worker import ration
+from tieline.cli import main
+ration.STARVED_AFTER_S = float("{}")
+main()
+"""
 
 
 class ScriptedGateway(WorkerServiceServicer):
@@ -102,7 +110,12 @@ def settings() -> dict[str, object]:
 
 
 @pytest.fixture
-def rig(tmp_path: Path, settings: dict[str, object]) -> Iterator[Rig]:
+def starved_after_s() -> float:
+    return math.inf
+
+
+@pytest.fixture
+def rig(tmp_path: Path, settings: dict[str, object], starved_after_s: float) -> Iterator[Rig]:
     gateway = ScriptedGateway()
     with closing(Servers(tmp_path)) as servers:
         address = servers.start(lambda s: add_WorkerServiceServicer_to_server(gateway, s))
@@ -113,7 +126,13 @@ def rig(tmp_path: Path, settings: dict[str, object]) -> Iterator[Rig]:
             "solve_floor_s": FLOOR_S,
         }
         (tmp_path / "worker.json").write_text(json.dumps(config | settings))
-        command = [processes.program("tieline"), Path("worker"), tmp_path / "worker.json"]
+        command = [
+            sys.executable,
+            "-c",
+            WORKER.format(starved_after_s),
+            "worker",
+            str(tmp_path / "worker.json"),
+        ]
         with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": str(ROOT)}) as worker:
             try:
                 eventually(lambda: gateway.asked)
@@ -222,6 +241,56 @@ def test_a_background_solver_gets_only_idle_time(rig: Rig) -> None:
     rig.gateway.finished.get(timeout=PATIENCE_S)
     assert os.sched_getscheduler(rig.solver("background").pid) == os.SCHED_IDLE
     assert os.sched_getscheduler(rig.solver().pid) == os.SCHED_OTHER
+
+
+@pytest.fixture
+def one_processor() -> Iterator[None]:
+    processors = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [max(processors)])
+    yield
+    os.sched_setaffinity(0, processors)
+
+
+@pytest.fixture
+def rival() -> Iterator[psutil.Process]:
+    """Another worker's foreground solver."""
+    code = """
+from tieline.area.worker.priority import Priority, assume
+assume(Priority.FOREGROUND)
+while True:
+    pass
+"""
+    with subprocess.Popen([sys.executable, "-c", code], start_new_session=True) as process:
+        yield psutil.Process(process.pid)
+        process.kill()
+
+
+def used_s(process: psutil.Process) -> float:
+    return sum(process.cpu_times()[:2])
+
+
+@pytest.mark.usefixtures("one_processor")
+@pytest.mark.parametrize(("settings", "starved_after_s"), [({"solver": SCRIPTED}, 1)])
+def test_a_what_if_gets_its_share_of_a_processor_that_another_solver_keeps_busy(
+    rig: Rig, rival: psutil.Process, tmp_path: Path
+) -> None:
+    """What-ifs are promised one second in thirteen. Processor time is compared, not the clock's."""
+    rig.gateway.give("compute 1", background=True)
+    eventually(lambda: not rig.gateway.finished.empty() or used_s(rival) > 12)
+    assert not rig.gateway.finished.empty()
+    assert rig.gateway.finished.get().answer.status == Answer.STATUS_SOLVED
+
+    # It is paused for another worker's publishing run, and goes on afterwards.
+    solver, publisher = rig.solver("rationed"), ActivityFiles(tmp_path / "beacons")
+    rig.gateway.give("compute 1000", background=True)
+
+    def is_paused_while_publishing() -> bool:
+        publisher.mark_busy()
+        return processes.is_paused(solver)
+
+    eventually(is_paused_while_publishing)
+    paused_at_s = used_s(solver)
+    eventually(lambda: used_s(solver) > paused_at_s + 0.3)
 
 
 def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:

@@ -4,7 +4,7 @@ Priority settles who gets a processor, and no more. Solvers on the other process
 for the caches, the memory bus and the second thread of each core: see journal/scheduling.md.
 So each such worker keeps touching a file in a shared folder, and background solvers keep to what
 those workers leave of half the processors. They always have a few, or a stream of publishing runs
-would starve them.
+would starve them. Those touch files too, so that each knows how many share a ration.
 """
 
 import math
@@ -14,6 +14,8 @@ import uuid
 from contextlib import suppress
 from pathlib import Path
 
+from tieline.area.worker.ration import Demand
+
 # How often a worker touches its own file and looks at the others.
 WATCH_S = 0.05
 # A worker counts as busy for this long after a touch, which spans the pause between two rounds.
@@ -22,7 +24,7 @@ _BUSY_S = 0.5
 _STALE_S = 60.0
 # Background solvers may always use this share of the processors, whenever those are idle.
 _LEAST_SHARE = 1 / 8
-_SUFFIX = ".beacon"
+_PUBLISHING, _BACKGROUND = ".beacon", ".background"
 
 
 class ActivityFiles:
@@ -32,24 +34,36 @@ class ActivityFiles:
     """
 
     def __init__(self, folder: Path) -> None:
-        self._folder, self._own = folder, folder / f"{uuid.uuid4().hex}{_SUFFIX}"
+        self._folder, self._name = folder, uuid.uuid4().hex
         self._processors = sorted(os.sched_getaffinity(0), key=_core_of)
 
     def mark_busy(self) -> None:
+        self._touch(_PUBLISHING)
+
+    def mark_busy_in_background(self) -> None:
+        self._touch(_BACKGROUND)
+
+    def demand(self) -> Demand:
+        return Demand(len(self._processors), self._count(_PUBLISHING) > 0, self._count(_BACKGROUND))
+
+    def room(self) -> list[int]:
+        """The processors that a background solver may use just now."""
+        busy = self._count(_PUBLISHING)
+        count = len(self._processors)
+        spare = max(count // 2 - busy, math.ceil(_LEAST_SHARE * count))
+        return self._processors[-spare:] if busy else self._processors
+
+    def _touch(self, suffix: str) -> None:
         with suppress(OSError):
             if not self._folder.exists():
                 self._folder.mkdir()
                 self._folder.chmod(0o1777)  # Other areas' workers may be other users.
-            self._own.touch()
+            (self._folder / (self._name + suffix)).touch()
 
-    def room(self) -> list[int]:
-        """The processors that a background solver may use just now."""
-        busy = 0
+    def _count(self, suffix: str) -> int:
         with suppress(OSError):
-            busy = sum(map(_is_busy, self._folder.glob(f"*{_SUFFIX}")))
-        count = len(self._processors)
-        spare = max(count // 2 - busy, math.ceil(_LEAST_SHARE * count))
-        return self._processors[-spare:] if busy else self._processors
+            return sum(map(_is_busy, self._folder.glob(f"*{suffix}")))
+        return 0
 
 
 def _is_busy(file: Path) -> bool:

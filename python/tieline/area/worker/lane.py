@@ -6,12 +6,20 @@ import threading
 import time
 from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import chain, repeat
 
 from tieline.area.worker import monitor
 from tieline.area.worker.priority import Priority
-from tieline.area.worker.solver_process import CrashedError, ReadInputs, Solved, SolverProcess
+from tieline.area.worker.ration import Demand
+from tieline.area.worker.solver_process import (
+    CrashedError,
+    DismissedError,
+    ReadInputs,
+    Solved,
+    SolverProcess,
+)
 from tieline.v1 import worker_pb2 as pb
 from tieline.v1.border_pb2 import Answer
 
@@ -25,6 +33,8 @@ GRACE_S = 1.0
 LOADING_GRACE_S = 60.0
 # A job that crashes this many solver processes is reported as failed.
 CRASHES = 2
+# A rationed solver that has had no call for this long gives way to one at idle priority again.
+RATIONED_FOR_S = 600.0
 
 
 @dataclass
@@ -45,6 +55,7 @@ class Lane:
 
     def __init__(self, solver: str, priority: Priority, read_inputs: ReadInputs) -> None:
         self._solver, self.priority = solver, priority
+        self._next_priority, self._called_at = priority, 0.0
         self._read_inputs = read_inputs
         self._thread = ThreadPoolExecutor(1)
         self._process: SolverProcess | None = None
@@ -70,6 +81,9 @@ class Lane:
         """Returns the job's call. If it was left earlier, it has lost nothing."""
         if self._call is None or self._call.job.id != job.id:
             self.abandon()
+            if not self.busy() and time.monotonic() - self._called_at > RATIONED_FOR_S:
+                self._change_priority(self.priority)
+            self._called_at = time.monotonic()
             abandoned = threading.Event()
             self._last = self._thread.submit(self._solve, job, keep_warm, abandoned)
             self._call = Call(job, self._last, abandoned)
@@ -89,6 +103,19 @@ class Lane:
         if process := self._process:
             process.confine(processors)
 
+    def share(self, room: list[int], demand: Demand) -> None:
+        """Keeps a background solver to its room and its ration, and replaces one that starves."""
+        if (process := self._process) is None or process.has_ended():
+            return
+        process.count_use(self._last, demand)
+        if process.priority == Priority.RATIONED:
+            process.confine([] if process.ration.is_spent() else room)
+        elif process.ration.starves:
+            log.warning("replacing the background solver, which starves at idle priority")
+            self._change_priority(Priority.RATIONED)
+        else:
+            process.confine(room)
+
     def look_after(self, idle_limit_s: float) -> None:
         """One whose call has been abandoned is being stopped anyway."""
         if (process := self._process) and (self._call or not process.ready):
@@ -99,6 +126,11 @@ class Lane:
 
     def loading(self) -> bool:
         return (process := self._process) is not None and not process.ready
+
+    def _change_priority(self, priority: Priority) -> None:
+        self._next_priority = priority
+        if (process := self._process) and process.priority != priority:
+            process.dismiss()
 
     def _stop(self, call: Call) -> None:
         signals = chain([signal.SIGINT], repeat(signal.SIGKILL))
@@ -111,25 +143,24 @@ class Lane:
                 process.signal(harsher)
 
     def _solve(self, job: pb.Job, keep_warm: Collection[str], abandoned: threading.Event) -> Solved:
-        failure = "the call was abandoned"
-        for _ in range(CRASHES):
-            if abandoned.is_set():
-                break
-            process = self._ready_process()
-            if abandoned.is_set():
-                break
-            try:
-                return process.answer(job, keep_warm, self._read_inputs)
-            except CrashedError as error:
-                self._process, failure = None, str(error)
-                if not abandoned.is_set():
-                    log.warning("the solver crashed", extra={"run": job.run, "error": error})
+        failure, crashes = "the call was abandoned", 0
+        while crashes < CRASHES and not abandoned.is_set():
+            with suppress(DismissedError):
+                process = self._ready_process()
+                if abandoned.is_set():
+                    break
+                try:
+                    return process.answer(job, keep_warm, self._read_inputs)
+                except CrashedError as error:
+                    self._process, failure, crashes = None, str(error), crashes + 1
+                    if not abandoned.is_set():
+                        log.warning("the solver crashed", extra={"run": job.run, "error": error})
         failed = Answer(status=Answer.STATUS_SOLVER_FAILED)
         return Solved(pb.FinishJobRequest(answer=failed, failure=failure), solving_s=0.0)
 
     def _ready_process(self) -> SolverProcess:
         if self._process is None or self._process.has_ended():
-            self._process = SolverProcess(self._solver, self.priority)
+            self._process = SolverProcess(self._solver, self._next_priority)
             try:
                 self._process.wait_until_ready()
             except CrashedError:

@@ -124,14 +124,15 @@ class Worker:
     def _share_machine(self) -> None:
         """Pauses our background solver while the other works, and else gives it what is spare.
 
-        It may finish loading all the same. That takes seconds, and so minutes of time slices.
+        It may go on loading all the same. That takes seconds, and so minutes of time slices.
         """
         if foreground_busy := self._foreground.busy():
             self._activity.mark_busy()
         if foreground_busy and not self._background.loading():
             self._background.confine([])
         elif self._background.busy():
-            self._background.confine(self._activity.room())
+            self._activity.mark_busy_in_background()
+            self._background.share(self._activity.room(), self._activity.demand())
 
     def _read_inputs(self, job: pb.Job) -> pb.GetInputsResponse:
         request = pb.GetInputsRequest(run=job.run, inputs=job.inputs)

@@ -15,11 +15,13 @@ from pathlib import Path
 class Priority(StrEnum):
     FOREGROUND = "foreground"
     BACKGROUND = "background"
+    # For a background solver that would starve otherwise: see ration.py.
+    RATIONED = "rationed"
 
 
 # In the foreground: low enough for the replicas on the same machine to keep their heartbeats, and
 # not so low that any other busy program starves the solver.
-_NICENESS = {Priority.FOREGROUND: 5, Priority.BACKGROUND: 19}
+_NICENESS = {Priority.FOREGROUND: 5, Priority.BACKGROUND: 19, Priority.RATIONED: 5}
 
 
 def assume(priority: Priority) -> None:
@@ -29,6 +31,7 @@ def assume(priority: Priority) -> None:
         # Unlike niceness, this makes Linux count our core as free when it places a waking thread.
         with suppress(OSError):
             os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    if priority != Priority.FOREGROUND:
         with suppress(OSError):  # If memory runs out, we are the first to go.
             Path("/proc/self/oom_score_adj").write_text("1000")
     threading.Thread(target=_lower_session, args=[_NICENESS[priority]], daemon=True).start()

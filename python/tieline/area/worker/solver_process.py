@@ -7,17 +7,19 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from multiprocessing import Pipe
-from signal import SIGCONT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
 from typing import Any, NamedTuple
 
 import psutil
 
 from tieline.area.worker import child, monitor
 from tieline.area.worker.priority import Priority
-from tieline.area.worker.watchdog import LOOK_S, Watchdog, threads_of
+from tieline.area.worker.ration import Demand, Ration, Use
+from tieline.area.worker.watchdog import LOOK_S, Watchdog, processor_seconds, threads_of
 from tieline.common.time_limit import HUNG_STATUS
 from tieline.v1 import worker_pb2 as pb
 
@@ -44,6 +46,10 @@ class CrashedError(Exception):
     """The process ended in the middle of a call."""
 
 
+class DismissedError(Exception):
+    """The process was given up in the middle of a call, through no fault of the job's."""
+
+
 class Solved(NamedTuple):
     """A job's result, and the time that the solver itself took over it."""
 
@@ -63,8 +69,9 @@ class SolverProcess:
                 env=_KEEP_FREED_MEMORY | dict(os.environ) | ONE_THREAD,
                 start_new_session=True,
             )
-        ours = socket.socket(fileno=os.dup(self._pipe.fileno()))
-        threading.Thread(target=self._clear_up_when_ended, args=[ours], daemon=True).start()
+        self._socket = socket.socket(fileno=os.dup(self._pipe.fileno()))
+        threading.Thread(target=self._clear_up_when_ended, daemon=True).start()
+        self.priority, self.ration, self._dismissed = priority, Ration(), False
         self._is_operators, self._loading_s = ":" in solver, 0.0
         # For each run that the process is warm for, the name of its inputs.
         self.warm: dict[str, str] = {}
@@ -99,7 +106,22 @@ class SolverProcess:
             self._watchdog = None
 
     def has_ended(self) -> bool:
-        return self._process.poll() is not None
+        return self._dismissed or self._process.poll() is not None
+
+    def dismiss(self) -> None:
+        """Ends it without waiting: one that starves needs a processor even to die."""
+        self._dismissed = True
+        self.signal(SIGINT if self.ready else SIGKILL)
+        self.signal(SIGCONT)
+        with suppress(OSError):  # It has ended already.
+            self._socket.shutdown(socket.SHUT_RDWR)
+        threading.Thread(target=self._reap, daemon=True).start()
+
+    def count_use(self, call: object, demand: Demand) -> None:
+        pid = self._process.pid
+        runnable = any(thread.state == "R" for thread in threads_of(pid))
+        use = Use(time.monotonic(), processor_seconds(pid), call if runnable else None)
+        self.ration.count(use, demand)
 
     def signal(self, number: int) -> None:
         """Signals the process, and any program that its solver has started."""
@@ -112,7 +134,7 @@ class SolverProcess:
         With none it is paused, which no solver can ignore, and which loses none of its work.
         """
         # Paused before it has asked to die with us, it could stay so for ever.
-        if processors == self._processors or not self._started:
+        if processors == self._processors or not self._started or self._dismissed:
             return
         self._processors = None
         self.signal(SIGCONT if processors else SIGSTOP)
@@ -129,8 +151,9 @@ class SolverProcess:
         watchdog, pid = self._watchdog, self._process.pid
         if watchdog is None:
             return
-        self._loading_s += 0 if self.ready else LOOK_S
-        watchdog.look(set() if self._processors == [] else set(threads_of(pid)))
+        paused = self._processors == []
+        self._loading_s += 0 if self.ready or paused else LOOK_S
+        watchdog.look(set() if paused else set(threads_of(pid)))
         if watchdog.stopped:
             log.warning("waking the solver, which something has stopped", extra={"pid": pid})
             for thread in watchdog.stopped:
@@ -152,13 +175,13 @@ class SolverProcess:
         limit_s = idle_limit_s if idle_limit_s < math.inf else LOADING_IDLE_S
         return self._is_operators and (idle_s >= limit_s or self._loading_s >= LOADING_S + limit_s)
 
-    def _clear_up_when_ended(self, pipe: socket.socket) -> None:
+    def _clear_up_when_ended(self) -> None:
         """An engine's children may hold the other end of the pipe, which then never closes."""
-        with pipe:
+        with self._socket:
             with suppress(ChildProcessError):  # It has been reaped already.
                 os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOWAIT)
             self.signal(SIGKILL)
-            pipe.shutdown(socket.SHUT_RDWR)
+            self._socket.shutdown(socket.SHUT_RDWR)
 
     def _receive(self) -> Any:
         try:
@@ -166,11 +189,16 @@ class SolverProcess:
         except (EOFError, OSError):
             raise self._crashed() from None
 
-    def _crashed(self) -> CrashedError:
-        self._pipe.close()
+    def _reap(self) -> int:
         with suppress(subprocess.TimeoutExpired):
             self._process.wait(_EXIT_S)
         self.signal(SIGKILL)
-        status = self._process.wait()
+        return self._process.wait()
+
+    def _crashed(self) -> CrashedError | DismissedError:
+        self._pipe.close()
+        if self._dismissed:
+            return DismissedError()
+        status = self._reap()
         why = ": the engine gave no answer in twice its time_limit_s" * (status == HUNG_STATUS)
         return CrashedError(f"the solver process ended with status {status}{why}")

@@ -4,6 +4,7 @@ Nothing is asked of the solver, which may hold the interpreter's lock or be wait
 that it has started. The kernel is asked about every thread of both.
 """
 
+import os
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -39,6 +40,19 @@ def threads_of(pid: int) -> Iterator[Thread]:
                 yield Thread(int(folder.name), fields[0].decode(), sum(map(int, fields[11:15])))
                 for child_pid in (folder / "children").read_text().split():
                     yield from threads_of(int(child_pid))
+
+
+def processor_seconds(pid: int) -> float:
+    """With its descendants'. Unlike a sum of the threads', it includes those that have ended."""
+    seconds = 0.0
+    with suppress(OSError):
+        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+        seconds += sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+        for folder in Path(f"/proc/{pid}/task").iterdir():
+            with suppress(OSError):  # It has just ended.
+                children = (folder / "children").read_text().split()
+                seconds += sum(processor_seconds(int(child_pid)) for child_pid in children)
+    return seconds
 
 
 class Watchdog:

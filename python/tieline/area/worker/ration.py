@@ -1,0 +1,72 @@
+"""What a background solver is due of a machine whose processors are all busy.
+
+At idle priority it gets next to nothing there. One that starves is therefore replaced by one at the
+foreground's priority, which its worker pauses whenever it has had its ration.
+"""
+
+from typing import NamedTuple
+
+# The part of the processors that all background solvers together are due while any worker solves
+# for a publishing run, which they then slow by at most a twelfth, and at other times.
+_BESIDE_PUBLISHING, _OTHERWISE = 1 / 13, 1 / 2
+# No solver is due more of a processor than this. It shares one with a replica now and then.
+_MOST_DUE = 1 / 2
+# A solver starves if it gets less than half of its due while it wants a processor for so long.
+# A short publishing run must not cost the what-ifs their warm solvers.
+STARVED_AFTER_S = 5.0
+# So many seconds' ration can be saved up, which lets a short call run without a pause.
+_SAVED_S = 2.0
+
+
+class Demand(NamedTuple):
+    """Who wants the machine's processors."""
+
+    processors: int
+    publishing: bool
+    background_solvers: int
+
+    def due(self) -> float:
+        """To each background solver, in processors."""
+        part = _BESIDE_PUBLISHING if self.publishing else _OTHERWISE
+        return min(_MOST_DUE, part * self.processors / max(1, self.background_solvers))
+
+
+class Use(NamedTuple):
+    """A solver, with the programs that it has started, at one moment."""
+
+    at_s: float
+    used_s: float
+    # The call for which it has or wants a processor, if any.
+    runnable_for: object
+
+
+class Ration:
+    """One solver process's account."""
+
+    def __init__(self) -> None:
+        self._last: Use | None = None
+        self._credit_s = 0.0
+        self._wanted_s = self._shortfall_s = 0.0
+        self.starves = False
+
+    def count(self, use: Use, demand: Demand) -> None:
+        last, self._last = self._last or use, use
+        passed_s, used_s = use.at_s - last.at_s, max(0.0, use.used_s - last.used_s)
+        due = demand.due()
+        credit_s = self._credit_s + due * passed_s - used_s
+        self._credit_s = min(credit_s, due * _SAVED_S) if demand.publishing else due * _SAVED_S
+
+        self._shortfall_s -= used_s
+        # Between two calls it wanted nothing. Nor is a pause of the whole machine held against it.
+        if use.runnable_for and use.runnable_for is last.runnable_for:
+            wanted_s = min(passed_s, 1.0)
+            self._wanted_s += wanted_s
+            self._shortfall_s += due * wanted_s / 2
+        if self._wanted_s >= STARVED_AFTER_S:
+            self.starves = self._shortfall_s > 0
+            self._wanted_s = self._shortfall_s = 0.0
+        elif self._shortfall_s < -due * STARVED_AFTER_S / 2:  # It has had enough already.
+            self._wanted_s = self._shortfall_s = 0.0
+
+    def is_spent(self) -> bool:
+        return self._credit_s < 0
