@@ -18,4 +18,9 @@ and compiled code. `__init__` and `network` are interrupted like any other call.
 **A second reader** read the fix and found no way round it, but ran no new case.
 
 **A third reader** ran engines in a real cluster that crashed while a child in another session held the pipe, exited with status 0 beside a child, and stopped themselves. Each run committed.
-An engine whose `__init__` hangs in compiled code while it holds the interpreter's lock still keeps its run until the deadline unless `idle_limit_s` is set, as [any such call does](../docs/solvers.md).
+By reading, an engine whose `__init__`, or any other call, hung in compiled code while it held the interpreter's lock still kept its run until the deadline.
+
+**That remainder** was real: the thread that counts an engine's time needs that lock. The solver's process now tells its worker of each call's limit, and the worker
+kills it once that has passed, not counting its own pauses. `test_an_engine_that_hangs_with_the_interpreters_lock_is_killed` fails without this. It costs two
+small messages for each call to an engine. A call that holds the lock for 30 s more than twice its `time_limit_s` used to be let off, and no longer is. A command such as
+`tieline conform` has no worker, and still waits for such an engine until it is ended by hand.

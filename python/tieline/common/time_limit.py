@@ -5,7 +5,7 @@ import os
 import signal
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from tieline.common.engine_error import EngineError
@@ -15,6 +15,10 @@ _HUNG_IN_TIME_LIMITS = 2
 _TICK_S = 0.1
 # Compiled code does not see an interrupt. After so long more, the process exits with this status.
 _GRACE_S, HUNG_STATUS = 30.0, 124
+
+# Compiled code that holds the interpreter's lock also stops the thread that counts, so only another
+# process can end it. These are told within how many seconds this one must be heard from again.
+watchers: list[Callable[[float], None]] = []
 
 
 @contextmanager
@@ -47,6 +51,7 @@ def interrupted_if_hung(time_limit_s: float) -> Iterator[None]:
                 os._exit(HUNG_STATUS)
 
     main_thread, counter = threading.get_ident(), threading.Thread(target=count, daemon=True)
+    _tell_watchers(hung_s + _GRACE_S)
     earlier = signal.signal(signal.SIGUSR2, interrupt)
     counter.start()
     try:
@@ -55,3 +60,9 @@ def interrupted_if_hung(time_limit_s: float) -> Iterator[None]:
         done.set()
         counter.join()
         signal.signal(signal.SIGUSR2, earlier)
+        _tell_watchers(math.inf)
+
+
+def _tell_watchers(limit_s: float) -> None:
+    for watcher in watchers:
+        watcher(limit_s)

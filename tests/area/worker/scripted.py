@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from tieline.area.tasks.responder import Responder
+from tieline.common.time_limit import interrupted_if_hung
 from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
@@ -28,6 +29,11 @@ def _answer(_: Responder, job: Job) -> FinishJobRequest:
                 threading.Event().wait()
             Path(marker).write_text(str(orphan))
             os._exit(1)
+        case ["locked", marker] if not Path(marker).exists():
+            with interrupted_if_hung(10):
+                Path(marker).touch()
+                while True:
+                    ctypes.PyDLL(None).pause()
         case ["compute", seconds]:
             end = time.process_time() + float(seconds)
             while time.process_time() < end:

@@ -69,3 +69,21 @@ def test_a_solver_that_hangs_while_loading_is_killed(
         assert isinstance(call.solved.exception(PATIENCE_S), CrashedError)
     finally:
         (tmp_path / "loading").unlink()
+
+
+@pytest.mark.usefixtures("named_engines")
+def test_an_engine_that_hangs_with_the_interpreters_lock_is_killed(tmp_path: Path) -> None:
+    solver = "tests.area.worker.scripted:Scripted"
+    hanging = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    call = hanging.start(Job(id=f"locked {tmp_path / 'once'}", state=b"any"), [])
+    eventually((tmp_path / "once").exists)
+
+    def is_solved() -> bool:
+        hanging.look_after(math.inf)
+        return call.solved.done()
+
+    try:
+        eventually(is_solved)
+    finally:
+        hanging.abandon()
+    assert call.solved.result().result.answer.status == Answer.STATUS_SOLVED

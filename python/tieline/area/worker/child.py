@@ -3,7 +3,8 @@
 A solver may overrun its time limit, ignore an interrupt or crash, so it gets a process of its own
 that the worker can kill. The protocol, after READY: the worker sends a job, its inputs unless
 the child is warm for them, and the inputs to stay warm for; the child sends the result, with the
-seconds that it spent solving.
+seconds that it spent solving. Before that, it sends a number as each call to an operator's engine
+begins and ends: the seconds for which it may then be silent.
 """
 
 import ctypes
@@ -15,6 +16,7 @@ from contextlib import suppress
 from multiprocessing.connection import Connection
 
 from tieline.area.worker.priority import Priority, assume
+from tieline.common import time_limit
 
 STARTED, READY = "started", "ready"
 
@@ -42,6 +44,7 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     warm: dict[str, Responder] = {}
     models = RecentModels(solver)
     worker.send(READY)
+    time_limit.watchers.append(lambda limit_s: worker.send(float(limit_s)))
     while True:
         job, inputs, keep = worker.recv()
         warm = {name: responder for name, responder in warm.items() if name in keep}

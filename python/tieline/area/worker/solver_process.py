@@ -75,7 +75,7 @@ class SolverProcess:
         self._is_operators, self._loading_s = ":" in solver, 0.0
         # For each run that the process is warm for, the name of its inputs.
         self.warm: dict[str, str] = {}
-        self._started = False
+        self._started = self._overran = False
         self.ready = False
         self._processors: list[int] | None = None
         # Set while we wait for the process's reply.
@@ -99,7 +99,9 @@ class SolverProcess:
         self._watchdog = Watchdog()
         try:
             self._pipe.send((job, inputs, set(self.warm.values())))
-            return Solved(*self._receive())
+            while isinstance(reply := self._receive(), float):
+                self._watchdog = Watchdog(reply)
+            return Solved(*reply)
         except OSError:
             raise self._crashed() from None
         finally:
@@ -159,6 +161,10 @@ class SolverProcess:
             for thread in watchdog.stopped:
                 with suppress(OSError):
                     os.kill(thread, SIGCONT)
+        elif watchdog.left_s < 0:
+            log.warning("killing the solver, whose engine is long past its time limit")
+            self._overran = True
+            self.signal(SIGKILL)
         elif self._is_wedged(watchdog.idle_s, idle_limit_s):
             log.warning("killing the solver, which is wedged", extra={"idle_s": watchdog.idle_s})
             self.signal(SIGKILL)
@@ -200,5 +206,6 @@ class SolverProcess:
         if self._dismissed:
             return DismissedError()
         status = self._reap()
-        why = ": the engine gave no answer in twice its time_limit_s" * (status == HUNG_STATUS)
+        hung = self._overran or status == HUNG_STATUS
+        why = ": the engine gave no answer in twice its time_limit_s" * hung
         return CrashedError(f"the solver process ended with status {status}{why}")

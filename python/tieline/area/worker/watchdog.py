@@ -4,6 +4,7 @@ Nothing is asked of the solver, which may hold the interpreter's lock or be wait
 that it has started. The kernel is asked about every thread of both.
 """
 
+import math
 import os
 from collections.abc import Iterator
 from contextlib import suppress
@@ -58,7 +59,9 @@ def processor_seconds(pid: int) -> float:
 class Watchdog:
     """What successive looks at a solver have shown, while one reply has been awaited."""
 
-    def __init__(self) -> None:
+    def __init__(self, limit_s: float = math.inf) -> None:
+        # How much longer the reply may take, not counting the worker's own pauses.
+        self.left_s = limit_s
         self._last: set[Thread] = set()
         # The threads that were stopped at both of the last two looks.
         self.stopped: list[int] = []
@@ -70,4 +73,5 @@ class Watchdog:
         self.stopped = [thread.id for thread in threads & self._last if thread.stopped]
         moved = not threads or threads != self._last or any(thread.held_up for thread in threads)
         self.idle_s = 0.0 if moved else self.idle_s + LOOK_S
+        self.left_s -= LOOK_S if threads else 0.0
         self._last = threads
