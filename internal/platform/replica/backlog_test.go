@@ -2,24 +2,33 @@ package replica_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+
+	"tieline/internal/platform/replica"
 )
 
+// The second case has the leader move the beginning of its log past the follower, which then needs a snapshot.
 func TestAFollowerWhoseDatabaseHangsKeepsNoBacklogInMemory(t *testing.T) {
-	g := startGroup(t, 3)
-	_, _, rest := g.roles()
-	defer rest[0].HangDatabase()()
-	g.awaitHung(rest[0])
-	const writes = 50
-	before := rest[0].Unapplied()
-	for i := range writes {
-		g.put("version", fmt.Sprint(i))
+	const room, valueBytes = 20, 16 << 10
+	for _, writes := range []int{50, 800} {
+		t.Run(fmt.Sprint(writes), func(t *testing.T) {
+			g := startGroup(t, 3, replica.Backlog(room*valueBytes))
+			_, _, rest := g.roles()
+			release := rest[0].HangDatabase()
+			defer release()
+			g.awaitHung(rest[0])
+			before := rest[0].Unapplied()
+			for range writes {
+				g.put("version", strings.Repeat("x", valueBytes))
+			}
+			// One message can carry many entries, so a follower that the machine holds up may keep a few more.
+			if kept := rest[0].Unapplied() - before; kept > 2*room {
+				t.Errorf("it has kept %d entries", kept)
+			}
+			g.put("version", "last")
+			release()
+			g.expect("version", "last", g.members...)
+		})
 	}
-	eventually(t, func() error {
-		if kept := rest[0].Unapplied() - before; kept < writes {
-			return fmt.Errorf("known issue H3 is gone: it has kept %d entries", kept)
-		}
-		return nil
-	})
-	t.Skip("known issue H3: a follower whose database hangs keeps every new write in memory")
 }

@@ -47,6 +47,7 @@ func (r *Replica) startEtcd(databaseBytes int64) (*etcd, error) {
 	}
 	disk.Guard(server, r.fail)
 	disk.TimeLog(server, r.delays.begin)
+	boundBacklog(server, r.settings.backlogBytes)
 	routeEtcd(server, r.node)
 	server.Start()
 	client := v3client.New(server)

@@ -34,6 +34,7 @@ func TestEtcdsPrivateFields(t *testing.T) {
 		{"routeEtcd", server, "r.transport", "rafthttp.Transporter"},
 		{"routeEtcd", transport, "pipelineRt", "http.RoundTripper"},
 		{"routeEtcd", transport, "streamRt", "http.RoundTripper"},
+		{"boundBacklog", server, "r.Node", "raft.Node"},
 		{"disk.TimeLog", server, "r.storage", "storage.Storage"},
 		{"disk.Guard", server, "kv", "mvcc.WatchableKV"},
 		{"disk.Guard", server, "uberApply", "apply.UberApplier"},

@@ -40,6 +40,9 @@ func hold(field reflect.Value) (release func()) {
 // LostAfter is how long a read of a member's files may take before it reports its disk as blank.
 func LostAfter(patience time.Duration) Option { return func(s *settings) { s.lostAfter = patience } }
 
+// Backlog is how much a member may keep in memory that it cannot apply.
+func Backlog(bytes int) Option { return func(s *settings) { s.backlogBytes = bytes } }
+
 // CommitInterval is how often etcd commits its database by itself.
 func (r *Replica) CommitInterval() time.Duration {
 	return time.Duration(private(reflect.ValueOf(r.etcd.Load().server.Backend()), "batchInterval").Int())
@@ -61,3 +64,6 @@ func (r *Replica) Unapplied() uint64 {
 	applied := server.AppliedIndex()
 	return server.CommittedIndex() - applied
 }
+
+// Defragment replaces the database's file.
+func (r *Replica) Defragment() error { return r.etcd.Load().server.Defragment() }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"syscall"
@@ -20,7 +21,36 @@ import (
 
 const noUserFaults = "userfaultfd is not allowed"
 
-// A thread that waits for a page from a disk takes no signal, so Go cannot stop it for a garbage collection. One that
+func TestADatabaseIsKeptInMemorySoThatNoPageHasToBeReadIn(t *testing.T) {
+	const valueBytes = 512 << 10
+	room, err := unix.Mmap(-1, 0, 256<<20, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	must(t, err)
+	err = unix.Mlock(room)
+	must(t, unix.Munmap(room))
+	if err != nil {
+		t.Skip("this process may not lock enough memory: ", err)
+	}
+	g := startGroup(t, 1, replica.Hurried)
+	only := g.members[0]
+	for values := 1; values <= 3; values++ {
+		g.put(fmt.Sprint("version", values), strings.Repeat("x", valueBytes))
+		if values == 3 {
+			must(t, only.Defragment()) // which replaces the file
+		}
+		eventually(t, func() error {
+			mappings, err := os.ReadFile("/proc/self/smaps")
+			_, mapping, _ := strings.Cut(string(mappings), filepath.Join(only.DataDir, "member/snap/db")+"\n")
+			_, locked, _ := strings.Cut(mapping, "Locked:")
+			var lockedKB int
+			if _, _ = fmt.Sscan(locked, &lockedKB); lockedKB<<10 < values*valueBytes {
+				return errors.Join(err, fmt.Errorf("only %d kB are locked", lockedKB))
+			}
+			return nil
+		})
+	}
+}
+
+// This is a database that could not be locked in memory. A thread that waits for a page from a disk takes no signal, so Go cannot stop it for a garbage collection. One that
 // waits for userfaultfd does, and so the signal is turned off.
 func TestAReplicaAnswersThoughAPageOfItsDatabaseCannotBeReadIn(t *testing.T) {
 	group := damageable(t, "version", "GODEBUG=asyncpreemptoff=1", "GOMAXPROCS=4", idleVariable+"=1")
@@ -30,7 +60,7 @@ func TestAReplicaAnswersThoughAPageOfItsDatabaseCannotBeReadIn(t *testing.T) {
 	}
 	eventually(t, func() error { return group[1].create("later", "1") })
 	if os.IsTimeout(err) {
-		t.Skip("known issue H3: a replica whose database cannot be read into memory stops answering, as if it were paused")
+		t.Skip("known issue H3: a replica whose database is not locked in memory, and cannot be read in, stops answering, as if it were paused")
 	}
 	t.Fatalf("known issue H3 is gone: the replica answered %v", err)
 }

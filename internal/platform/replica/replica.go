@@ -70,6 +70,7 @@ type settings struct {
 	lostAfter       time.Duration // see isUnreadable
 	slackBytes      int64         // the free space in a database that is worth a defragmentation
 	snapshotEntries uint64        // how many entries etcd applies before it moves the beginning of its log on
+	backlogBytes    int           // see backlog.go
 	abort           func(cause error)
 	failedBefore    bool
 	wallClock       func() time.Time
@@ -97,6 +98,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 			lostAfter:       30 * time.Second,
 			slackBytes:      64 << 20,
 			snapshotEntries: 512,
+			backlogBytes:    64 << 20,
 			wallClock:       time.Now,
 			abort:           func(cause error) { panic(cause) },
 		},

@@ -24,6 +24,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 	var probed time.Time
 	var remembered bool
 	var scrubber disk.Scrubber
+	var pin disk.Pin
 	for tick := 1; ; tick++ {
 		select {
 		case <-ctx.Done():
@@ -46,6 +47,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e), r.recordGrowth(ctx, e))
 			r.noteDamage(scrubber.Scrub(e.server.Backend(), flushed, scrubBytes))
 		}
+		pin.Extend(e.server)
 		r.measure(ctx, e)
 		if err != nil && ctx.Err() == nil {
 			r.log.Warn("upkeep failed", "cause", err)

@@ -35,21 +35,25 @@ func File(path string) io.WriterTo {
 // LastCommit is a running member's database as its file has it. etcd's own snapshot would begin with a commit.
 func LastCommit(server *etcdserver.EtcdServer) io.WriterTo {
 	return source(func(w io.Writer) (int64, error) {
-		guarded, ok := server.Backend().(guardedBackend)
-		if !ok {
-			return 0, errors.New("it is taking over its leader's database")
-		}
-		fields := reflect.ValueOf(guarded.Backend).Elem()
-		lock := settable(fields, "mu").Addr().Interface().(*sync.RWMutex)
-		lock.RLock()
-		tx, err := settable(fields, "db").Interface().(*bolt.DB).Begin(false)
-		lock.RUnlock()
+		tx, err := beginReading(server)
 		if err != nil {
 			return 0, err
 		}
 		defer tx.Rollback()
 		return tx.WriteTo(w)
 	})
+}
+
+func beginReading(server *etcdserver.EtcdServer) (*bolt.Tx, error) {
+	guarded, ok := server.Backend().(guardedBackend)
+	if !ok {
+		return nil, errors.New("it is taking over its leader's database")
+	}
+	fields := reflect.ValueOf(guarded.Backend).Elem()
+	lock := settable(fields, "mu").Addr().Interface().(*sync.RWMutex)
+	lock.RLock()
+	defer lock.RUnlock()
+	return settable(fields, "db").Interface().(*bolt.DB).Begin(false)
 }
 
 // Timed times each wait for the next piece of a file, and not the waits for whoever takes them.
