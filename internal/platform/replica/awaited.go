@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
 	"tieline/internal/protocol/placement"
@@ -54,6 +56,32 @@ func (r *Replica) inspectTimed(dir *disk.Dir) (disk.Image, error) {
 		}
 	})
 	return dir.Inspect()
+}
+
+// watchOpening covers the time from a member's choice of a state until it votes, in which it can give no report or copy.
+// etcd's work then cannot be timed in steps, so it gets time in proportion to the database. The function that this returns
+// must be called before the member votes. If the disk has been reported as lost, the choice is out of date, and the replica starts again.
+func (r *Replica) watchOpening(databaseBytes int64) (opened func()) {
+	const bytesAtWorst = 256 << 20 // that are opened in that time
+	patience := r.settings.openedWithin * time.Duration(1+databaseBytes/bytesAtWorst)
+	ctx, cancel := context.WithCancel(context.Background())
+	verdict := make(chan error, 1)
+	go func() {
+		defer close(verdict)
+		for waited := time.Duration(0); waited < patience; waited += heartbeat {
+			if !machine.AwaitBeat(ctx, heartbeat) {
+				return
+			}
+		}
+		r.unopened.Store(true)
+		verdict <- r.wait(errHung("the opening of its database"))
+	}()
+	return func() {
+		cancel()
+		if err := <-verdict; err != nil {
+			r.fail(err)
+		}
+	}
 }
 
 // reportLost has a life of its own, since a waiting member's report stays the same for a life, and the disk may come back.

@@ -98,3 +98,36 @@ func TestRestartedMembersGoOnWithoutOneThatCannotEvenRead(t *testing.T) {
 	g.start(rest...)
 	g.expect("version", "1", rest...)
 }
+
+// etcd begins by writing a file to see whether it can.
+func TestRestartedMembersGoOnWithoutOneWhoseDiskHangsAsEtcdStarts(t *testing.T) {
+	var restarted atomic.Bool
+	g := startGroup(t, 3)
+	g.put("version", "1")
+	hung, rest := g.members[0], g.members[1:]
+	g.expect("version", "1", g.members...)
+	g.crash(hung)
+	pipe := filepath.Join(hung.DataDir, ".touch")
+	must(t, os.WriteFile(pipe, nil, 0o600))
+	release := hangReadsOf(t, pipe)
+	defer release()
+	wipe(t, filepath.Join(hung.DataDir, "member"))
+	g.options = []replica.Option{replica.OpenedWithin(2 * time.Second), replica.AbortWith(func(error) { restarted.Store(true) })}
+	g.start(hung)
+	g.options = nil
+	eventually(t, func() error {
+		_, err := os.Stat(filepath.Join(hung.DataDir, "member"))
+		return err
+	})
+	g.crash(rest...)
+	g.start(rest...)
+	g.expect("version", "1", rest...)
+	g.awaitHung(hung)
+	release()
+	eventually(t, func() error {
+		if !restarted.Load() {
+			return errors.New("it goes on with a state that it has disowned")
+		}
+		return nil
+	})
+}

@@ -33,7 +33,7 @@ type arrival struct {
 	committed uint64
 	// applied is closed once that is applied. etcd's AppliedIndex would miss a snapshot.
 	applied <-chan struct{}
-	bytes     int
+	bytes   int
 }
 
 // boundBacklog must be called before the member can reach another.

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,20 +11,27 @@ import (
 
 // The second case has the leader move the beginning of its log past the follower, which then needs a snapshot.
 func TestAFollowerWhoseDatabaseHangsKeepsNoBacklogInMemory(t *testing.T) {
-	const room, valueBytes = 20, 16 << 10
-	for _, writes := range []int{50, 800} {
+	const room, valueBytes, messageBytes = 20, 16 << 10, 1 << 20
+	for _, writes := range []int{200, 800} {
 		t.Run(fmt.Sprint(writes), func(t *testing.T) {
 			g := startGroup(t, 3, replica.Backlog(room*valueBytes))
 			_, _, rest := g.roles()
 			release := rest[0].HangDatabase()
 			defer release()
 			g.awaitHung(rest[0])
+			g.put("version", "first")
+			eventually(t, func() error {
+				if rest[0].Unapplied() == 0 {
+					return errors.New("no entry waits yet")
+				}
+				return nil
+			})
 			before := rest[0].Unapplied()
 			for range writes {
 				g.put("version", strings.Repeat("x", valueBytes))
 			}
-			// One message can carry many entries, so a follower that the machine holds up may keep a few more.
-			if kept := rest[0].Unapplied() - before; kept > 2*room {
+			// The last message that it takes may be a full one, and each put makes two entries.
+			if kept := rest[0].Unapplied() - before; kept > 2*(room+messageBytes/valueBytes) {
 				t.Errorf("it has kept %d entries", kept)
 			}
 			g.put("version", "last")

@@ -40,13 +40,14 @@ type etcd struct {
 }
 
 // startEtcd does not use etcd's package embed, which starts a member before it can be guarded.
-func (r *Replica) startEtcd(databaseBytes int64) (*etcd, error) {
+func (r *Replica) startEtcd(databaseBytes int64, opened func()) (*etcd, error) {
 	server, err := etcdserver.NewServer(r.etcdConfig(databaseBytes))
 	if err != nil {
 		return nil, err
 	}
 	disk.Guard(server, r.fail)
 	disk.TimeLog(server, r.delays.begin)
+	opened()
 	boundBacklog(server, r.settings.backlogBytes)
 	routeEtcd(server, r.node)
 	server.Start()

@@ -40,6 +40,11 @@ func hold(field reflect.Value) (release func()) {
 // LostAfter is how long a read of a member's files may take before it reports its disk as blank.
 func LostAfter(patience time.Duration) Option { return func(s *settings) { s.lostAfter = patience } }
 
+// OpenedWithin is how long etcd may take to open a small database.
+func OpenedWithin(patience time.Duration) Option {
+	return func(s *settings) { s.openedWithin = patience }
+}
+
 // Backlog is how much a member may keep in memory that it cannot apply.
 func Backlog(bytes int) Option { return func(s *settings) { s.backlogBytes = bytes } }
 

@@ -124,7 +124,7 @@ func OpenAfter(node *config.Node, meanwhile func()) (found error) {
 	meanwhile()
 	r := &Replica{node: node, group: groupOf(node), log: slog.New(slog.DiscardHandler)}
 	r.settings = settings{quotaBytes: 1 << 30, abort: func(cause error) { found = cause }}
-	e, err := r.startEtcd(0)
+	e, err := r.startEtcd(0, func() {})
 	if err != nil {
 		panic(err)
 	}

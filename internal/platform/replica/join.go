@@ -176,6 +176,7 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	}
 	r.files.Lock()
 	defer r.files.Unlock()
+	opened := r.watchOpening(database.Size())
 	if source != r.node.Name { // After a restore, the group may have a new identity.
 		_ = forgetIdentity(r.node) // A note that stays is replaced, or else shows at the next start.
 	}
@@ -188,7 +189,7 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	r.held.Store(nil)
 	r.identity.Store(nil)
 	r.landmarks.Store(&landmarks)
-	e, err := r.startEtcd(database.Size())
+	e, err := r.startEtcd(database.Size(), opened)
 	if err != nil {
 		r.fail(err)
 	}

@@ -68,6 +68,7 @@ type settings struct {
 	quotaBytes      int64
 	upkeepInterval  time.Duration
 	lostAfter       time.Duration // see isUnreadable
+	openedWithin    time.Duration // see watchOpening
 	slackBytes      int64         // the free space in a database that is worth a defragmentation
 	snapshotEntries uint64        // how many entries etcd applies before it moves the beginning of its log on
 	backlogBytes    int           // see backlog.go
@@ -96,6 +97,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 			quotaBytes:      node.Store.QuotaBytes(),
 			upkeepInterval:  10 * time.Second,
 			lostAfter:       30 * time.Second,
+			openedWithin:    30 * time.Second,
 			slackBytes:      64 << 20,
 			snapshotEntries: 512,
 			backlogBytes:    64 << 20,
