@@ -1,13 +1,22 @@
-# B20: What-ifs starve on a saturated machine
+# B20: What-ifs starved on a saturated machine
 
-**State:** open. No fix has been tried.
+**State:** fixed.
 
 **How it showed.** In three [fault runs](promise-checks.md) on three or four cores, what-ifs missed long deadlines while versions went on being committed.
 In one, six what-ifs made 10 to 17 rounds in ten minutes. The same kinds of run kept every promise on six cores.
 
-**The likely cause.** A what-if's solver has Linux's lowest priority. So its share of a worker ([B6](bug-b6-what-ifs-without-a-seat.md)) gives it a turn, but no processor
-while other solvers on the machine want one. The test below shows that mechanism. No witness showed it in those runs.
+**The cause.** A what-if's solver has Linux's lowest priority. So its share of a worker ([B6](bug-b6-what-ifs-without-a-seat.md)) gave it a turn, but no processor
+while anything else on the machine wanted one.
 
-**A fix to try.** A process cannot raise its priority again, so during the what-ifs' second the worker would have to use a solver at the ordinary priority.
+**The fix** (`worker/ration.py`). The worker compares the processor time that its background solver gets with what it is due. A process cannot raise its priority again, so one that gets
+less than half for 5 s is replaced by one at the foreground's priority. While any worker on the machine solves for a publishing run, those solvers share a thirteenth of the
+processors' time, and their workers pause them beyond it. A solver that does not starve is left as it was.
 
-**The test.** `test_a_what_if_gets_its_share_of_a_processor_that_another_solver_keeps_busy` is expected to fail.
+The foreground solver was not used for this, since it cannot be paused for a publishing run. Nor do all background solvers start at the higher priority, since they would
+then lose the idle time beyond their ration.
+
+**The tests.** `test_a_what_if_gets_its_share_of_a_processor_that_another_solver_keeps_busy` fails without the replacement. It used to compare two bare processes, which no
+fix could change, and now asks the same share of a real worker. `test_ration.py` checks the accounts. The other tests of a worker switch the replacement off, since they watch one process.
+
+**The cost.** A starved solver's call and warm models are lost once. A busy worker reads `/proc` twenty times a second. The thirteenth is on top of the second in thirteen that
+a worker without pauses gives to what-ifs. Workers of an earlier build on the same machine are not counted among those who share it.

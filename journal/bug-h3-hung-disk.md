@@ -1,6 +1,6 @@
 # H3: one hung disk stopped a group
 
-**State:** partly fixed. The group always goes on, but a replica that waits for a page of its database cannot refuse a call, and the memory of a follower whose database hangs grows.
+**State:** partly fixed. The group always goes on, but a replica that waits for a page of its database, which it could not lock in memory, cannot refuse a call.
 
 **How it showed.** With the disk of a leader hung, every run was refused (a, b) or no slot opened (c), while `status` exited 0.
 A read waited for as long as the disk did (d).
@@ -32,10 +32,16 @@ earlier build does not send it, and is taken to have a prompt disk. A follower t
 process. The group then treats it as paused and goes on, but that replica cannot even refuse a call.
 `TestAReplicaAnswersThoughAPageOfItsDatabaseCannotBeReadIn` shows that. No timer helps, since no goroutine runs. We tried having etcd lock the database in
 memory. Under the usual limit of 8 MB that failed at the first 27 MB, and without a limit it would need as much memory as the quota. A fix needs the database in
-a process of its own. Also, a replica whose database alone hangs still logs new entries, and keeps them in memory until it can apply them.
+a process of its own.
+
+**So the database is now locked as far as that is allowed,** up to 512 MiB, and a refusal is ignored (`disk/pin.go`). The systemd unit raises the limit.
+`TestADatabaseIsKeptInMemorySoThatNoPageHasToBeReadIn` fails without that. It checks the kernel's account of the mapping, and not a disk that really hangs. The cost is memory
+that the kernel cannot take back. A larger database, a lower limit, the second after the file has grown or been replaced, and the program's own pages are not covered.
 
 **A second reader** froze the file system under a replica with `fsfreeze`, which unlike the review's scripts holds a thread so that nothing can end it. That broke
 the restart of a hung replica: see [H4](bug-h4-one-bad-disk-at-a-restart.md). The reader also wrote the test above.
 
-**A third reader** reproduced that growth, as the expected failure `TestAFollowerWhoseDatabaseHangsKeepsNoBacklogInMemory`. No fix was attempted. It would have the follower take
-no more entries, and so would also cost the group that follower's log.
+**A third reader** showed that a follower whose database alone hung kept every new write in memory. A member now drops raft's messages, and stops raft's clock, once it has
+received 64 MiB since its oldest unapplied entry was committed (`replica/backlog.go`). It catches up afterwards by the log or by a snapshot, and
+`TestAFollowerWhoseDatabaseHangsKeepsNoBacklogInMemory`, which fails without the fix, has a case for each. The cost is one more private field of etcd, and that from then on the
+member no longer counts towards a majority.

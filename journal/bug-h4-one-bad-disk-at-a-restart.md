@@ -34,3 +34,7 @@ of etcd. A disk that gives nothing for 30 s now counts as one of the group's bad
 **A third reader** made a read hang only after that pass, in the inspection itself, and the group stayed down. The timed pass is now repeated every 30 s while
 an inspection lasts, so it meets the same hang, and the replica reports itself as blank about a minute after that began.
 `TestAColdGroupComesBackThoughOneDiskHangsOnlyAfterItsFilesWereReadThrough` fails without this. It costs one more pass for each 30 s of an inspection.
+
+**A fourth reader** made a disk hang after its replica had chosen a state, while etcd opened that. The replica then gave no report at all, so its two peers, once restarted,
+waited for ever. It now reports itself as blank after 30 s, and 30 s more for every 256 MiB, and starts again if the disk then answers.
+`TestRestartedMembersGoOnWithoutOneWhoseDiskHangsAsEtcdStarts` fails without this. A disk that is so slow at every start now counts as a bad one.

@@ -63,7 +63,7 @@ The recorder has two dispatchers, and each waits for its run. Within the first 1
 Solver calls that usually take 0.05 s took up to 33 s. That fits solvers which get only idle time, on three cores that twenty replicas also used, but no witness shows it, so the run counts
 as failed. In run 9 no what-if took over 20 s. A what-if has no share of a machine that is never idle.
 
-[The day with events on four cores](#runs-by-others) failed in the same way: what-ifs had 10 to 17 rounds in ten minutes, while 170 versions were committed. So **this is an open bug**, [B20](bug-b20-what-ifs-on-a-saturated-machine.md).
+[The day with events on four cores](#runs-by-others) failed in the same way: what-ifs had 10 to 17 rounds in ten minutes, while 170 versions were committed. That is [B20](bug-b20-what-ifs-on-a-saturated-machine.md), which has since been fixed.
 The fix of B6 gives a what-if its turn at a worker, but not at a processor.
 
 ### One worker that is mostly down
@@ -118,11 +118,11 @@ their commits only. *The final code* is that of runs 13 to 18.
 | Verdict | Promises |
 |---|---|
 | **Broken** by [an open bug](../README.md#known-issues). No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off, and P6 and P8 for a lone coordinator on an old disk (W13). P117, for a first run's full tie to an own solver (W5). P6, if one replica of the coordinator lies to a gateway (S4). P65, with one replica dead and another crashed (B19). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P99, for a group of one on an unlisted mount point (L1). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
-| **Broken** on three and four cores (ea6acef, baad947), and kept on six. Not fixed (B20). | P65 and P81, for [what-ifs on busy cores](#what-ifs-on-busy-cores) |
-| **Broken** once on four cores (baad947), and not diagnosed | P75, by a refusal that was 2.09 s late |
+| **Broken** on three and four cores (ea6acef, baad947), and kept on six. Since fixed (B20). | P65 and P81, for [what-ifs on busy cores](#what-ifs-on-busy-cores) |
+| **Broken** once on four cores (baad947), by [a slow submission](bug-b23-restarts-under-overload.md#the-two-other-late-runs) | P75, by a refusal that was 2.09 s late |
 | **Broken** in run 15 (4b3ee10), as the recorder judges it | P65, for what-ifs while an area's only worker is mostly down |
 | **Broken** in run 5, and since fixed (B17) | P66 |
-| **Broken** once on overloaded cores, at 0a19a87 | P65 for publishing runs |
+| **Broken** once on overloaded cores, at 0a19a87, in part by [B23](bug-b23-restarts-under-overload.md), which has since been fixed | P65 for publishing runs |
 | **Broken** in run 10 (33625b9), fixed in baad947, and kept in run 12 (f210859) | P112, and P65 with it, for a plain run that a roll overtakes. P122, for the version that a what-if names. |
 | **Kept** under faults and load on the final code, outside the cases above | P1 to P8, P12, P13, P16 to P24, P26 to P38, P45, P46, P49, P57 to P60, P65, P66, P68 to P72, P75, P82, P89 to P91, P95, P99, P108, P128, P137, P147, P155, P156 |
 | **Kept** under faults and load, but last checked at an earlier commit | P51, P52 and P54 in run 12 (f210859), P47 in run 7 (ea6acef), P136 in run 1 (8ca28e5) |

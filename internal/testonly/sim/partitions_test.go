@@ -114,6 +114,20 @@ func TestALeaderWithPoorLinksIsReplacedOrRoutedRoundWithinFiveSeconds(t *testing
 	}
 }
 
+// It looks for its seed, since any change to the simulator deals the losses anew.
+func TestALossyLeaderIsAlwaysReplacedWithinFiveSeconds(t *testing.T) {
+	for seed := range uint64(1000) {
+		m := calmMesh(seed)
+		began := m.now
+		m.runUntil(time.Minute, oneSidedFaults["a gateway's leader to its workers"](m, lossy))
+		took := m.now - began
+		if m.close(); took > 5*time.Second {
+			t.Skipf("known issue B16: with seed %d, a leader that loses a quarter of its packets stays for %v", seed, took.Round(ms))
+		}
+	}
+	t.Fatal("known issue B16 is gone: every lossy leader was replaced in time")
+}
+
 func TestLeadersStayWhenNoReplicaIsBetterPlaced(t *testing.T) {
 	for name, links := range map[string]func(*mesh) (from, to []string){
 		"all":        func(m *mesh) (_, _ []string) { return m.everyone(), m.everyone() },

@@ -34,7 +34,9 @@ def _answer(_: Responder, job: Job) -> FinishJobRequest:
                 Path(marker).touch()
                 while True:
                     ctypes.PyDLL(None).pause()
-        case ["compute", seconds]:
+        case ["compute", seconds, *markers]:
+            for marker in markers:
+                Path(marker).touch()
             end = time.process_time() + float(seconds)
             while time.process_time() < end:
                 pass

@@ -87,3 +87,16 @@ def test_an_engine_that_hangs_with_the_interpreters_lock_is_killed(tmp_path: Pat
     finally:
         hanging.abandon()
     assert call.solved.result().result.answer.status == Answer.STATUS_SOLVED
+
+
+@pytest.mark.usefixtures("named_engines", "one_processor", "rival")
+def test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_a_processor(tmp_path: Path) -> None:
+    """It needs less than its grace. A new solver would need far more, and be kept waiting too."""
+    solver = "tests.area.worker.scripted:Scripted"
+    slowed = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    call = slowed.start(
+        Job(id=f"compute {0.8 * lane.GRACE_S} {tmp_path / 'begun'}", state=b"any"), []
+    )
+    eventually((tmp_path / "begun").exists)
+    slowed.abandon()
+    assert call.solved.result(PATIENCE_S).result.answer.status == Answer.STATUS_SOLVED

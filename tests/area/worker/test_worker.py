@@ -243,28 +243,6 @@ def test_a_background_solver_gets_only_idle_time(rig: Rig) -> None:
     assert os.sched_getscheduler(rig.solver().pid) == os.SCHED_OTHER
 
 
-@pytest.fixture
-def one_processor() -> Iterator[None]:
-    processors = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, [max(processors)])
-    yield
-    os.sched_setaffinity(0, processors)
-
-
-@pytest.fixture
-def rival() -> Iterator[psutil.Process]:
-    """Another worker's foreground solver."""
-    code = """
-from tieline.area.worker.priority import Priority, assume
-assume(Priority.FOREGROUND)
-while True:
-    pass
-"""
-    with subprocess.Popen([sys.executable, "-c", code], start_new_session=True) as process:
-        yield psutil.Process(process.pid)
-        process.kill()
-
-
 def used_s(process: psutil.Process) -> float:
     return sum(process.cpu_times()[:2])
 

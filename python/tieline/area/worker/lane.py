@@ -28,6 +28,8 @@ log = logging.getLogger(__name__)
 # How long an unwanted call may go on before it is interrupted, which costs all the warm state, and
 # then again before it is killed.
 GRACE_S = 1.0
+# The first of those is counted in so many steps.
+_GRACE_STEPS = 10
 # A solver that is still loading is left alone for this long, since the next call needs it too.
 # Then it is killed outright: NumPy's import would report an interrupt as a broken installation.
 LOADING_GRACE_S = 60.0
@@ -135,12 +137,30 @@ class Lane:
     def _stop(self, call: Call) -> None:
         signals = chain([signal.SIGINT], repeat(signal.SIGKILL))
         must_load_by = time.monotonic() + LOADING_GRACE_S
-        while not wait([call.solved], GRACE_S).done:
+        self._allow_grace(call)
+        while not call.solved.done():
             process = self._process if call.solved.running() else None
             if process and (process.ready or time.monotonic() >= must_load_by):
                 harsher = next(signals) if process.ready else signal.SIGKILL
                 log.info("stopping the solver", extra={"run": call.job.run, "by": harsher.name})
                 process.signal(harsher)
+            wait([call.solved], GRACE_S)
+
+    def _allow_grace(self, call: Call) -> None:
+        """Time in which the solver waits for a processor does not count.
+
+        On an overloaded machine each short call would otherwise cost a new solver, which takes
+        far longer there than the call, and adds to the load.
+        """
+        left_s, step_s = GRACE_S, GRACE_S / _GRACE_STEPS
+        while left_s > 0 and not call.solved.done():
+            process = self._process
+            before_s = process.used_s() if process else 0.0
+            wait([call.solved], step_s)
+            if process and process.ready and process.is_runnable():
+                left_s -= min(step_s, max(0.0, process.used_s() - before_s))
+            else:
+                left_s -= step_s
 
     def _solve(self, job: pb.Job, keep_warm: Collection[str], abandoned: threading.Event) -> Solved:
         failure, crashes = "the call was abandoned", 0

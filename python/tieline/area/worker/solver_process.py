@@ -119,10 +119,15 @@ class SolverProcess:
             self._socket.shutdown(socket.SHUT_RDWR)
         threading.Thread(target=self._reap, daemon=True).start()
 
+    def used_s(self) -> float:
+        return processor_seconds(self._process.pid)
+
+    def is_runnable(self) -> bool:
+        """Whether it has or wants a processor."""
+        return any(thread.state == "R" for thread in threads_of(self._process.pid))
+
     def count_use(self, call: object, demand: Demand) -> None:
-        pid = self._process.pid
-        runnable = any(thread.state == "R" for thread in threads_of(pid))
-        use = Use(time.monotonic(), processor_seconds(pid), call if runnable else None)
+        use = Use(time.monotonic(), self.used_s(), call if self.is_runnable() else None)
         self.ration.count(use, demand)
 
     def signal(self, number: int) -> None:

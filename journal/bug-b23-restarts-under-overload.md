@@ -1,0 +1,26 @@
+# B23: on an overloaded machine, workers kept restarting their solvers
+
+**State:** fixed.
+
+**How it showed.** In [a short fault run](promise-checks.md#runs-by-others) at 0a19a87, on seven overloaded cores, no new run committed within two minutes.
+Three older runs did, so nothing hung. The machine was very slow: the median read of a schedule took 1.1 s. But for about 80 s of the 120, one of the three areas had no solver.
+
+**The cause.** A call that is no longer wanted had one second by the clock to finish. Three times a call missed that, and its solver was stopped.
+Each new solver then took 20 to 35 s to load, which takes about a second on an idle machine.
+
+**The fix.** Time in which a solver waits for a processor no longer counts towards that second.
+
+**The test.** `test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_a_processor` fails without the fix. The overload of that run cannot be made again, and its logs do not say how much
+work the three calls had left. So it is not shown that the run would now pass.
+
+**The cost.** On an overloaded machine, a call that really is long keeps a more urgent run waiting until it has had a second of processor time.
+
+## The two other late runs
+
+Their records show no time that the system lost through a defect. Neither check was changed, and both runs still count as failed.
+
+- **A refusal 2.09 s after its deadline,** at baad947 on four saturated cores. That deadline was 0.7 ms after the submission arrived. Storing the run took 1.83 s, while the median
+  read took 0.26 s and the other submissions 0.6 to 1.5 s. The leader refused it 0.27 s after it was acknowledged, and 34 ms after taking it up.
+- **Two what-ifs in [run 15](promise-checks.md#one-worker-that-is-mostly-down).** A worker needs 3 to 4 s after its launch, so all three areas could solve at once for under 8 s of those 150,
+  and never for more than 3.4 s on end. With every worker up, two such what-ifs made 27 rounds in 5 to 7 s. No round was lost, in 18 terms of the coordinator. Loading the background solver at
+  a worker's launch would have gained about 2 s, which would not have been enough.
