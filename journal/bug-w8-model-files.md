@@ -23,3 +23,9 @@ and an ordinary comment that began with "sense:". All are mended, with tests tha
 An LP file of 24 MB takes 12 s to read, once in each process. The changed message in `test_model_file.py` is as strict.
 
 **A third reader** gave the LP reader 34 more odd sections, names and constraints, and found nothing to mend. A misspelt heading that has a digit in it, after `General`, still passes for an unused variable.
+
+**A fourth reader** found that a series whose period was misread, such as `coal_3_1` for unit 1 in period 3, passed if most of the balance was named otherwise.
+An intraday run then fixed its future at the published values: 5,400 was given for an optimum of 1,600, and a lower demand had no plan at all. Such a file is now rejected
+if another number in the series' names follows the periods of its balances (two cases of `test_a_bad_file_names_its_field`, which failed first).
+The cost is that a file which only day-ahead runs used must now be named rightly too. A misnamed series that is in no row with the exports cannot be told from
+variables of the initial state with any certainty, so there the documented rule for names is all that holds.

@@ -51,6 +51,17 @@ def test_a_model_with_a_general_integer_takes_only_bids(tmp_path: Path) -> None:
     assert faults(study, "valley") == {}
 
 
+def test_a_balance_may_have_variables_of_other_periods(tmp_path: Path) -> None:
+    def with_shifts(balance: re.Match[str]) -> str:
+        t = int(balance[1])
+        return f"{balance[0]} + shift_{t}_7" if t < 2 else balance[0] + shifts * (t == 7)
+
+    shifts = " - shift_0_7 - shift_1_7"
+    model = re.sub(r"- ridge_(\d)", with_shifts, MODEL)
+    assert model != MODEL
+    valley(tmp_path, model)
+
+
 def test_a_tie_that_the_grid_has_lost_carries_nothing(tmp_path: Path) -> None:
     engines_study(tmp_path)
     patch_file(tmp_path / "grid.json", {"ties": {"ridge": None}})
@@ -79,8 +90,10 @@ def test_a_scenario_brings_its_own_model(tmp_path: Path) -> None:
         (MODEL, {"command": ["sh"]}, "command: is an unknown field"),
         (MODEL, {"exports": {"ridge": "pass_{t}"}}, "exports.ridge: .* already the export on"),
         (MODEL.replace("900 on_1", "900 on_01"), {}, "period_pattern: .* on_01 and on_1"),
+        (re.sub(r"gas_(\d)", r"gas_\1_1", MODEL), {}, "period_pattern: .* of gas_0_1"),
+        (re.sub(r"gas_(\d)", r"gas_t\1", MODEL), {}, "period_pattern: .* of gas_t0"),
     ],
-    ids=range(11),
+    ids=range(13),
 )
 def test_a_bad_file_names_its_field(
     tmp_path: Path, model: str, changes: dict[str, Any], message: str
