@@ -57,6 +57,15 @@ func (r *Replica) noteIdentity(image disk.Image) (err error) {
 	return err
 }
 
+// renewLandmarks reports whether it could. A group that has just been founded started with none.
+func (r *Replica) renewLandmarks(e *etcd) bool {
+	landmarks, err := disk.CurrentLandmarks(e.server)
+	if err == nil {
+		r.landmarks.Store(&landmarks)
+	}
+	return err == nil
+}
+
 // storedIdentity returns what this member's database has under disk.IdentityKey, or nil.
 func (r *Replica) storedIdentity() []byte {
 	if known := r.identity.Load(); known != nil && *known != nil {
@@ -119,7 +128,10 @@ func notedIdentity(node *config.Node) []byte {
 // checkBackup cannot go by the note alone, since a group may have been founded anew before it is restored.
 func checkBackup(node *config.Node, image disk.Image, doubts []func(store.Store) error) error {
 	identity, err := image.StoredIdentity()
-	if err = cmp.Or(err, checkParty(node, identity)); err != nil || !differsFromNote(node, identity) {
+	if err = cmp.Or(err, checkParty(node, identity)); err == nil {
+		err = checkSystem(node, image, identity)
+	}
+	if err != nil || !differsFromNote(node, identity) {
 		return err
 	}
 	for _, doubt := range doubts {
@@ -136,7 +148,7 @@ func differsFromNote(node *config.Node, identity []byte) bool {
 }
 
 // checkOwnDisk refuses a disk that this replica can tell by itself to be another group's.
-func (r *Replica) checkOwnDisk() error {
+func (r *Replica) checkOwnDisk(image disk.Image) error {
 	identity := r.storedIdentity()
 	if err := checkParty(r.node, identity); err != nil {
 		return fmt.Errorf("this replica's disk cannot be used: %w", err)
@@ -144,6 +156,9 @@ func (r *Replica) checkOwnDisk() error {
 	if differsFromNote(r.node, identity) {
 		return fmt.Errorf("this replica's disk belongs to another group than %s names: give it its own data_dir back, or an empty one",
 			identityFile(r.node))
+	}
+	if err := checkSystem(r.node, image, identity); err != nil {
+		return fmt.Errorf("this replica's disk cannot be used: %w. Otherwise give it its own data_dir back, or an empty one", err)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -100,7 +101,7 @@ func TestDisksDifferByTheirRecordsAlone(t *testing.T) {
 	}
 }
 
-// A leader has the landmarks of its last start, and those of two generations cannot be compared.
+// The two groups have the same authorities, so only their records differ.
 func TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone(t *testing.T) {
 	g, trial := startGroup(t, 1), &group{t: t}
 	trial.adopt(replicatest.Coordinator(t, g.authorities, 1))
@@ -114,22 +115,42 @@ func TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone(t *testing.T) 
 	theirs.Member, theirs.State, theirs.Identity = "stranger", rejoin.Waiting, rejoin.Unnamed
 	theirs.Last = rejoin.Position{Term: 2, Index: 2}
 
-	replaces := func() bool {
-		g.put("version", "ours")
+	decide := func(self rejoin.Report) error {
 		leader, err := replica.Backup(t.Context(), g.members[0].Node, io.Discard)
 		must(t, err)
-		_, err = rejoin.Decide(rejoin.Evidence{Self: theirs, Others: []string{leader.Member, "third"}, Latest: rejoin.Survey{leader.Member: leader}})
-		return err == nil
+		_, err = rejoin.Decide(rejoin.Evidence{Self: self, Others: []string{leader.Member, "third"}, Latest: rejoin.Survey{leader.Member: leader}})
+		return err
 	}
-	neverRestarted, backup := replaces(), g.backup()
+	g.put("version", "ours")
+	eventually(t, func() error { // The group has never restarted.
+		if err := decide(theirs); err != rejoin.ErrForeign {
+			return fmt.Errorf("the decision is %v", err)
+		}
+		return nil
+	})
+
+	backup := g.backup()
+	restart := func(value string) {
+		g.put("later", value)
+		g.stop(g.members...)
+		g.start(g.members...)
+		g.put("version", value)
+	}
+	restart("after the backup")
+	older, err := replica.Backup(t.Context(), g.members[0].Node, io.Discard)
+	must(t, err)
+	older.Member, older.State, older.Identity = "copy", rejoin.Waiting, rejoin.Unnamed
 	g.stop(g.members...)
 	wipe(t, g.members[0].DataDir)
 	must(t, replica.Restore(g.members[0].Node, bytes.NewReader(backup)))
 	g.start(g.members...)
-	if restored := replaces(); !neverRestarted || !restored {
-		t.Fatalf("known issue L4 is gone: the disk is replaced by a group that never restarted: %v, and by a restored one: %v", neverRestarted, restored)
+	restart("after the restore")
+	if err := decide(theirs); err != rejoin.ErrForeign {
+		t.Errorf("a restored group replaces the disk: %v", err)
 	}
-	t.Skip("known issue L4: another group's disk of an earlier release, with a shorter log, is overwritten by a group that has been restored or has never restarted")
+	if err := decide(older); err != nil {
+		t.Errorf("it does not replace its own, which has writes that the backup lacked: %v", err)
+	}
 }
 
 func TestAnotherGroupsBackupWithoutVersionsIsRefused(t *testing.T) {

@@ -118,7 +118,7 @@ func (r *Replica) inspectDisk() error {
 	if err := r.noteIdentity(image); err != nil {
 		return errors.Join(err, dir.Close())
 	}
-	r.dir, r.inspected, r.foreign = dir, time.Now(), r.checkOwnDisk()
+	r.dir, r.inspected, r.foreign = dir, time.Now(), r.checkOwnDisk(image)
 	r.held.Store(&image)
 	return nil
 }
@@ -178,7 +178,7 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	defer r.files.Unlock()
 	opened := r.watchOpening(database.Size())
 	if source != r.node.Name { // After a restore, the group may have a new identity.
-		_ = forgetIdentity(r.node) // A note that stays is replaced, or else shows at the next start.
+		_ = resetNote(r.node, checkAuthorities(r.node, image) != nil) // A note that stays is replaced, or else shows at the next start.
 	}
 	landmarks, _ := image.Landmarks() // Prepare has just read these records.
 	if err := r.dir.Switch(); err != nil {

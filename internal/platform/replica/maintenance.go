@@ -78,13 +78,17 @@ func Restore(node *config.Node, backup io.Reader, doubts ...func(store.Store) er
 	if err != nil {
 		return err
 	}
-	ours := func(image disk.Image) error { return checkBackup(node, image, doubts) }
+	var adopted bool
+	ours := func(image disk.Image) error {
+		adopted = checkAuthorities(node, image) != nil
+		return checkBackup(node, image, doubts)
+	}
 	noted := notedIdentity(node)
 	if checkParty(node, noted) != nil { // The folder has had another use.
 		noted = nil
 	}
 	if err = dir.Restore(backup, time.Now(), noted, ours); err == nil {
-		err = forgetIdentity(node)
+		err = resetNote(node, adopted)
 	}
 	return errors.Join(err, dir.Close())
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/json"
 	"encoding/pem"
+	"maps"
 	"net"
 	"net/url"
 	"os"
@@ -41,6 +42,13 @@ func New(t testing.TB, areas ...string) *Authorities {
 		}, tls.Certificate{})
 	}
 	return a
+}
+
+// FoundedAgain returns the same authorities, but for a new one of one party.
+func (a *Authorities) FoundedAgain(area string) *Authorities {
+	next := &Authorities{t: a.t, byArea: maps.Clone(a.byArea)}
+	next.byArea[area] = New(a.t, area).byArea[area]
+	return next
 }
 
 // Signed is the trust file of a party with this card, less its authority. It admits every other.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -30,7 +31,7 @@ func (d *Dir) Found() error {
 	return err
 }
 
-// Restore starts a new generation from a backup. Its first entry puts
+// Restore starts a new generation from a backup. Its first entries put
 // store.RestoredKey, so no read can see the old state without that mark. `accept` may refuse it.
 // A backup without an identity takes the given one, if any, so that the group still knows its older disks.
 func (d *Dir) Restore(backup io.Reader, now time.Time, identity []byte, accept func(Image) error) error {
@@ -58,6 +59,7 @@ func (d *Dir) Restore(backup io.Reader, now time.Time, identity []byte, accept f
 	log.Term = max(log.Term+1, uint64(now.UnixMilli()))
 	log.Generation = log.Term
 	dropAnnouncements(log.Entries)
+	puts = slices.Insert(puts, 0, store.Entry{Key: fmt.Sprint(restorePrefix, log.Generation), Value: puts[0].Value})
 	for _, put := range puts {
 		data, err := proto.Marshal(&etcdserverpb.InternalRaftRequest{
 			Header: &etcdserverpb.RequestHeader{},

@@ -9,6 +9,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -31,57 +32,86 @@ func (l Log) Identity(stored []byte) string {
 // landmarks is enough that two groups' oldest records have some revisions in common.
 const landmarks = 128
 
+// restorePrefix has a record for each restore, which stays. What follows it may differ from the earlier generation's.
+const restorePrefix = "replica/restore/"
+
 // Landmarks reads those of an image that has passed inspection.
-func (i Image) Landmarks() (rejoin.Landmarks, error) {
-	db, err := bolt.Open(i.Database, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+func (i Image) Landmarks() (found rejoin.Landmarks, err error) {
+	err = i.read(func(tx *bolt.Tx) error {
+		found, err = readLandmarks(tx)
+		return err
+	})
+	return found, err
+}
+
+// CurrentLandmarks reads those of a running member.
+func CurrentLandmarks(server *etcdserver.EtcdServer) (rejoin.Landmarks, error) {
+	tx, err := beginReading(server)
 	if err != nil {
 		return nil, err
 	}
-	found := rejoin.Landmarks{}
-	err = db.View(func(tx *bolt.Tx) error {
-		bucket := tx.Bucket(schema.Key.Name())
-		if bucket == nil {
-			return nil
+	defer tx.Rollback()
+	return readLandmarks(tx)
+}
+
+func readLandmarks(tx *bolt.Tx) (rejoin.Landmarks, error) {
+	found, bucket := rejoin.Landmarks{}, tx.Bucket(schema.Key.Name())
+	if bucket == nil {
+		return found, nil
+	}
+	cursor := bucket.Cursor()
+	for key, encoded := cursor.First(); key != nil && len(found) < landmarks; key, encoded = cursor.Next() {
+		var record mvccpb.KeyValue
+		if err := proto.Unmarshal(encoded, &record); err != nil {
+			return nil, err
 		}
-		cursor := bucket.Cursor()
-		for key, encoded := cursor.First(); key != nil && len(found) < landmarks; key, encoded = cursor.Next() {
-			var record mvccpb.KeyValue
-			if err := proto.Unmarshal(encoded, &record); err != nil {
-				return err
-			}
-			// One change may write several records, and compaction takes any of them.
-			if revision := mvcc.BytesToRev(key); !mvcc.IsTombstone(key) && revision.Sub < 1<<8 {
-				found[revision.Main<<8|revision.Sub] = crc32.ChecksumIEEE(slices.Concat(record.Key, Contents(record.Value)))
-			}
+		if bytes.HasPrefix(record.Key, []byte(restorePrefix)) {
+			break
 		}
-		return nil
-	})
-	return found, errors.Join(err, db.Close())
+		// One change may write several records, and compaction takes any of them.
+		if revision := mvcc.BytesToRev(key); !mvcc.IsTombstone(key) && revision.Sub < 1<<8 {
+			found[revision.Main<<8|revision.Sub] = crc32.ChecksumIEEE(slices.Concat(record.Key, Contents(record.Value)))
+		}
+	}
+	return found, nil
 }
 
 // StoredIdentity reads IdentityKey from an image that has passed inspection. It is nil if there is none.
-func (i Image) StoredIdentity() (identity []byte, err error) {
-	db, err := bolt.Open(i.Database, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return nil, err
-	}
-	err = db.View(func(tx *bolt.Tx) error {
+func (i Image) StoredIdentity() ([]byte, error) {
+	return i.find(IdentityKey, (*bolt.Cursor).First, (*bolt.Cursor).Next) // Most groups wrote it early.
+}
+
+// Latest reads a key that is never deleted from an image that has passed inspection. It is nil if there is none.
+func (i Image) Latest(key string) ([]byte, error) {
+	return i.find(key, (*bolt.Cursor).Last, (*bolt.Cursor).Prev)
+}
+
+func (i Image) find(key string, first, next func(*bolt.Cursor) ([]byte, []byte)) (value []byte, err error) {
+	err = i.read(func(tx *bolt.Tx) error {
 		bucket := tx.Bucket(schema.Key.Name())
 		if bucket == nil {
 			return nil
 		}
-		start, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(IdentityKey)}) // A record begins with its key.
+		start, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(key)}) // A record begins with its key.
 		cursor := bucket.Cursor()
-		for key, encoded := cursor.First(); key != nil && err == nil; key, encoded = cursor.Next() {
+		for revision, encoded := first(cursor); revision != nil && err == nil; revision, encoded = next(cursor) {
 			if bytes.HasPrefix(encoded, start) {
 				var record mvccpb.KeyValue
 				if err = proto.Unmarshal(encoded, &record); err == nil {
-					identity, err = Unseal(IdentityKey, record.Value)
+					value, err = Unseal(key, record.Value)
 				}
 				break
 			}
 		}
 		return err
 	})
-	return identity, errors.Join(err, db.Close())
+	return value, err
+}
+
+func (i Image) read(use func(*bolt.Tx) error) error {
+	db, err := bolt.Open(i.Database, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return err
+	}
+	return errors.Join(db.View(use), db.Close())
 }

@@ -63,8 +63,10 @@ func outvoted(report Report, heard []Report, groupSize int) bool {
 	return len(against) > groupSize/2 || slices.ContainsFunc(against, func(r Report) bool { return r.State == Leading })
 }
 
+// hasOtherRecords holds a later generation against a disk without an identity, since landmarks end at a restore.
+// It never holds an earlier one against a later, or two old copies could outvote the disk that has every write.
 func (r Report) hasOtherRecords(other Report) bool {
-	if r.Generation != other.Generation || r.named() && other.named() {
+	if r.Generation > other.Generation || r.Generation < other.Generation && r.Identity != Unnamed || r.named() && other.named() {
 		return false
 	}
 	for revision, sum := range r.Landmarks {
