@@ -101,10 +101,11 @@ func restore(command *cobra.Command, node *config.Node, args []string) error {
 	if err != nil {
 		return fmt.Errorf("restoring %s: %w", args[0], err)
 	}
-	if includesArchive(command) {
-		if err := archive.Unpack(archived, node); err != nil {
-			return fmt.Errorf("restoring the archive from %s: %w. Empty %s before you try again", args[0], err, node.DataDir)
-		}
+	if err = archive.Discard(node); err == nil && includesArchive(command) {
+		err = archive.Unpack(archived, node)
+	}
+	if err != nil {
+		return fmt.Errorf("restoring the archive from %s: %w. Empty %s before you try again", args[0], err, node.DataDir)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from tieline.client import Gateway, UnavailableError
@@ -57,6 +58,26 @@ def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(ri
     assert "A18" in document
     assert rig(*export).stdout == document
     assert rig.run("--from-period", 2, "--key", "once").json()["version"] == intraday
+
+
+def test_a_system_without_versions_refuses_another_systems_backups(
+    rig: Rig, tmp_path: Path
+) -> None:
+    for _ in range(2):
+        rig.commit()
+    with Rig(tmp_path, 1, "--replicas", 1).running() as new:
+        for area in (None, NORTH):
+            nodes.back_up(Cluster.open(rig.folder).replicas(area)[0], backup := tmp_path / "backup")
+            replica = Cluster.open(new.folder).replicas(area)[0]
+            nodes.stop(replica)
+            shutil.rmtree(replica.data_dir)
+            (replica.folder / "trust.json.group").unlink(missing_ok=True)  # as on a new machine
+            command = [processes.program("tielined"), "restore", replica.config, backup]
+            done = subprocess.run(command, capture_output=True, check=False)
+            assert done.returncode
+            assert b"belongs to another group" in done.stderr
+            assert not list(replica.data_dir.iterdir())
+            assert not list(Cluster.open(new.folder).archive(area).iterdir())
 
 
 def test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone(rig: Rig) -> None:

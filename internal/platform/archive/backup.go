@@ -90,7 +90,7 @@ func eachPacked(archived *io.SectionReader, node *config.Node, visit func(Folder
 // CheckPacked changes nothing. It fails if a backup's files are damaged, or are not of the node's archive.
 func CheckPacked(archived *io.SectionReader, node *config.Node) error {
 	return eachPacked(archived, node, func(folder Folder, file packed) error {
-		there, err := folder.Get(file.Key)
+		there, err := folder.getAdmitted(file.Key)
 		otherOwner := there.Owner != "" && file.Owner != "" && there.Owner != file.Owner
 		rebuilt := strings.HasPrefix(file.Key, "basis/") || strings.HasPrefix(file.Key, "run/") // by an earlier restore, perhaps
 		switch {
@@ -103,9 +103,32 @@ func CheckPacked(archived *io.SectionReader, node *config.Node) error {
 	})
 }
 
+// Discard removes the files of an earlier restore whose group was never reconciled. Its backup has them.
+func Discard(node *config.Node) error {
+	if node.Archive == nil {
+		return nil
+	}
+	waiting := string(Folder(node.Archive.Dir).restoring())
+	if _, err := patiently(waiting, func() (fs.FileInfo, error) { return os.Stat(waiting) }); err != nil {
+		return nil // The archive may be out of reach.
+	}
+	return Folder(node.Archive.Dir).discardRestored()
+}
+
 // Unpack gives the node's archive those of a backup's files that it lacks. A damaged one is moved aside.
 func Unpack(archived *io.SectionReader, node *config.Node) error {
+	var target Folder
 	return eachPacked(archived, node, func(folder Folder, file packed) error {
+		if target == "" {
+			keys, err := folder.keys()
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			if target = folder; len(keys) == 0 {
+				target = folder.restoring()
+			}
+		}
+		folder = target
 		switch _, err := folder.Get(file.Key); {
 		case errors.Is(err, errDamaged):
 			if err := os.Rename(folder.path(file.Key), folder.path(file.Key)+".damaged"); err != nil {

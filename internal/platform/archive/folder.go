@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -43,7 +44,37 @@ var reading = make(chan struct{}, 64)
 
 // Get reads a file. The error is fs.ErrNotExist if there is none.
 func (f Folder) Get(key string) (publish.File, error) {
-	return patiently(f.path(key), func() (publish.File, error) { return f.read(key) })
+	return patiently(f.path(key), func() (publish.File, error) {
+		file, err := f.read(key)
+		if !errors.Is(err, fs.ErrNotExist) {
+			return file, err
+		}
+		if file, err := f.restoring().read(key); !errors.Is(err, fs.ErrNotExist) {
+			return file, err
+		}
+		return f.read(key) // It may have moved between the two.
+	})
+}
+
+// keys lists the files.
+func (f Folder) keys() (keys []string, err error) {
+	kinds, err := os.ReadDir(string(f))
+	for _, kind := range kinds {
+		if !publish.Archivable(kind.Name() + "/any") {
+			continue
+		}
+		files, err := os.ReadDir(filepath.Join(string(f), kind.Name()))
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			escaped, whole := strings.CutSuffix(file.Name(), ".gz")
+			if name, err := url.PathUnescape(escaped); whole && err == nil {
+				keys = append(keys, kind.Name()+"/"+name)
+			}
+		}
+	}
+	return keys, err
 }
 
 // check says why the folder itself cannot be written to.

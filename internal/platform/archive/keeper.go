@@ -1,12 +1,16 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/url"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tieline/internal/host/store"
@@ -26,8 +30,22 @@ const (
 	readBackQuestion = "archived"
 )
 
+var (
+	errSeen    = errors.New("one file is enough")
+	errNotOurs = errors.New("it has none of this group's versions")
+)
+
 // Behind puts a node's archive, if it has one, behind a store.
 func Behind(s store.Store, node *config.Node) publish.Archive {
+	a := withoutSpares(s, node)
+	if node.Archive != nil {
+		a.Spare = sparesOf(node).Get
+	}
+	return a
+}
+
+// withoutSpares is for judging the folder itself.
+func withoutSpares(s store.Store, node *config.Node) publish.Archive {
 	if node.Archive == nil {
 		return publish.Archive{Store: s, Area: node.Area}
 	}
@@ -47,6 +65,9 @@ type Keeper struct {
 	group Group
 	node  *config.Node
 	log   *slog.Logger
+	alone bool
+	// spared is set once the files that were there at the start have their spares.
+	spared atomic.Bool
 
 	mu               sync.Mutex
 	checking, moving fault
@@ -61,13 +82,9 @@ type fault struct {
 // NewKeeper returns a keeper that reads files back for its leader from now on.
 func NewKeeper(group Group, node *config.Node, log *slog.Logger) *Keeper {
 	group.Answer(readBackQuestion, func(details url.Values) error {
-		fingerprint, err := Behind(group, node).Fingerprint(details["key"])
-		if err == nil && fingerprint != details.Get("fingerprint") {
-			return errors.New("its folder has other files under these names")
-		}
-		return err
+		return confirm(withoutSpares(group, node), details["key"], details.Get("fingerprint"))
 	})
-	return &Keeper{group: group, node: node, log: log}
+	return &Keeper{group: group, node: node, log: log, alone: len(node.Group()) == 1}
 }
 
 // Trouble says why this replica cannot use its archive, or returns nil.
@@ -88,10 +105,20 @@ func (k *Keeper) Watch(ctx context.Context) {
 			err = Folder(k.node.Archive.Dir).check()
 		}
 		if err == nil {
-			err = Behind(store.Reconciled(k.group), k.node).Check(ctx)
+			err = k.check(ctx)
 		}
 		k.note(ctx, &k.checking, "cannot use the archive", err)
 	}
+}
+
+// check also says how to mend a folder whose files a mount has hidden.
+func (k *Keeper) check(ctx context.Context) error {
+	reconciled := store.Reconciled(k.group)
+	err := withoutSpares(reconciled, k.node).Check(ctx)
+	if errors.Is(err, fs.ErrNotExist) && Behind(reconciled, k.node).Check(ctx) == nil {
+		return fmt.Errorf("%w. If it was written before the folder was mounted, copy the contents of %s there", err, sparesOf(k.node).folder)
+	}
+	return err
 }
 
 // Keep moves old versions from a leader's store to the archive, until the context ends.
@@ -105,7 +132,7 @@ func (k *Keeper) Keep(ctx context.Context, term store.Store) {
 		hung := time.AfterFunc(longestMove, func() {
 			k.note(ctx, &k.moving, message, fmt.Errorf("%s has not answered for %s", k.node.Archive.Dir, longestMove))
 		})
-		moved, err := Behind(term, k.node).MoveOne(ctx, k.node.Archive.Kept(), k.readBack)
+		moved, err := k.moveOne(ctx, term)
 		hung.Stop()
 		k.note(ctx, &k.moving, message, err)
 		if pause = interval; moved {
@@ -114,7 +141,53 @@ func (k *Keeper) Keep(ctx context.Context, term store.Store) {
 	}
 }
 
+func (k *Keeper) moveOne(ctx context.Context, term store.Store) (bool, error) {
+	var restored bool
+	if err := store.Read(ctx, term, store.Has(store.RestoredKey, &restored)); err != nil || restored {
+		return false, err
+	}
+	folder, archive := Folder(k.node.Archive.Dir), withoutSpares(term, k.node)
+	if _, err := os.Stat(string(folder.restoring())); err == nil {
+		// They may be those of a wrong backup, if the right one was restored while the folder was out of reach.
+		waiting, ours := archive, false
+		waiting.Shelf = folder.restoring()
+		if err := waiting.Walk(ctx, func(string, publish.File) error { ours = true; return errSeen }); !ours {
+			return false, fmt.Errorf("%s is left from a restore: %w", waiting.Shelf, cmp.Or(err, errNotOurs))
+		}
+		if err := folder.admitRestored(); err != nil {
+			return false, err
+		}
+	}
+	return archive.MoveOne(ctx, k.node.Archive.Kept(), k.readBack)
+}
+
+// readBackAlone is the part of a group of one. It reads the files again, since a mount may have come meanwhile.
+func (k *Keeper) readBackAlone(keys []string, fingerprint string) error {
+	if s := sparesOf(k.node); s.archive.mayBeMountPoint() {
+		err := s.keep(keys)
+		if err == nil && !k.spared.Load() {
+			err = s.keepAll()
+		}
+		if err != nil {
+			return fmt.Errorf("%s may be a mount point, and its files cannot be given spares: %w", s.archive, err)
+		}
+		k.spared.Store(true)
+	}
+	return confirm(withoutSpares(k.group, k.node), keys, fingerprint)
+}
+
+func confirm(a publish.Archive, keys []string, fingerprint string) error {
+	found, err := a.Fingerprint(keys)
+	if err == nil && found != fingerprint {
+		return errors.New("its folder has other files under these names")
+	}
+	return err
+}
+
 func (k *Keeper) readBack(ctx context.Context, keys []string, fingerprint string) error {
+	if k.alone {
+		return k.readBackAlone(keys, fingerprint)
+	}
 	if err := k.group.AskMajority(ctx, readBackQuestion, url.Values{"key": keys, "fingerprint": {fingerprint}}); err != nil {
 		return fmt.Errorf("too few replicas can read %s back, so the folder may not be shared: %w", keys[0], err)
 	}

@@ -4,8 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"tieline/internal/protocol/publish"
 )
 
 func TestAMountPointWithoutItsFileSystemIsNoArchive(t *testing.T) {
@@ -47,14 +45,4 @@ func TestAFolderWithAMountOfItsOwnNeedsNoneAboveIt(t *testing.T) {
 	if err := Folder(folder).checkMounted(table); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestAGroupOfOneKnowsAnEmptyMountPointThatNoTableLists(t *testing.T) {
-	a := publish.Archive{Store: committed(t, 0), Shelf: Folder(t.TempDir())}
-	_ = moveAll(t, a, 4)
-	a.Shelf = Folder(t.TempDir()) // The share is mounted, and hides what was written.
-	if _, err := read(t, a, "version/000000000001"); err == nil {
-		t.Fatal("known issue L1 is gone: a group of one no longer takes an empty mount point for its archive")
-	}
-	t.Skip("known issue L1: a group of one takes an empty mount point that /etc/fstab does not list for a new archive, and moves versions to its own disk")
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
-	"tieline/internal/platform/config"
 	"tieline/internal/protocol/publish"
 )
 
@@ -140,22 +138,4 @@ func TestLeadersOfTwoReleasesThatTakeTurnsLeaveEveryFileReadable(t *testing.T) {
 			t.Errorf("the plan of version %d cannot be read: %v", n, err)
 		}
 	}
-}
-
-// Only the comparison with the other groups, after the start, shows whose backup it is.
-func TestAnotherSystemsBackupLeavesAnEmptyArchiveEmpty(t *testing.T) {
-	nodeWith := func(folder Folder) *config.Node {
-		return &config.Node{Area: "north", Archive: &config.Archive{Dir: string(folder)}}
-	}
-	trial, ours := Folder(t.TempDir()), Folder(t.TempDir())
-	var backup bytes.Buffer
-	if err := Pack(t.Context(), archiveTwo(t, gateway(t, "trial", "north", trial), false).Store, nodeWith(trial), &backup); err != nil {
-		t.Fatal(err)
-	}
-	files := io.NewSectionReader(bytes.NewReader(backup.Bytes()), 0, int64(backup.Len()))
-	err := errors.Join(CheckPacked(files, nodeWith(ours)), Unpack(files, nodeWith(ours)))
-	if err != nil || moveAll(t, gateway(t, "live", "north", ours), 1) == nil {
-		t.Fatal("known issue L4 is gone: another system's backup no longer takes over an empty archive: ", err)
-	}
-	t.Skip("known issue L4: restoring another system's backup puts its files in an empty archive, and nothing is archived there until they are removed")
 }

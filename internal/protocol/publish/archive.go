@@ -42,6 +42,8 @@ type Archive struct {
 	store.Store
 	// Shelf is nil if the group has none.
 	Shelf Shelf
+	// Spare, if set, is asked for a file that has left the store, and that the shelf lacks.
+	Spare func(key string) (File, error)
 	// Area is empty at the coordinator.
 	Area string
 }

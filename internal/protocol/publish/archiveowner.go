@@ -64,6 +64,11 @@ func (a Archive) get(key string, gone extent) (File, error) {
 		return File{}, errNoShelf
 	}
 	file, err := a.Shelf.Get(key)
+	if errors.Is(err, fs.ErrNotExist) && a.Spare != nil && gone.covers(key) {
+		if spare, failed := a.Spare(key); failed == nil {
+			file, err = spare, nil
+		}
+	}
 	if err != nil {
 		return File{}, err
 	}

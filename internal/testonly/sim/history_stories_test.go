@@ -85,34 +85,30 @@ func TestTheBackupOfAnOlderSystemIsNeverServedWithoutItsArchive(t *testing.T) {
 	s.wantLatest(2, s.groups()...)
 }
 
-// The simulator has no note of a group's identity, like a machine on which no replica has run.
-func TestARecoveryKnowsAnotherSystemsBackupWithoutVersions(t *testing.T) {
-	trial, s := newStory(t, 2), newStory(t, 1)
-	trial.runFor(5 * time.Second)
+// The command has refused another system's backups by their authorities, which the simulator does not have. This
+// one may be all that is left, from before the coordinator was founded again.
+func TestABackupOfAnEarlierFoundingWithoutVersionsRecoversThem(t *testing.T) {
+	earlier, s := newStory(t, 2), newStory(t, 1)
+	earlier.runFor(5 * time.Second)
 	s.commit(1, 1)
-	s.restoreFrom(s.coordinator, trial.coordinator)
-	var err error
-	if s.do(func() { _, err = s.schedule(s.coordinator, 1) }); err != nil {
-		t.Fatal("known issue L4 is gone: another system's backup without versions is no longer accepted: ", err)
-	}
-	t.Skip("known issue L4: another system's backup of the same party is accepted on a new machine if the backup has no version")
+	s.restoreFrom(s.coordinator, earlier.coordinator)
+	s.wantLatest(1, s.groups()...)
 }
 
-// The areas remember nothing that it could contradict. This is no newStory, whose audit would fail.
-func TestASystemWithoutVersionsKnowsAnotherSystemsBackup(t *testing.T) {
-	trial := newStory(t, 2)
-	trial.runFor(time.Second)
-	trial.commit(1, 2)
+// This is no newStory, whose audit knows of one founding only.
+func TestABackupIsServedAfterEveryGroupHasBeenFoundedAgain(t *testing.T) {
+	earlier := newStory(t, 2)
+	earlier.runFor(time.Second)
+	earlier.commit(1, 2)
 	s := &story{world: newWorld(1, toy.Method(1), "north", "south", "west"), t: t}
 	defer s.close()
 	s.load()
 	s.runFor(5 * time.Second)
-	s.restoreFrom(s.coordinator, trial.coordinator)
+	s.restoreFrom(s.coordinator, earlier.coordinator)
 	var err error
 	if s.do(func() { _, err = s.schedule(s.coordinator, 1) }); err != nil {
-		t.Fatal("known issue L4 is gone: a system without versions no longer serves another system's backup: ", err)
+		t.Error(err)
 	}
-	t.Skip("known issue L4: a system that has no version yet accepts another system's backup of the same party that has two or more, and serves them")
 }
 
 func TestAnotherAreasBackupIsNeverServed(t *testing.T) {

@@ -1,0 +1,85 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tieline/internal/host/store"
+	"tieline/internal/platform/config"
+	"tieline/internal/protocol/publish"
+)
+
+// storeOnly is a group that has nobody to ask.
+type storeOnly struct{ store.Store }
+
+func (storeOnly) Answer(string, func(url.Values) error)                 {}
+func (storeOnly) AskMajority(context.Context, string, url.Values) error { return nil }
+
+func keeperOfOne(t *testing.T, area string) *Keeper {
+	node := &config.Node{Area: area, DataDir: filepath.Join(t.TempDir(), "data"), Archive: &config.Archive{Dir: t.TempDir(), Keep: 1}}
+	return &Keeper{node: node, log: slog.Default(), alone: true}
+}
+
+func (k *Keeper) moveAll(t *testing.T, s store.Store) (err error) {
+	k.group = storeOnly{Store: s}
+	for moved := true; moved; {
+		moved, err = k.moveOne(t.Context(), s)
+	}
+	return err
+}
+
+func TestAGroupOfOneLosesNothingToAnEmptyMountPoint(t *testing.T) {
+	k, s := keeperOfOne(t, ""), committed(t, 0)
+	point := k.node.Archive.Dir
+	// An earlier release has archived version 1, and this one archives 2 and 3.
+	k.node.Archive.Keep = 2
+	if err := errors.Join(moveAll(t, withoutSpares(s, k.node), 4), k.moveAll(t, s)); err != nil || s["version/000000000003"].Value != nil {
+		t.Fatal("a group of one does not archive: ", err)
+	}
+	if err := errors.Join(os.RemoveAll(point), os.Mkdir(point, 0o700)); err != nil { // The share is mounted.
+		t.Fatal(err)
+	}
+	wantAll := func(a publish.Archive) {
+		t.Helper()
+		for n := uint64(1); n <= 5; n++ {
+			ledger := publish.Ledger{Store: a}
+			_, err := ledger.Run(t.Context(), fmt.Sprint("run-", n))
+			if schedule, failed := ledger.Schedule(t.Context(), n); err != nil || failed != nil || schedule.Flows[0].Mw[0] != float64(n) {
+				t.Errorf("version %d: %v, %v", n, err, failed)
+			}
+		}
+	}
+	wantAll(Behind(s, k.node))
+	if err := Pack(t.Context(), s, k.node, &bytes.Buffer{}); err != nil {
+		t.Error("no backup can be taken: ", err)
+	}
+
+	// It may just as well be the wrong share, so nothing moves there until somebody has said so.
+	k.node.Archive.Keep = 1
+	spares := k.node.DataDir + ".archive"
+	if err := k.check(t.Context()); !strings.Contains(fmt.Sprint(err), spares) || k.moveAll(t, s) == nil || s["version/000000000004"].Value == nil {
+		t.Fatal("the mount goes unnoticed: ", err)
+	}
+	if err := errors.Join(os.CopyFS(point, os.DirFS(spares)), k.check(t.Context()), k.moveAll(t, s)); err != nil || s["version/000000000004"].Value != nil {
+		t.Fatal("the advice does not help: ", err)
+	}
+	wantAll(withoutSpares(s, k.node))
+}
+
+func TestAVersionWithoutASpareStaysInTheStore(t *testing.T) {
+	k, s := keeperOfOne(t, ""), committed(t, 0)
+	if err := os.WriteFile(k.node.DataDir+".archive", nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if k.moveAll(t, s) == nil || s["version/000000000001"].Value == nil {
+		t.Error("version 1 has left the store")
+	}
+}
