@@ -17,4 +17,5 @@ a `start`, `validate` now does too. `test_validate_rejects_a_file_that_does_not_
 **A second reader** holds that the remainder breaks the runbook's "You do not need to restart or edit anything else", which had no
 exception before. A worker has no port on which it could be told, and dials only the addresses in its trust file. When all of those
 are dead, nothing can reach it, short of a new directory service. Giving the replica a host name that moves with it needs no `move`.
+[No fix is possible](limits-without-a-fix.md#a-worker-whose-gateway-has-gone).
 The expected failure is `test_workers_find_a_gateway_of_one_whose_machine_was_lost`.

@@ -1,6 +1,6 @@
 # B19: A majority waits when one replica is dead and another has crashed
 
-**State:** open. No fix keeps the promise that one bad disk loses nothing.
+**State:** open. After a machine's crash, no fix keeps the promise that one bad disk loses nothing. For a crash of the process alone, one is conceivable, and has not been built.
 
 **How it shows.** [Network faults](../docs/partitions.md) promises that a run can commit as long as a majority of every group can reach each other (P65). Let one replica of three be dead, and a second crash and
 start again with a good disk. The two reach each other, and yet the group answers nothing until the first is back or replaced, or an operator runs `tielined override`. Nothing is lost, and no answer is wrong.

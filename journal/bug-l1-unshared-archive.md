@@ -1,6 +1,6 @@
 # L1: An archive that is not shared lost versions
 
-**State:** partly fixed. A group of one takes an empty mount point that `/etc/fstab` does not list for a new archive.
+**State:** fixed.
 
 **How it showed.** With an empty mount point on each machine, the leader moved old versions to its own disk and deleted them from the store. Losing that one machine lost them.
 
@@ -20,9 +20,18 @@ damaged in the newest file. A version left the store only while a majority share
 tried, since the trial ran as root. The changed tests are as strict as before.
 
 A group of one is its own majority. It now refuses a folder under a mount point that `/etc/fstab` lists, and that is on its parent's device (`TestAMountPointWithoutItsFileSystemIsNoArchive`). Without that entry, and
-before the first move, the folder is just what a new archive looks like, and such a group must archive to one. The versions are then on the machine that held the store's only copy, backups include them, and `status` warns once a mount
-hides them. `TestAGroupOfOneKnowsAnEmptyMountPointThatNoTableLists` shows it. Damage to an older file shows only when it is read or backed up.
+before the first move, the folder is just what a new archive looks like, and such a group must archive to one. The spares below cover that case.
+Damage to an older file shows only when it is read or backed up.
 
 **A third reader** made the archives of three groups of three processes read-only, and then put a mount that never answers over them. Runs went on through a failover, a restart of every node and a restore of each kind of
 group with `--without-archive`. `status` named both faults, and after the restores every version was readable once the mount was gone. The kernel can keep a killed replica, with its port, for as long as one of its threads waits in such a mount.
 The check of `/etc/fstab` refused a folder with a mount of its own below a listed point that had none. That is fixed: `TestAFolderWithAMountOfItsOwnNeedsNoneAboveIt`.
+
+**Spares, for a group of one.** An empty mount point that no table lists, and a new local folder, are the same directory on the same disk. They differ only in whether somebody will mount a share there later. So no
+rule can refuse one and archive to the other, and a marker made at enrolment would be written to either. What can be prevented is the loss. Before a version leaves the store, its files get a second name
+beside `data_dir`, unless the folder is the root of a file system or on a network one. The first move after each start does the same for the files that were there already. A file that the store says it has archived, and that the
+folder lacks, is read from there, also for a backup. Nothing more is moved until the spares have been copied into the folder, as `status` says, because the new mount may be the wrong one.
+The versions are then exactly as durable as they were in the store. `TestAGroupOfOneLosesNothingToAnEmptyMountPoint` and `TestAVersionWithoutASpareStaysInTheStore` show it.
+
+That costs a hard link for each file. If the folder is on another local mount than `data_dir`, as it is under the systemd unit, it costs a copy: about 3 GB a year at a large coordinator. Deleting
+archived files no longer frees their space unless the spares go too.

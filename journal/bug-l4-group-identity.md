@@ -1,6 +1,6 @@
 # L4: Nothing said which group an archive, a disk or a backup belongs to
 
-**State:** partly fixed. Four rare cases are left, which the table at the end lists.
+**State:** fixed.
 
 **How it showed.** (a) Another system's archived flows were served as version 1, and a gateway served another area's plan. (b) One foreign disk with a longer log overwrote two good ones.
 (c) A coordinator that was restored from another system's backup served that system's versions.
@@ -43,11 +43,21 @@ a read-only trust folder and a moved folder. All came back. The systemd unit let
 the group drew a new one, and took an older copy of its own disk for another group's. Such a restore now keeps the identity in the replica's note
 (`TestAnOlderCopyOfADiskRejoinsAfterABackupWithoutAnIdentityIsRestored`). On a machine without a note it still draws a new one, and such a copy then waits to be emptied.
 
-**Limits.** Areas of an earlier release send no versions to compare, and its replicas no landmarks. A majority of another group's disks of such a release is not noticed. These have expected failures:
+**The last four cases** had nothing to compare, or changed something before the comparison:
 
-| What is left | Why | Test |
+| What was left | Fix | Test |
 |---|---|---|
-| A system without versions accepts another's backup that has two or more. | Its own looks the same after its gateways have been founded again, which the runbook allows. | `TestASystemWithoutVersionsKnowsAnotherSystemsBackup` |
-| A new machine accepts another system's backup without versions. | There is nothing to compare. | `TestARecoveryKnowsAnotherSystemsBackupWithoutVersions` |
-| A foreign backup that `restore` lets through to the comparison has by then put its files in an empty archive, which `status` reports. | The comparison comes after the start. Putting the files back later was not tried. | `TestAnotherSystemsBackupLeavesAnEmptyArchiveEmpty` |
-| A foreign disk of an earlier release with a shorter log is replaced, and not left alone, by a group that has been restored, or has not restarted since it was founded. | Landmarks of two generations cannot be compared. A running replica has those of its last start, and reading them again was not tried. | `TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone` |
+| Another system's backup passed if this system had no version, or on a new machine if the backup had none. | Every store of every release holds its party's trust file. A backup or a disk that has none of the replica's authorities, its own or a partner's, is refused. The identity in the replica's note overrules that. | `TestAnotherSystemsBackupIsRefusedWithNoVersionToCompare`, `TestANewMachineKnowsAnotherSystemsDisk`, `TestABackupOutlivesNewAuthorities`, `test_a_system_without_versions_refuses_another_systems_backups` |
+| Such a backup put its files in an empty archive. | It is refused first. One of an earlier founding has the same authorities, so files for an empty archive wait in its folder `restoring`, where they can be read, until the group is reconciled. The next restore discards them. | `TestAnotherSystemsBackupLeavesAnEmptyArchiveEmpty`, `TestABackupsFilesEnterAnEmptyArchiveOnceTheGroupIsReconciled` |
+| A shorter disk of an earlier release was replaced by a group that had been restored, or had never restarted. | Another system's shows by its authorities. For an earlier founding's, a running replica reads its landmarks again. They end at the record that a restore now leaves, so they can be held against a disk of the first generation. | `TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone` |
+
+Comparing the party's own authority alone would refuse the documented ways to change the number of replicas and to recover from a stolen key. etcd's cluster id is the generation, and so 1 in every founding.
+
+**What that cost.** If every party in a trust file has a new authority, and the replica has no note of the backup's or the disk's identity, an administrator must create an empty note. The error says so. A start without a matching
+note scans the database once more. A restore leaves one more record. Reports have the field `Forked`.
+A replica of an earlier release does not look in `restoring`.
+
+**Limits.** Areas of an earlier release send no versions to compare, and its replicas no landmarks. A restore by such a release left no record, so an earlier founding's disk without an identity then looks like the group's
+own from before that restore, and is replaced as that must be. A backup of an earlier founding *under the same authorities* is accepted if it contradicts no version, and
+[must be](limits-without-a-fix.md#a-backup-of-an-earlier-founding). The simulator has no authorities, so its two expected failures were of that kind. They are now
+`TestABackupOfAnEarlierFoundingWithoutVersionsRecoversThem` and `TestABackupIsServedAfterEveryGroupHasBeenFoundedAgain`.

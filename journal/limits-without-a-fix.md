@@ -22,6 +22,25 @@ would be survived. A counter that cannot be rolled back needs hardware. A group 
 **[Network faults](../docs/partitions.md) promises more:** that a run can commit as long as a majority of every group can reach each other. B and C are such a majority. That sentence is true only of replicas that have
 rejoined their group, and it cannot be made true of B without breaking the promise that one bad disk loses nothing. This is [B19](bug-b19-dead-and-crashed.md).
 
+**A third reader** tried two more ways out.
+
+- *B and C could record that A is away, and count on each other alone until both have seen it return.* C would then have every write. But A may only be cut off, and return just as C is cut off in turn. The promise
+  has A and B go on then, which brings back history 1. This trades one wait for another.
+- *B could keep the end of its log in `/dev/shm`,* which an older copy of a disk does not bring back. The two histories then differ if only B's process died, so the argument is one about machines that crash. The mark would be
+  stale once B had run on another machine or under an earlier build, so it would need witnesses that are chosen anew throughout B's life. This was not built. It would shorten some waits, and a mistake in it would lose writes.
+
+## A worker whose gateway has gone
+
+A gateway of one loses its machine, and is set up again at another address ([B15](bug-b15-three-small-gaps.md)). A worker opens no port, and talks to its own gateway alone. So it sees the same, a dead address, whichever the new
+address is, and cannot dial the right one in every such history. Something that it already knows must change: its files, or what a host name resolves to. Both work today. To ask the coordinator would need a way through the
+firewall from the machines that hold an area's model, and would tell another party where the area's machines are. Both are promised not to be needed. A broadcast does not cross a router.
+
+## A backup of an earlier founding
+
+Let an operator lose every disk, run `init` by mistake, and then restore the last backup. Let another run a trial, empty the disks, run `init` on purpose, and then restore the trial's backup by mistake. If neither has changed
+an authority or committed a version since, the two have the same files, and give the same command. The first must succeed. If the other groups have versions and the backup has none, the recovery rebuilds those very versions,
+and publishes nothing until the files are confirmed. Every other case of [L4](bug-l4-group-identity.md) has something to compare.
+
 ## A majority of wrong clocks, or of old disks
 
 **The argument holds, from inside the group.** Two clocks that are wrong alike and one that is right look the same as two that are right and one that is wrong, which the group must survive. If the disks that had a write

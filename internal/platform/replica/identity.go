@@ -54,6 +54,7 @@ func (r *Replica) noteIdentity(image disk.Image) (err error) {
 	}
 	r.identity.Store(&identity)
 	r.landmarks.Store(&landmarks)
+	r.forked.Store(image.Database != "" && image.Forked())
 	return err
 }
 
@@ -62,6 +63,7 @@ func (r *Replica) renewLandmarks(e *etcd) bool {
 	landmarks, err := disk.CurrentLandmarks(e.server)
 	if err == nil {
 		r.landmarks.Store(&landmarks)
+		r.forked.Store(r.readOwnCopy(context.Background(), disk.ForkKey) != nil)
 	}
 	return err == nil
 }

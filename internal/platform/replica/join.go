@@ -181,6 +181,7 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 		_ = resetNote(r.node, checkAuthorities(r.node, image) != nil) // A note that stays is replaced, or else shows at the next start.
 	}
 	landmarks, _ := image.Landmarks() // Prepare has just read these records.
+	forked := image.Forked()
 	if err := r.dir.Switch(); err != nil {
 		r.fail(err)
 	}
@@ -189,6 +190,7 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	r.held.Store(nil)
 	r.identity.Store(nil)
 	r.landmarks.Store(&landmarks)
+	r.forked.Store(forked)
 	e, err := r.startEtcd(database.Size(), opened)
 	if err != nil {
 		r.fail(err)

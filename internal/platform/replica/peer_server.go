@@ -166,7 +166,7 @@ func (r *Replica) report(state rejoin.State, log disk.Log) rejoin.Report {
 		Member: r.node.Name, Life: r.life, State: state, Generation: log.Generation, Term: log.Term, Last: log.Last(),
 	}
 	if landmarks := r.landmarks.Load(); state != rejoin.Blank && landmarks != nil {
-		report.Identity, report.Landmarks = r.reportedIdentity(log), *landmarks
+		report.Identity, report.Landmarks, report.Forked = r.reportedIdentity(log), *landmarks, r.forked.Load()
 	}
 	return report
 }

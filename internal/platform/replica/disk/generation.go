@@ -53,13 +53,15 @@ func (d *Dir) Restore(backup io.Reader, now time.Time, identity []byte, accept f
 	if identity != nil && image.Log.Identity(stored) == rejoin.Unnamed {
 		puts = append(puts, store.Entry{Key: IdentityKey, Value: identity})
 	}
+	if image.Log.Generation == 1 {
+		puts = slices.Insert(puts, 0, store.Entry{Key: ForkKey, Value: puts[0].Value})
+	}
 	// Elections are slower than milliseconds, so this term is also above those
 	// that the old generation reached after the backup was taken.
 	log := &image.Log
 	log.Term = max(log.Term+1, uint64(now.UnixMilli()))
 	log.Generation = log.Term
 	dropAnnouncements(log.Entries)
-	puts = slices.Insert(puts, 0, store.Entry{Key: fmt.Sprint(restorePrefix, log.Generation), Value: puts[0].Value})
 	for _, put := range puts {
 		data, err := proto.Marshal(&etcdserverpb.InternalRaftRequest{
 			Header: &etcdserverpb.RequestHeader{},

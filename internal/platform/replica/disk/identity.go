@@ -32,8 +32,8 @@ func (l Log) Identity(stored []byte) string {
 // landmarks is enough that two groups' oldest records have some revisions in common.
 const landmarks = 128
 
-// restorePrefix has a record for each restore, which stays. What follows it may differ from the earlier generation's.
-const restorePrefix = "replica/restore/"
+// ForkKey is written once, by the restore that ends the first generation. The records before it are that generation's.
+const ForkKey = "replica/fork"
 
 // Landmarks reads those of an image that has passed inspection.
 func (i Image) Landmarks() (found rejoin.Landmarks, err error) {
@@ -42,6 +42,15 @@ func (i Image) Landmarks() (found rejoin.Landmarks, err error) {
 		return err
 	})
 	return found, err
+}
+
+// Forked reports whether an image that has passed inspection has ForkKey.
+func (i Image) Forked() bool {
+	if i.Log.Generation <= 1 {
+		return false
+	}
+	fork, _ := i.Latest(ForkKey) // The inspection has read every record.
+	return fork != nil
 }
 
 // CurrentLandmarks reads those of a running member.
@@ -65,7 +74,7 @@ func readLandmarks(tx *bolt.Tx) (rejoin.Landmarks, error) {
 		if err := proto.Unmarshal(encoded, &record); err != nil {
 			return nil, err
 		}
-		if bytes.HasPrefix(record.Key, []byte(restorePrefix)) {
+		if string(record.Key) == ForkKey {
 			break
 		}
 		// One change may write several records, and compaction takes any of them.

@@ -50,6 +50,8 @@ type Report struct {
 	Identity string `json:",omitempty"`
 	// Landmarks tell disks apart that have no identity.
 	Landmarks Landmarks `json:",omitempty"`
+	// Forked says that its landmarks are all of the first generation, although it is of a later one.
+	Forked bool `json:",omitempty"`
 	// Generation is the term in which the group was founded or last restored.
 	// Terms leap at a restore, so a later generation has the later log.
 	Generation uint64

@@ -63,10 +63,11 @@ func outvoted(report Report, heard []Report, groupSize int) bool {
 	return len(against) > groupSize/2 || slices.ContainsFunc(against, func(r Report) bool { return r.State == Leading })
 }
 
-// hasOtherRecords holds a later generation against a disk without an identity, since landmarks end at a restore.
-// It never holds an earlier one against a later, or two old copies could outvote the disk that has every write.
+// hasOtherRecords never holds an earlier generation against a later, or two old copies could outvote the disk
+// that has every write.
 func (r Report) hasOtherRecords(other Report) bool {
-	if r.Generation > other.Generation || r.Generation < other.Generation && r.Identity != Unnamed || r.named() && other.named() {
+	alike := r.Generation == other.Generation || r.Generation == 1 && r.Identity == Unnamed && other.Forked
+	if !alike || r.named() && other.named() {
 		return false
 	}
 	for revision, sum := range r.Landmarks {
