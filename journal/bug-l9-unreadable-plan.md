@@ -13,3 +13,6 @@ Only a run from period 0 in a study without times goes on, because it takes noth
 **Cost:** an engine that writes infinity as 1e20 or 1e30 in its plan must write a smaller number.
 
 **A second reader** read the fix, and found nothing.
+
+**A third reader** wrote plans with odd names, and read them back. A solver in Python could name a series `1` or `("lake", 1)`, which JSON turned into a string. The past was then under another name, and a plan with
+both names could not be read at all. Such a name is now a faulty answer, with a message that says so (`test_a_series_must_be_named_as_it_will_be_read_back`). The interface has always asked for strings.

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+from tieline.area.engines.own.model import FaultySolutionError, table_of
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Initial, Plan, UnitState
@@ -205,3 +206,10 @@ def test_a_huge_number_is_rejected_but_can_be_read_if_it_was_published() -> None
     area = timed(4, base=version(timed(0), huge))
     assert area.initial
     assert area.initial.series == {"lake": [1e30] * 4}
+
+
+@pytest.mark.parametrize("name", [1, ("lake", 1), None])
+def test_a_series_must_be_named_as_it_will_be_read_back(name: Any) -> None:
+    """The next intraday plan would have both 1 and "1", and could not be read at all."""
+    with pytest.raises(FaultySolutionError, match="must be a string"):
+        table_of("plan", {name: [1.0] * PERIODS}, [name], PERIODS)

@@ -150,6 +150,8 @@ def table_of(field: str, series: Mapping[str, ArrayLike], names: list[str], peri
     """The named series of an engine's answer as rows, or raise FaultySolutionError."""
     table = np.empty((len(names), periods))
     for row, name in zip(table, names, strict=True):
+        if not isinstance(name, str):  # JSON would rename it, and could give two series one name.
+            raise FaultySolutionError(f"{field} has the name {name!r}, which must be a string")
         if name not in series:
             raise FaultySolutionError(f"{field} lacks {name!r}")
         try:
