@@ -72,7 +72,12 @@ def test_a_system_without_versions_refuses_another_systems_backups(
             nodes.stop(replica)
             shutil.rmtree(replica.data_dir)
             (replica.folder / "trust.json.group").unlink(missing_ok=True)  # as on a new machine
-            command = [processes.program("tielined"), "restore", replica.config, backup]
+            command = [
+                str(processes.program("tielined")),
+                "restore",
+                str(replica.config),
+                str(backup),
+            ]
             done = subprocess.run(command, capture_output=True, check=False)
             assert done.returncode
             assert b"belongs to another group" in done.stderr

@@ -60,7 +60,10 @@ func (r *Replica) noteIdentity(image disk.Image) (err error) {
 
 // renewLandmarks reports whether it could. A group that has just been founded started with none.
 func (r *Replica) renewLandmarks(e *etcd) bool {
-	landmarks, err := disk.CurrentLandmarks(e.server)
+	if r.forked.Load() {
+		return true
+	}
+	landmarks, err := disk.MoreLandmarks(e.server, *r.landmarks.Load())
 	if err == nil {
 		r.landmarks.Store(&landmarks)
 		r.forked.Store(r.readOwnCopy(context.Background(), disk.ForkKey) != nil)

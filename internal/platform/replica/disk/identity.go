@@ -38,7 +38,7 @@ const ForkKey = "replica/fork"
 // Landmarks reads those of an image that has passed inspection.
 func (i Image) Landmarks() (found rejoin.Landmarks, err error) {
 	err = i.read(func(tx *bolt.Tx) error {
-		found, err = readLandmarks(tx)
+		found, err = readLandmarks(tx, false)
 		return err
 	})
 	return found, err
@@ -53,17 +53,21 @@ func (i Image) Forked() bool {
 	return fork != nil
 }
 
-// CurrentLandmarks reads those of a running member.
-func CurrentLandmarks(server *etcdserver.EtcdServer) (rejoin.Landmarks, error) {
+// MoreLandmarks reads those of a running member again, unless it has enough. Damage is for the scrubber to report.
+func MoreLandmarks(server *etcdserver.EtcdServer, known rejoin.Landmarks) (_ rejoin.Landmarks, err error) {
+	if len(known) >= landmarks {
+		return known, nil
+	}
+	defer Survive(func(cause error) { err = cause })()
 	tx, err := beginReading(server)
 	if err != nil {
 		return nil, err
 	}
 	defer tx.Rollback()
-	return readLandmarks(tx)
+	return readLandmarks(tx, true)
 }
 
-func readLandmarks(tx *bolt.Tx) (rejoin.Landmarks, error) {
+func readLandmarks(tx *bolt.Tx, uninspected bool) (rejoin.Landmarks, error) {
 	found, bucket := rejoin.Landmarks{}, tx.Bucket(schema.Key.Name())
 	if bucket == nil {
 		return found, nil
@@ -73,6 +77,11 @@ func readLandmarks(tx *bolt.Tx) (rejoin.Landmarks, error) {
 		var record mvccpb.KeyValue
 		if err := proto.Unmarshal(encoded, &record); err != nil {
 			return nil, err
+		}
+		if uninspected && !mvcc.IsTombstone(key) {
+			if _, err := Unseal(string(record.Key), record.Value); err != nil {
+				return nil, err
+			}
 		}
 		if string(record.Key) == ForkKey {
 			break
