@@ -13,3 +13,6 @@ that is in that state all the same counts as damaged.
 fail without the fix.
 
 **Cost.** One more flush during a catch-up. A member of an earlier build that was killed within that second copies the group's state when it is upgraded.
+
+**A second reader** ran the review's script again, and read the fix for a flush that races a compaction, a power cut between the two, and a snapshot in between. The manifest and the mark of a compaction
+are written through the same batch, in that order, so no commit has the second without the first. Nothing was found.
