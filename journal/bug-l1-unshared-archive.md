@@ -29,9 +29,10 @@ The check of `/etc/fstab` refused a folder with a mount of its own below a liste
 
 **Spares, for a group of one.** An empty mount point that no table lists, and a new local folder, are the same directory on the same disk. They differ only in whether somebody will mount a share there later. So no
 rule can refuse one and archive to the other, and a marker made at enrolment would be written to either. What can be prevented is the loss. Before a version leaves the store, its files get a second name
-beside `data_dir`, unless the folder is the root of a file system or on a network one. The first move after each start does the same for the files that were there already. A file that the store says it has archived, and that the
+beside `data_dir`, unless the folder is the root of another file system than `data_dir`'s, or on a network one. The first move after each start does the same for the files that were there already. A file that the store says it has archived, and that the
 folder lacks, is read from there, also for a backup. Nothing more is moved until the spares have been copied into the folder, as `status` says, because the new mount may be the wrong one.
 The versions are then exactly as durable as they were in the store. `TestAGroupOfOneLosesNothingToAnEmptyMountPoint` and `TestAVersionWithoutASpareStaysInTheStore` show it.
+So did a real cluster of 5489f1a after an upgrade, with a tmpfs mounted over its archive. A container whose host lacks the mount is covered if its `data_dir` is on the same disk of that host (`TestSparesAcrossTwoFileSystems`).
 
 That costs a hard link for each file. If the folder is on another local mount than `data_dir`, as it is under the systemd unit, it costs a copy: about 3 GB a year at a large coordinator. Deleting
 archived files no longer frees their space unless the spares go too.

@@ -39,7 +39,8 @@ firewall from the machines that hold an area's model, and would tell another par
 
 Let an operator lose every disk, run `init` by mistake, and then restore the last backup. Let another run a trial, empty the disks, run `init` on purpose, and then restore the trial's backup by mistake. If neither has changed
 an authority or committed a version since, the two have the same files, and give the same command. The first must succeed. If the other groups have versions and the backup has none, the recovery rebuilds those very versions,
-and publishes nothing until the files are confirmed. Every other case of [L4](bug-l4-group-identity.md) has something to compare.
+and publishes nothing until the files are confirmed. The same goes for a trial
+that shared a party's authority with the real system, which looks as if the other parties had been founded again. Every other case of [L4](bug-l4-group-identity.md) has something to compare.
 
 ## A majority of wrong clocks, or of old disks
 

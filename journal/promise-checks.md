@@ -117,7 +117,7 @@ their commits only. *The final code* is that of runs 13 to 18.
 
 | Verdict | Promises |
 |---|---|
-| **Broken** by [an open bug](../README.md#known-issues). No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off, and P6 and P8 for a lone coordinator on an old disk (W13). P117, for a first run's full tie to an own solver (W5). P6, if one replica of the coordinator lies to a gateway (S4). P65, with one replica dead and another crashed (B19). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P97, where another system's backup cannot be told from the group's own (L4). P99, for a group of one on an unlisted mount point (L1). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
+| **Broken** by [an open bug](../README.md#known-issues). No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off, and P6 and P8 for a lone coordinator on an old disk (W13). P117, for a first run's full tie to an own solver (W5). P6, if one replica of the coordinator lies to a gateway (S4). P65, with one replica dead and another crashed (B19). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
 | **Broken** on three and four cores (ea6acef, baad947), and kept on six. Since fixed (B20). | P65 and P81, for [what-ifs on busy cores](#what-ifs-on-busy-cores) |
 | **Broken** once on four cores (baad947), by [a slow submission](bug-b23-restarts-under-overload.md#the-two-other-late-runs) | P75, by a refusal that was 2.09 s late |
 | **Broken** in run 15 (4b3ee10), as the recorder judges it | P65, for what-ifs while an area's only worker is mostly down |

@@ -163,7 +163,7 @@ func (k *Keeper) moveOne(ctx context.Context, term store.Store) (bool, error) {
 
 // readBackAlone is the part of a group of one. It reads the files again, since a mount may have come meanwhile.
 func (k *Keeper) readBackAlone(keys []string, fingerprint string) error {
-	if s := sparesOf(k.node); s.archive.mayBeMountPoint() {
+	if s := sparesOf(k.node); s.needed() {
 		err := s.keep(keys)
 		if err == nil && !k.spared.Load() {
 			err = s.keepAll()

@@ -36,13 +36,15 @@ func (s spares) Get(key string) (publish.File, error) {
 // sharedTypes are those of NFS, SMB (three), Ceph, Lustre, GPFS, GFS2, OCFS2, 9P and FUSE, as statfs(2) gives them.
 var sharedTypes = []uint32{0x6969, 0x517b, 0xff534d42, 0xfe534d42, 0xc36400, 0xbd00bd0, 0x47504653, 0x1161970, 0x7461636f, 0x1021997, 0x65735546}
 
-// mayBeMountPoint reports whether the folder is a plain one on a disk of this machine.
-func (f Folder) mayBeMountPoint() bool {
+// needed reports whether the archive is a plain folder on a disk of this machine. In a container even that is a
+// mount, but then mostly of the disk that has data_dir.
+func (s spares) needed() bool {
+	f := s.archive
 	var system syscall.Statfs_t
 	if syscall.Statfs(string(f), &system) == nil && slices.Contains(sharedTypes, uint32(system.Type)) {
 		return false
 	}
-	return sameDevice(string(f), string(f)+"/..")
+	return sameDevice(string(f), string(f)+"/..") || sameDevice(string(f), filepath.Dir(string(s.folder)))
 }
 
 // keepAll is keep for every file, since a restore or an earlier release may have written some.

@@ -83,3 +83,23 @@ func TestAVersionWithoutASpareStaysInTheStore(t *testing.T) {
 		t.Error("version 1 has left the store")
 	}
 }
+
+func TestSparesAcrossTwoFileSystems(t *testing.T) {
+	const mounted = "/dev/shm"
+	k, s := keeperOfOne(t, ""), committed(t, 0)
+	other, err := os.MkdirTemp(mounted, "")
+	defer os.RemoveAll(other)
+	if err != nil || sameDevice(mounted, "/dev") || sameDevice(mounted, k.node.Archive.Dir) {
+		t.Skip(mounted, "is no file system of its own: ", err)
+	}
+	if (spares{mounted, sparesOf(k.node).folder}).needed() || !(spares{mounted, Folder(other)}).needed() {
+		t.Error("a mount needs spares if, and only if, it is of the disk that has data_dir")
+	}
+	k.node.DataDir = filepath.Join(other, "data")
+	if err := errors.Join(k.moveAll(t, s), os.RemoveAll(filepath.Join(k.node.Archive.Dir, "version"))); err != nil {
+		t.Fatal(err)
+	}
+	if value, err := read(t, Behind(s, k.node), "version/000000000001"); value == nil || err != nil {
+		t.Error("no copy was made: ", err)
+	}
+}
