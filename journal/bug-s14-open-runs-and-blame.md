@@ -23,3 +23,8 @@ limits (`TestARunThatIsKeptOpenLosesTheConsentThatWasWithdrawn`), at the cost of
 file for each order of an old run. The 15 minutes stay: a gateway cannot tell a probe from an honest run that was under
 way when a tie was narrowed, and that run is promised its limits. Two attempts to run up an honest neighbour's account
 by bidding low came to nothing, since the prices then settled at the honest area's.
+
+**A third reader** found a way round the withdrawal. A worker keeps a run's model under the name of its inputs, which had only the run, the base version and the held areas.
+So a coordinator could show a narrowed brief, which is admitted, and go on being answered from the model with the withdrawn limits. The name now has a digest of the whole brief
+(`TestAWorkerGetsNewInputsWhenABriefIsNarrowed`, which failed first; the attack was not run against a real worker). It costs two digests of the brief for each task, and a gateway whose leadership
+passes between an earlier build and this one solves its open tasks again. `TestABriefThatIsWidenedInMidRunNeverReachesAWorker` now works the name out, and has one more assertion.

@@ -23,3 +23,5 @@ line was full, and a ramp then halved it until the plan was valid. On ties of 20
 MW. A transit now stops where a tie is full, before the lines are tried
 (`test_a_transit_says_nothing_of_a_line_that_the_ties_cannot_fill`). This holds once the area's workers have been
 upgraded.
+
+**A third reader** read the check and the transit again and reran the review's script, and found nothing but the stale model described under [S14](bug-s14-open-runs-and-blame.md).

@@ -85,7 +85,7 @@ func (l *Leader) owner(job string) (*run, *branch, error) {
 func (l *Leader) Inputs(request *pb.GetInputsRequest) (func(context.Context) (*pb.GetInputsResponse, error), error) {
 	r := l.find(request.Run)
 	switch {
-	case r != nil && r.admitted != nil && inputsName(r.admitted) == request.Inputs:
+	case r != nil && r.admitted != nil && InputsName(r.admitted) == request.Inputs:
 		brief := r.admitted // The latest order's brief may have yet to be checked.
 		return func(ctx context.Context) (*pb.GetInputsResponse, error) {
 			return readInputs(ctx, l.Area, l.Name, brief)

@@ -166,11 +166,13 @@ func jobID(order *pb.Order) string {
 	task := proto.CloneOf(order.GetTask())
 	task.SearchSeconds = 0
 	sum := sha256.Sum256(store.Record("", task).Value)
-	return fmt.Sprintf("%s/%x", inputsName(order.Brief), sum[:12])
+	return fmt.Sprintf("%s/%x", InputsName(order.Brief), sum[:12])
 }
 
-func inputsName(brief *pb.Brief) string {
-	return fmt.Sprintf("%s/%d%s", brief.Run, brief.BaseVersion, publish.HeldSuffix(brief.Held))
+// InputsName is the name under which a worker keeps a run's model. It covers the whole brief, or else a coordinator
+// could show a narrower one to be admitted, and be answered from the model of limits that have been withdrawn.
+func InputsName(brief *pb.Brief) string {
+	return fmt.Sprintf("%s/%d-%.12x", brief.Run, brief.BaseVersion, sha256.Sum256(store.Record("", brief).Value))
 }
 
 // jobOf names what the workers are offered. Two branches may have the same task, and each has it solved.
@@ -231,7 +233,7 @@ func (l *Leader) offer(r *run, b *branch, wanted *records.Result, state []byte) 
 		r.results = append(slices.Delete(r.results, i, i+1), used)
 	}
 	b.solving = wanted
-	l.pool.Offer(b.pooled, &pb.Job{Id: jobOf(wanted), Run: r.id, Inputs: inputsName(order.Brief), Task: order.GetTask(), State: state})
+	l.pool.Offer(b.pooled, &pb.Job{Id: jobOf(wanted), Run: r.id, Inputs: InputsName(order.Brief), Task: order.GetTask(), State: state})
 	l.pool.Dispatch()
 }
 

@@ -31,6 +31,8 @@ type border struct {
 	draws  uint64
 	// offeredMW is in each of the worker's answers.
 	offeredMW []float64
+	// inputsNames has the name of each job's inputs, under which a real worker keeps its model.
+	inputsNames []string
 }
 
 // panicLog fails the test if the gateway has had to survive a panic.
@@ -112,6 +114,7 @@ func (b *border) work() {
 	if job == nil {
 		return
 	}
+	b.inputsNames = append(b.inputsNames, job.Inputs)
 	result := &pb.FinishJobRequest{Job: job.Id, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}}
 	if read, err := b.north.Inputs(&pb.GetInputsRequest{Run: job.Run, Inputs: job.Inputs}); err == nil {
 		if inputs, err := read(b.t.Context()); err == nil {

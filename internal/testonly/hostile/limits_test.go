@@ -80,6 +80,19 @@ func TestARunThatIsKeptOpenLosesTheLimitsThatWereWithdrawn(t *testing.T) {
 	want(false, "when it asks again")
 }
 
+// A narrower brief is admitted, so it must not be answered from the model of the wider one.
+func TestAWorkerGetsNewInputsWhenABriefIsNarrowed(t *testing.T) {
+	k := &keptOpen{border: newBorder(t)}
+	quote := &pb.Task{Kind: &pb.Task_Quote{Quote: &pb.QuoteTask{TargetsMw: []float64{1e6, 1e6, 1e6}}}}
+	k.isAnswered(quote)
+	k.isAnswered(quote)
+	k.alter = func(b *pb.Brief) { b.Ties[0].LimitMw = slices.Repeat([]float64{10}, 3) }
+	k.isAnswered(quote)
+	if names := k.inputsNames; len(names) != 3 || names[0] != names[1] || names[1] == names[2] {
+		t.Errorf("the jobs' inputs are named %q", names)
+	}
+}
+
 func TestARunThatIsKeptOpenLosesTheConsentThatWasWithdrawn(t *testing.T) {
 	load := func(k *keptOpen, document string) {
 		_, err := gateway.LoadArea(t.Context(), k.area.Store, "north", &pb.LoadAreaRequest{Json: []byte(document)})

@@ -11,6 +11,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/gateway"
 	"tieline/internal/testonly/toy"
 )
 
@@ -117,11 +118,15 @@ func TestABriefThatIsWidenedInMidRunNeverReachesAWorker(t *testing.T) {
 	}, carryOn)
 	widened.Sequence += 1000
 	brief := widened.GetOrder().Brief
+	accepted := gateway.InputsName(brief)
 	brief.Ties[0].LimitMw[1] = 1e6
 	north := s.north.leaders[0].gateway
 	north.Receive(widened)
 
-	read, err := north.Inputs(&pb.GetInputsRequest{Run: brief.Run, Inputs: brief.Run + "/0"})
+	if _, err := north.Inputs(&pb.GetInputsRequest{Run: brief.Run, Inputs: gateway.InputsName(brief)}); err == nil {
+		t.Error("a worker could read the widened brief")
+	}
+	read, err := north.Inputs(&pb.GetInputsRequest{Run: brief.Run, Inputs: accepted})
 	var inputs *pb.GetInputsResponse
 	if err == nil {
 		s.do(func() { inputs, err = read(ctx) })
