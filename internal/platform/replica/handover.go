@@ -147,7 +147,8 @@ func (r *Replica) keepPlacement(ctx context.Context) {
 		r.candidacy.mu.Unlock()
 		// While the log hangs no heartbeat leaves, so the others elect a leader. A transfer would reach them too late.
 		_, silent := r.delays.waiting(disk.WritingLog)
-		if successor != "" && e.leads() && silent < electionTimeout {
+		// A replica that has just begun to stop is unfit, but it is for stopEtcd to say whether it hands over.
+		if successor != "" && e.leads() && silent < electionTimeout && ctx.Err() == nil {
 			r.log.Warn("handing over", "successor", successor, "position", own, "successor_position", others[successor])
 			r.handOver(ctx, e, lasting, successor, own)
 		}

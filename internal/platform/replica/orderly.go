@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -61,15 +62,16 @@ func (r *Replica) othersCanGoOn() bool {
 
 // recordStop follows etcd's stop. Without the record, the next start is like one after a crash.
 func (r *Replica) recordStop(e *etcd) {
-	leader := r.group.NameOf(e.server.Lead())
-	witnesses := rejoin.ChooseWitnesses(r.announceStop(), leader, len(r.group.PeerURLs))
+	noted := r.announceStop()
+	log, err := r.dir.ReadLog()
+	leader, vote := r.group.NameOf(e.server.Lead()), r.group.NameOf(log.Vote())
+	witnesses := rejoin.ChooseWitnesses(noted, cmp.Or(leader, vote), len(r.group.PeerURLs))
 	if len(witnesses) == 0 {
 		return
 	}
-	log, err := r.dir.ReadLog()
 	if err == nil {
 		err = r.dir.RecordStop(rejoin.Stop{
-			Life: r.life, Generation: log.Generation, Term: log.Term, Last: log.Last(), Leader: leader, Witnesses: witnesses,
+			Life: r.life, Generation: log.Generation, Term: log.Term, Last: log.Last(), Leader: leader, Vote: vote, Witnesses: witnesses,
 		})
 	}
 	r.log.Info("stopped in order", "witnesses", witnesses, "error", err)

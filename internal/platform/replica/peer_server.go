@@ -150,7 +150,7 @@ func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) erro
 		return err
 	}
 	report := r.report(state, log)
-	report.VouchesFor = vouchesFor
+	report.VouchesFor, report.Vote = vouchesFor, r.group.NameOf(log.Vote())
 	return json.NewEncoder(w).Encode(report)
 }
 

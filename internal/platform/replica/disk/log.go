@@ -28,6 +28,7 @@ type Log struct {
 	Term       uint64 // the member's current term
 	Base       rejoin.Position
 	Entries    []Entry
+	vote       uint64 // no part of a transfer
 }
 
 // Entry is an entry of a Log.
@@ -35,6 +36,9 @@ type Entry struct {
 	Term uint64
 	Data []byte
 }
+
+// Vote returns the ID of the member that has its vote in Term, or 0, if the log was read from its own disk.
+func (l Log) Vote() uint64 { return l.vote }
 
 // Last returns the position of the last entry.
 func (l Log) Last() rejoin.Position { return l.position(len(l.Entries)) }
@@ -95,7 +99,9 @@ func readLog(dir string) (log Log, err error) {
 		}
 		log.Entries = append(log.Entries, Entry{Term: entry.GetTerm(), Data: entry.GetData()})
 	}
-	log.Term = max(state.GetTerm(), log.Last().Term)
+	if log.Term = max(state.GetTerm(), log.Last().Term); log.Term == state.GetTerm() {
+		log.vote = state.GetVote()
+	}
 	return log, nil
 }
 

@@ -19,6 +19,8 @@ type Stop struct {
 	Last       Position
 	// Leader led that term, as far as the member knew.
 	Leader string
+	// Vote names the member that it voted for in that term, which may have won only as the member stopped.
+	Vote string `json:",omitempty"`
 	// Witnesses had all noted the stop before this record was written.
 	Witnesses []string
 }
@@ -67,10 +69,24 @@ func (e Evidence) Vouched(survey Survey) bool {
 		report := survey[name]
 		// A leader goes on appending entries for a while after it has lost its majority. If it is a
 		// witness, it would know had one of them let the member rejoin.
-		accounted := report.Last.Term == stop.Term && slices.Contains(stop.Witnesses, stop.Leader)
+		accounted := report.Last.Term == stop.Term && slices.Contains(stop.Witnesses, stop.leader(survey))
 		if report.VouchesFor != stop.Life || report.Last.Compare(stop.Last) > 0 && !accounted {
 			return false
 		}
 	}
 	return true
+}
+
+// leader names the only member that can have led the stop's term, if that is known. The member and its witnesses
+// are a majority, so nobody else has won if they all voted for one. A candidate has always voted for itself.
+func (s Stop) leader(survey Survey) string {
+	if slices.Contains(s.Witnesses, s.Leader) {
+		return s.Leader
+	}
+	for _, name := range s.Witnesses {
+		if report := survey[name]; name != s.Vote && (report.Term != s.Term || report.Vote != s.Vote) {
+			return ""
+		}
+	}
+	return s.Vote
 }

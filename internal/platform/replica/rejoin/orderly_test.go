@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"testing"
 
+	"go.etcd.io/raft/v3"
+
 	"tieline/internal/platform/replica/rejoin"
 )
 
@@ -220,9 +222,14 @@ func (w *world) stopInOrder(m *member) {
 			noted = append(noted, other.name())
 		}
 	}
-	if witnesses := rejoin.ChooseWitnesses(noted, leader, len(w.members)); witnesses != nil {
+	vote := strconv.FormatUint(m.disk.vote, 10)
+	preferred := leader
+	if m.node.BasicStatus().Lead == raft.None {
+		preferred = vote
+	}
+	if witnesses := rejoin.ChooseWitnesses(noted, preferred, len(w.members)); witnesses != nil {
 		left := *m.disk
-		left.stop = &rejoin.Stop{Life: life, Generation: 1, Term: left.term, Last: left.last(), Leader: leader, Witnesses: witnesses}
+		left.stop = &rejoin.Stop{Life: life, Generation: 1, Term: left.term, Last: left.last(), Leader: leader, Vote: vote, Witnesses: witnesses}
 		m.disk, m.history, m.stops = &left, append(m.history, &left), append(m.stops, &left)
 	}
 	w.restart(m)
@@ -298,6 +305,32 @@ func TestEachSurvivorRestartsInOrderWhileAMinorityIsDead(t *testing.T) {
 			if w.tryToRejoin(m); m.node == nil {
 				panic("member " + m.name() + " waits")
 			}
+		}
+	}
+	for seed := range uint64(2) { // three members, and five
+		if err := tell(story, seed, noShortcut); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// The member stops when it has cast the deciding vote, and before it hears who has won. The winner's first entry
+// is then beyond the member's record.
+func TestASurvivorRestartsInOrderThoughItStoppedInAnElection(t *testing.T) {
+	story := func(w *world) {
+		alive := w.members[len(w.members)/2:]
+		stopping, winner := alive[0], alive[1]
+		w.connect(alive).write(stopping)
+		for w.campaign(winner); !winner.leads(); w.inFlight = w.inFlight[1:] {
+			if message := w.inFlight[0]; !w.stalled[message.GetFrom()][message.GetTo()] {
+				w.step(w.members[message.GetTo()-1], message)
+			}
+		}
+		w.stopInOrder(stopping)
+		w.flush()
+		w.stepDown(winner)
+		if w.tryToRejoin(stopping); stopping.node == nil {
+			panic("it waits")
 		}
 	}
 	for seed := range uint64(2) { // three members, and five

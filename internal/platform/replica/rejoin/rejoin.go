@@ -57,6 +57,8 @@ type Report struct {
 	Generation uint64
 	Term       uint64
 	Last       Position
+	// Vote names the member that it has voted for in Term. Earlier releases do not say.
+	Vote string `json:",omitempty"`
 	// VouchesFor is the asker's earlier life that stopped in order, if any: see Witness.
 	VouchesFor string `json:",omitempty"`
 }

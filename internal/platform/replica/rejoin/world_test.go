@@ -362,6 +362,7 @@ func report(m *member) rejoin.Report {
 		return r
 	}
 	r.State, r.Generation, r.Term, r.Last = rejoin.Waiting, 1, m.disk.term, m.disk.last()
+	r.Vote = strconv.FormatUint(m.disk.vote, 10)
 	if m.leads() {
 		r.State = rejoin.Leading
 	} else if m.node != nil {
