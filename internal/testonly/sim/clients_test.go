@@ -72,6 +72,9 @@ func (w *world) load() {
 // loadArea loads a new revision of an area's file.
 func (w *world) loadArea(g *group) error {
 	file := fmt.Appendf(nil, `{"%s": %d}`, secret, w.now)
+	if g.sharesOffers {
+		file = fmt.Appendf(nil, `{"%s": %d, "share_offers": true}`, secret, w.now)
+	}
 	_, err := gateway.LoadArea(ctx, w.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
 	return err
 }

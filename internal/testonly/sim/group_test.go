@@ -29,6 +29,8 @@ type group struct {
 	deafUntil, muteUntil time.Duration
 	// Until misledUntil, the area is told that there is no version.
 	misledUntil time.Duration
+	// sharesOffers says that the files which the area loads consent to offers.
+	sharesOffers bool
 
 	// files outlives a restore, as what the operators have loaded.
 	files disk

@@ -60,6 +60,18 @@ var plantedBugs = []struct {
 		"!bytes.Equal(then.AreaGzip, today.GetAreaGzip()) || ", "", heldAsItWas,
 	},
 	{
+		"a gateway installs a version on a liar's word", "protocol/publish/news.go",
+		"return version.Number <= installed || voted && ", "return version.Number <= installed || (voted || true) && ", "BROKEN",
+	},
+	{
+		"a gateway takes a liar's word for the latest version", "protocol/publish/latest.go",
+		"a.Inquire = a.inquireOfMajority", "_ = a.inquireOfMajority", wholeVersions,
+	},
+	{
+		"a gateway lets out offers without consent", "protocol/gateway/consent.go",
+		"answer.OfferedMw, answer.ResidualChange = nil, nil", "answer.ResidualChange = nil", private,
+	},
+	{
 		"a slot is started without comparing the timetable", "protocol/publish/slots.go",
 		"If: []store.Condition{unchanged}", "If: []store.Condition{unchanged}[:0]", onceASlot,
 	},
@@ -79,6 +91,10 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 				test = "^TestSchedulesWithSolversDown$"
 			} else if bug.breaks == ownAnswer {
 				test = "^TestSchedulesWithSideBranches$"
+			} else if strings.Contains(bug.name, "liar") {
+				test = "^TestSchedulesWithALyingReplica$"
+			} else if strings.Contains(bug.name, "offers") {
+				test = "^TestSchedulesWithOffersAndTransits$"
 			} else if strings.Contains(bug.name, "clock") {
 				test = "^TestSchedulesWithAWrongClock$"
 			}

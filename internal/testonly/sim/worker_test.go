@@ -12,7 +12,6 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/publish"
-	"tieline/internal/testonly/toy"
 )
 
 const (
@@ -162,7 +161,7 @@ func (k *worker) getInputs(job *pb.Job) *pb.GetInputsResponse {
 
 // result is as indiscreet as a worker can be: it puts the area's file wherever there is room.
 func (k *worker) result(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
-	result := toy.Solve(inputs, job)
+	result := k.world.solver(inputs, job)
 	if k.world.chance(k.world.weather.solverErrors) {
 		failed := &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}
 		result = &pb.FinishJobRequest{Job: job.Id, Answer: failed, Failure: string(inputs.AreaJson)}

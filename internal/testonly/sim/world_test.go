@@ -17,6 +17,7 @@ import (
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/testonly/toy"
 )
 
 var (
@@ -40,6 +41,10 @@ type world struct {
 	promises    promises
 	// mesh is nil unless the groups have replicas, with links of their own.
 	mesh *mesh
+	// liar is nil unless one of the coordinator's replicas lies, and the gateways can ask for a majority's word.
+	liar *liar
+	// solver stands in for every area's.
+	solver func(*pb.GetInputsResponse, *pb.Job) *pb.FinishJobRequest
 
 	// operatorsTake is how long the operator of a restored group needs, at most, once it has been reconciled.
 	operatorsTake time.Duration
@@ -96,7 +101,7 @@ func (s step) String() string {
 
 func newWorld(seed uint64, method coordinator.Method, areas ...string) *world {
 	w := &world{scheduler: scheduler{Rand: rand.New(rand.NewPCG(seed, 0))}, method: method, coordinator: &group{}}
-	w.promises = newPromises(w)
+	w.promises, w.solver = newPromises(w), toy.Solve
 	for _, area := range areas {
 		w.areas = append(w.areas, &group{area: area})
 		w.promises.founders[area] = true
@@ -223,7 +228,7 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 
 func (w *world) gatewayTerm(l *leader, fenced replica) gateway.Term {
 	return gateway.Term{
-		Name: l.group.area, Host: l, Area: publish.Area{Store: l.group.archived(fenced), Inquire: w.inquirer(l.group)}, Random: w.Uint64, Log: withoutPanics,
+		Name: l.group.area, Host: l, Area: publish.Area{Store: l.group.archived(fenced), Inquire: w.inquirer(l.group), Poll: w.poller(l.group)}, Random: w.Uint64, Log: withoutPanics,
 		Send: func(report *pb.Report) { w.send(step{leader: l, area: l.group.area, report: report}) },
 	}
 }
@@ -295,22 +300,30 @@ func (w *world) anyReplica(g *group) store.Store {
 func (w *world) ledger() publish.Ledger { return publish.Ledger{Store: w.anyReplica(w.coordinator)} }
 
 func (w *world) gateway(g *group) publish.Area {
-	return publish.Area{Store: w.anyReplica(g), Inquire: w.inquirer(g)}
+	return publish.Area{Store: w.anyReplica(g), Inquire: w.inquirer(g), Poll: w.poller(g)}
 }
 
 func (w *world) inquirer(g *group) func(context.Context, *pb.Inquiry) (*pb.Decisions, error) {
 	return func(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
-		if w.sleep(w.latency()); w.now < max(g.deafUntil, g.muteUntil) || !w.mesh.reachesCoordinator(g) || w.chance(w.weather.loss) {
-			return nil, errors.New("no reply")
+		decisions, err := w.askCoordinator(ctx, g, inquiry)
+		if w.liar != nil {
+			decisions = w.liar.first(g, inquiry, decisions)
 		}
-		decisions, err := coordinator.Frontend{Ledger: w.ledger()}.Inquire(ctx, g.area, inquiry)
-		w.promises.told(g.area, decisions)
-		if w.now < g.misledUntil {
-			decisions = &pb.Decisions{}
-		}
-		w.sleep(w.latency())
 		return decisions, err
 	}
+}
+
+func (w *world) askCoordinator(ctx context.Context, g *group, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	if w.sleep(w.latency()); w.now < max(g.deafUntil, g.muteUntil) || !w.mesh.reachesCoordinator(g) || w.chance(w.weather.loss) {
+		return nil, errors.New("no reply")
+	}
+	decisions, err := coordinator.Frontend{Ledger: w.ledger()}.Inquire(ctx, g.area, inquiry)
+	w.promises.told(g.area, decisions)
+	if w.now < g.misledUntil {
+		decisions = &pb.Decisions{}
+	}
+	w.sleep(w.latency())
+	return decisions, err
 }
 
 // panicLog is a gateway's log. A gateway survives a panic in an effect, but a simulation must not.

@@ -12,6 +12,9 @@ import (
 // price is every area's marginal cost, at any export.
 const price = 30
 
+// limitMW is every tie's, in both directions.
+const limitMW = 2000
+
 // Plan is what a toy worker confirms.
 type Plan struct {
 	Run         string
@@ -24,7 +27,7 @@ type Plan struct {
 // Grid has a tie from each area to the next, and three periods.
 func Grid(areas ...string) *pb.Grid {
 	grid := &pb.Grid{Periods: 3, PeriodMinutes: 60, Areas: areas}
-	limit := slices.Repeat([]float64{2000}, int(grid.Periods))
+	limit := slices.Repeat([]float64{limitMW}, int(grid.Periods))
 	for i := range len(areas) - 1 {
 		from, to := areas[i], areas[i+1]
 		grid.Ties = append(grid.Ties, &pb.Tie{
