@@ -17,7 +17,7 @@ type promise struct {
 	name  string
 	check func(*history, complain)
 	// applies is nil if every record puts the promise to the test.
-	applies func(record.Setup) bool
+	applies func(*history) bool
 }
 
 func always(name string, check func(*history, complain)) promise {
@@ -27,7 +27,7 @@ func always(name string, check func(*history, complain)) promise {
 // promises lists those that the record puts to the test.
 func (h *history) promises() []promise {
 	return slices.DeleteFunc(slices.Clone(promises), func(p promise) bool {
-		return p.applies != nil && !p.applies(h.Setup)
+		return p.applies != nil && !p.applies(h)
 	})
 }
 
@@ -60,12 +60,14 @@ var promises = []promise{
 	always(Prompt, prompt),
 	always("audit log", auditLog),
 	always("answers listed", answersListed),
-	{"held", held, func(s record.Setup) bool { return s.Hold }},
-	{"stranger", stranger, func(s record.Setup) bool { return s.FullSize }},
+	{"held", held, func(h *history) bool { return h.Setup.Hold }},
+	{"stranger", stranger, func(h *history) bool { return h.Setup.FullSize }},
+	{"impostors", impostors, func(h *history) bool { return len(h.attacks()) > 0 }},
+	{"unconfirmed", unconfirmed, func(h *history) bool { return len(h.restores) > 0 }},
 	inADay("once a slot", onceASlot),
 	inADay("rolling", rolling),
 	inADay("carried", audited("carried")),
-	{"revisions", revisions, func(s record.Setup) bool { return s.Day != nil || s.FullSize }},
+	{"revisions", revisions, func(h *history) bool { return h.Setup.Day != nil || h.Setup.FullSize }},
 	inADay("archived", archived),
 	inADay("admission", admission),
 	inADay("revoked", revoked),
@@ -83,7 +85,7 @@ type Report struct {
 
 // All checks every promise.
 func All(r *record.Record, validate Validate) Report {
-	report := Report{Broken: map[string][]string{}, history: index(r, validate)}
+	report := Report{Broken: map[string][]string{}, history: index(withoutLosses(r), validate)}
 	for _, p := range report.history.promises() {
 		p.check(report.history, func(format string, args ...any) {
 			report.Broken[p.name] = append(report.Broken[p.name], fmt.Sprintf(format, args...))

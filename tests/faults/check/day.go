@@ -17,7 +17,7 @@ const (
 
 // inADay is the check of a promise that only a day of operation puts to the test.
 func inADay(name string, check func(*history, complain)) promise {
-	return promise{name, check, func(s record.Setup) bool { return s.Day != nil }}
+	return promise{name, check, func(h *history) bool { return h.Setup.Day != nil }}
 }
 
 // answered lists the successful calls of some kinds.

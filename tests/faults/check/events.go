@@ -11,7 +11,7 @@ import (
 
 // withEvents is the check of a promise that only a day with events puts to the test.
 func withEvents(name string, check func(*history, complain)) promise {
-	return promise{name, check, func(s record.Setup) bool { return s.Day != nil && s.Day.Events }}
+	return promise{name, check, func(h *history) bool { return h.Setup.Day != nil && h.Setup.Day.Events }}
 }
 
 // passedHours: a run that names no period keeps those that have begun and that a version has planned,

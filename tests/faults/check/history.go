@@ -25,9 +25,10 @@ type history struct {
 	// outageCalls record or end an outage, or try to.
 	outageCalls []record.Call
 	// plans has the digest of each area's plan for a run, as first read.
-	plans  map[*run]map[string]string
-	areas  []string
-	latest uint64
+	plans    map[*run]map[string]string
+	areas    []string
+	latest   uint64
+	restores []restore
 	// firstTold has the time at which a client first heard of version 1 or a later one, then of 2, and so on.
 	firstTold []time.Time
 }
@@ -47,6 +48,7 @@ func index(r *record.Record, validate Validate) *history {
 		Record: *r,
 		byKey:  map[string]*run{}, byVersion: map[uint64]*run{}, plans: map[*run]map[string]string{},
 	}
+	h.restores = restoresIn(r)
 	h.audit = sync.OnceValues(func() ([]string, error) { return validate(h.results()) })
 	h.Calls = slices.SortedStableFunc(slices.Values(r.Calls), func(a, b record.Call) int {
 		return a.End.Compare(b.End)

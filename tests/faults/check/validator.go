@@ -103,7 +103,7 @@ func (h *history) results() []Result {
 			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
 			GapBound: r.GapBound, FullSize: h.Setup.FullSize, Start: r.Start, Files: map[string]json.RawMessage{},
 		}
-		result.Unbounded, result.Closed = h.explainsNoBound(r), h.mayBeClosed(r)
+		result.Unbounded, result.Closed = h.explainsNoBound(r) || h.lostItsBound(r), h.mayBeClosed(r)
 		for _, call := range r.calls {
 			if call.Op == record.ReadInputs && call.Code == "" {
 				result.Base, result.Files[h.group(call)] = call.Base, h.Bodies[call.Body]

@@ -50,6 +50,8 @@ type Load struct {
 	keys      atomic.Uint64
 	latest    atomic.Uint64
 	priced    atomic.Bool
+	restored  atomic.Bool
+	listener  atomic.Pointer[func(record.Call)]
 
 	mu       sync.Mutex
 	owed     map[*record.Window]chan struct{}
@@ -180,6 +182,9 @@ func (l *Load) Latest() uint64 { return l.latest.Load() }
 func (l *Load) notice(call record.Call) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if listen := l.listener.Load(); listen != nil {
+		(*listen)(call)
+	}
 	l.latest.Store(max(l.latest.Load(), call.Run.Version))
 	if call.Run.PastPricing() {
 		l.priced.Store(true)

@@ -70,8 +70,9 @@ func (l *Load) readBack() {
 	l.mu.Unlock()
 	for request, run := range accepted {
 		if run.Outcome == record.Committed || len(accepted) <= keysKept {
-			l.insist(record.Follow, request, run.ID)
-			if request.Slot == (record.Span{}) {
+			// The key of a run that a restore has lost would start another.
+			lost := l.insist(record.Follow, request, run.ID).Code == record.NotFound && l.restored.Load()
+			if request.Slot == (record.Span{}) && !lost {
 				l.insist(record.Submit, request, "")
 			}
 		}

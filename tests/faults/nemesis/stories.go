@@ -47,7 +47,7 @@ func choose(plan Plan) (chosen []story, err error) {
 	if len(plan.Stories) == 0 {
 		return known, nil
 	}
-	known = slices.Concat(known, clockStories, partitionStories, diskStories, requestedStories)
+	known = slices.Concat(known, clockStories, partitionStories, diskStories, restoreStories, hostileStories, requestedStories)
 	for _, name := range plan.Stories {
 		i := slices.IndexFunc(known, func(s story) bool { return s.name == name })
 		if i < 0 {

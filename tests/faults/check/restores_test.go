@@ -1,0 +1,70 @@
+package check_test
+
+import (
+	"slices"
+	"testing"
+
+	"tieline/tests/faults/record"
+)
+
+// faithfulRestore has a backup at second 16, between the two versions. The coordinator is restored from it at
+// second 40, and its files are confirmed at 50. Run "3" was submitted at 30, and had no outcome by then.
+func faithfulRestore() *story {
+	s := faithful()
+	s.Faults = []record.Fault{{Span: span(16, 17), Kind: record.Backup}, {Span: span(40, 41), Kind: record.Restore}}
+	s.add(record.Call{Span: span(50, 51), Op: record.Confirm})
+	s.run(patient, 30, record.Decision{})
+	s.add(record.Call{Span: span(41.5, 41.6), Op: record.Follow, Request: patient, Code: "unavailable"})
+	s.forget(patient)
+	return s
+}
+
+func (s *story) forget(request record.Request) {
+	s.add(record.Call{Span: span(42, 43), Op: record.Follow, Request: request, Code: record.NotFound, Error: "id " + request.Key})
+}
+
+// rebuilt is a reply about run "2" after the restore.
+func (s *story) rebuilt() *record.Run {
+	run := &s.again(2, span(60, 61)).Run
+	run.Progress, run.GapBound, run.NoGapBound = record.Progress{}, -1, "restored"
+	return run
+}
+
+// giveUp says that a number is void, and that the next version has the flows of another.
+func (s *story) giveUp(void uint64, flows string) {
+	s.add(record.Call{Span: span(44, 45), Op: record.ReadSchedule, Node: "c", Asked: void, Code: record.NotFound, Error: "given up"})
+	s.read(record.ReadSchedule, "c", span(46, 47), 0, void+1).Body = flows
+}
+
+func TestARestoreIsExcusedOnlyForWhatItMayLose(t *testing.T) {
+	other := record.Request{Key: "4", Deadline: record.Patient}
+	expect(t, faithfulRestore, []doctoring{
+		{"nothing", func(*story) {}, nil},
+		{"a version's run has lost its bound", func(s *story) { s.rebuilt() }, nil},
+		{"a lost key starts another run", func(s *story) {
+			s.run(patient, 45, refused("files unconfirmed", 2))
+			for i := range 3 {
+				s.Calls[len(s.Calls)-1-i].Run.ID = "another"
+			}
+		}, nil},
+		{"a number that nobody saw is void", func(s *story) { s.giveUp(3, "flows 2") }, nil},
+
+		{"a run that committed is forgotten", func(s *story) { s.forget(record.Request{Key: "2", Deadline: record.Patient}) }, []string{"durable"}},
+		{"its key starts another run", func(s *story) { s.rebuilt().ID = "another" }, []string{"one outcome", "resumes"}},
+		{"its flows change", func(s *story) { s.rebuilt().Flows = "flows 1" }, []string{"one outcome"}},
+		{"a run in the backup is forgotten", func(s *story) {
+			s.run(other, 12, record.Decision{})
+			s.forget(other)
+		}, []string{"durable", "one outcome"}},
+		{"a number that a client saw is void", func(s *story) {
+			s.giveUp(2, "flows 1")
+		}, []string{"atomic", "durable", "linearizable", "numbered", "whole"}},
+		{"the version after a void one is not the last known", func(s *story) { s.giveUp(3, "flows 1") }, []string{"whole"}},
+		{"a run is refused after the confirmation", func(s *story) { s.run(other, 55, refused("files unconfirmed", 2)) }, []string{"survives"}},
+		{"a later run blames the restore", func(s *story) { s.run(other, 45, refused("coordinator failed", 2)) }, []string{"survives"}},
+		{"a run commits before the confirmation", func(s *story) {
+			s.Calls = slices.DeleteFunc(s.Calls, func(c record.Call) bool { return c.Request.Key == patient.Key })
+			s.Faults[1].Span = span(18, 19)
+		}, []string{"unconfirmed"}},
+	})
+}
