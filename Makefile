@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
 .PHONY: install wheel demo docs test simulate fuzz chains faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
-	faults-hold faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips planted ablations lint format bench bench-failover proto requirements page-libraries clean go
+	faults-hold faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -121,6 +121,16 @@ faults-copies: install ## A day with events, in which requests that were answere
 faults-flips: install ## Flipped bits alone, with one worker an area for both publishing runs and what-ifs
 	rm -rf build/faults-flips
 	go run ./tests/faults run build/faults-flips --workers 1 --faults 121 --versions 165 --stories flipped-bits $(ARGS)
+
+faults-restores: install ## The first kind, with a coordinator that loses every disk and is restored
+	rm -rf build/faults-restores
+	go run ./tests/faults run build/faults-restores --storm 1 --faults 30 --versions 30 \
+		--stories restore,restore-after-commit,restore-before-news $(ARGS)
+
+faults-hostile: install ## The first kind, with replicas that lie and areas that attack
+	rm -rf build/faults-hostile
+	go run ./tests/faults run build/faults-hostile --storm 1 --faults 25 --versions 30 \
+		--stories lying-replica,revoked-replica,revoked-worker,forged-name $(ARGS)
 
 faults-chains: install ## Random chains of rolls, trips, holds and restores, with leaders that fail in every run
 	rm -rf build/faults-chains
