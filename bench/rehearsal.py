@@ -161,7 +161,9 @@ class _Stage:
             rounds=standing["Progress"]["round"],
             solves=standing["Progress"]["solves"],
             history=history,
-            prices={tie: each["Middle"] for tie, each in (agreement.get("Prices") or {}).items()},
+            prices={
+                tie: [*map(float, own)] for tie, own in (agreement.get("Prices") or {}).items()
+            },
         )
 
     def _opening(self, study: Study) -> dict[str, Any]:

@@ -1,6 +1,6 @@
 # W5: a run that kept its flows published the old price
 
-**State:** partly fixed. In a day's first run, an own solver's price on a full tie still includes some of the rent, as its guide has always said.
+**State:** fixed.
 
 **How it showed.** With ends at 10 and 500, an intraday run published 29.5, and exports and gains followed it.
 
@@ -23,5 +23,17 @@ An operator's own solver that returns no prices is known only to the width of it
 In its `keep` call such an area now gets two more relaxed requests, which offer the last half MW in steps of rising rent (`rents.py`). They have as many steps as any other, since a solver may keep its model. That run now publishes 256.
 `test_a_full_tie_that_is_kept_has_todays_price` failed before. The cost is those two solves in each intraday run, if a tie is at its limit.
 
-Rounds of pricing still infer the price, because to measure it would triple their solves; that was not tried. So a first run published 36 for 25, and `test_a_full_tie_of_a_first_run_is_priced_halfway` is expected to fail.
-An intraday run that priced again published 43.4 to 44.2 for 45. A tie that only its ramp holds is not measured either.
+**Runs that price.** These still inferred the price, so a first run published 36 for 25. It was 46 on a tie that its ramp held, and 225 on a closed one.
+Engines that take bids and give no prices had the same fault: 205 for 255. The price is now measured in the stopping test, and not in every round.
+
+- A solver that can be relaxed gets the requests of `rents.py`, which now also cover ramps and closed ties.
+- An engine gets two calls with fine steps around its last plan (`probing.py`). The second must bear out the first. If it does not, as where the
+  engine can move neither way, the price of its terms stands, which is then one of a range of possible prices.
+- Two more calls to a slow engine could cost a run its deadline. If it gives no prices, those of its held ties are published as unknown.
+
+`test_a_full_tie_of_a_first_run_is_priced_halfway` failed before in all four cases. See also `test_a_full_tie_between_engines_without_prices_is_priced_halfway`
+and `test_a_full_tie_to_a_slow_engine_without_prices_has_no_price`.
+
+**Their cost.** Where a tie is held, each stopping test takes three to six more relaxed solves of an own solver, or two more calls of a quick engine without prices.
+The income of an area whose price is unknown is unknown too. `BoundTask.terms` and `Answer.no_prices` cross the border. All this holds once the coordinator,
+the gateway and its workers are upgraded.

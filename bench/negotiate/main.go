@@ -6,6 +6,7 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"os"
@@ -42,7 +43,7 @@ type call struct {
 type standing struct {
 	Calls     []call
 	Progress  *pb.Progress
-	Agreement *method.Agreement
+	Agreement *agreement
 	Failure   *method.Failure
 }
 
@@ -52,6 +53,25 @@ func main() {
 	if err := negotiate(in, json.NewEncoder(os.Stdout)); !errors.Is(err, io.EOF) {
 		log.Fatal(err)
 	}
+}
+
+// agreement has its prices as text, since JSON has no number for one that is not known.
+type agreement struct {
+	*method.Agreement
+	Prices map[string][]string
+}
+
+func inJSON(agreed *method.Agreement) *agreement {
+	if agreed == nil {
+		return nil
+	}
+	prices := map[string][]string{}
+	for tie, own := range agreed.Prices {
+		for _, price := range own.Middle {
+			prices[tie] = append(prices[tie], fmt.Sprint(price))
+		}
+	}
+	return &agreement{agreed, prices}
 }
 
 func negotiate(in *json.Decoder, out *json.Encoder) error {
@@ -64,7 +84,8 @@ func negotiate(in *json.Decoder, out *json.Encoder) error {
 	for {
 		now := standing{Progress: run.Progress()}
 		now.Progress.History = run.TakeTrace()
-		now.Agreement, now.Failure = run.Outcome()
+		agreed, failure := run.Outcome()
+		now.Agreement, now.Failure = inJSON(agreed), failure
 		for _, open := range run.Calls() {
 			c := call{CallName: open.CallName}
 			if !listed[c.CallName] {

@@ -157,6 +157,9 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	if task.GetTransit() != nil {
 		multipliersSize = 0
 	}
+	if task.GetBound().GetTerms() != nil && len(answer.GetMultipliers()) > 0 {
+		multipliersSize = len(a.Ends) * periods
+	}
 	if task.GetPlan() != nil || task.GetKeep().GetTerms() != nil {
 		relaxedSize = size
 	}

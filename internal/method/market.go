@@ -62,6 +62,10 @@ type area struct {
 	// proven at BoundMultipliers, against which the residual is measured.
 	State            uint64
 	BoundMultipliers table.Table
+	// WithoutRents has its own multipliers as of the last stopping test, if Latest's include rents: see prices.go.
+	// Unpriced says that Latest's do, and that its own are not known.
+	WithoutRents table.Table
+	Unpriced     bool
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
 	// MarginalCosts are the multipliers of the last plan that it was asked to confirm: see refute.go.

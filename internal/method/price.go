@@ -104,6 +104,10 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	case task.GetCertify() != nil:
 		p.Certificate.learn(a, answer)
 	case task.GetBound() != nil:
+		if own := answer.GetMultipliers(); len(own) > 0 {
+			a.WithoutRents = m.readPoint(a, own, own).Multipliers
+		}
+		a.Unpriced = answer.GetNoPrices() && a.WithoutRents == nil
 		if a.Unproven = answer.GetUnproven(); a.StandIn { // It went on from its plan, so this is the plan's residual.
 			bounded := *a.Plan
 			bounded.Residual, bounded.BoundState, a.Plan = a.Residual, a.State, &bounded

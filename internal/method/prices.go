@@ -1,6 +1,7 @@
 package method
 
 import (
+	"math"
 	"slices"
 
 	"tieline/internal/method/coupling"
@@ -11,7 +12,8 @@ import (
 // a full tie should be full, so the stopping test passes long after the ends' own prices have moved away.
 
 // publishedPrices returns each tie's price, and the price at its second end less that at its first. Where pricing
-// has converged and the tie is free, that is the price of the bound. Otherwise it is halfway between the ends' own.
+// has converged and the tie is free, that is the price of the bound. Otherwise it is halfway between the ends' own,
+// and NaN if one of those is not known.
 func (e *equilibrium) publishedPrices() (middles, spreads table.Table) {
 	m := e.Market
 	multiplier := func(a *area, i, t int) float64 {
@@ -20,6 +22,12 @@ func (e *equilibrium) publishedPrices() (middles, spreads table.Table) {
 		}
 		if !e.Converged || m.isFree(a.Ends[i].Tie, t) {
 			return a.Curve.Multipliers[i][t]
+		}
+		if a.Unpriced {
+			return math.NaN()
+		}
+		if a.WithoutRents != nil {
+			return a.WithoutRents[i][t]
 		}
 		if a.Plan != nil && a.Plan.Multipliers != nil {
 			return a.Plan.Multipliers[i][t]

@@ -105,11 +105,16 @@ func askForBounds(b *branch, failedTests int, earlier *stoppingTest) *stoppingTe
 		test.Prices, test.Earlier = m.provingPrices(spread, func(*area) bool { return false }), newEquilibrium(m, earlier.Prices)
 	}
 	b.ask(func(a *area) *pb.Task {
-		if hasTangent(a) {
+		if a.WithoutRents, a.Unpriced = nil, false; hasTangent(a) {
 			return nil
 		}
 		a.BoundMultipliers = m.coupling.Rows(a.Index, test.Prices)
-		return &pb.Task{Kind: &pb.Task_Bound{Bound: &pb.BoundTask{Multipliers: a.BoundMultipliers.Flatten()}}}
+		task := &pb.BoundTask{Multipliers: a.BoundMultipliers.Flatten()}
+		// An engine that reports no prices needs two more calls, which a slow one is spared.
+		if m.hasFullTie(a) && !(a.IntegerOnly && (b.run.Budget.dearToCall(a.Index) || b.run.Budget.hurried())) {
+			task.Terms = a.terms()
+		}
+		return &pb.Task{Kind: &pb.Task_Bound{Bound: task}}
 	})
 	return test
 }

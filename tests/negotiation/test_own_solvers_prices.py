@@ -1,6 +1,7 @@
 """The price of a full tie between areas whose own solvers report no prices."""
 
 import json
+import math
 from pathlib import Path
 
 import pytest
@@ -12,11 +13,11 @@ pytestmark = pytest.mark.usefixtures("named_engines")
 
 
 def valleys(
-    folder: Path, ties: int, exporter: float, importer: float, lake_mwh: float = 0
+    folder: Path, ties: int, exporter: float, importer: float, lake_mwh: float = 0, **tie: object
 ) -> Study:
     """Each has a gas plant at the given price. Only the exporter may have a lake."""
     (folder / "areas").mkdir(parents=True)
-    links = {f"t{n}": {"from": "a", "to": "b", "limit_mw": 100} for n in range(ties)}
+    links = {f"t{n}": {"from": "a", "to": "b", "limit_mw": 100} | tie for n in range(ties)}
     grid = {"periods": 3, "areas": ["a", "b"], "ties": links}
     (folder / "grid.json").write_text(json.dumps(grid))
     for name, price, lake in [("a", exporter, lake_mwh), ("b", importer, 0)]:
@@ -46,12 +47,52 @@ def test_a_full_tie_that_is_kept_has_todays_price(
     assert run.prices["t0"] == pytest.approx([(exporter + importer) / 2], rel=0.1)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W5: a first run takes some rent for an own solver's price on a full tie",
+@pytest.mark.parametrize(
+    "tie",
+    [
+        {},
+        {"ramp_mw": 20, "flow_t0_mw": 0},
+        {"ramp_mw": 60, "flow_t0_mw": 0, "limit_mw": [100, 100, 0]},
+        {"limit_mw": 0},
+    ],
 )
-def test_a_full_tie_of_a_first_run_is_priced_halfway(negotiator: Path, tmp_path: Path) -> None:
-    run = play(valleys(tmp_path, 1, 400, 50, lake_mwh=9000), negotiator)
+def test_a_full_tie_of_a_first_run_is_priced_halfway(
+    tie: dict[str, object], negotiator: Path, tmp_path: Path
+) -> None:
+    run = play(valleys(tmp_path, 1, 400, 50, 9000, **tie), negotiator)
     assert run.prices
     assert run.prices["t0"] == pytest.approx([25] * 3, rel=0.1)
+
+
+def engines(folder: Path, exporter: float, importer: float, limit_mw: float) -> Study:
+    """Each takes bids, reports no prices, and has one unit at the given price."""
+    (folder / "areas").mkdir()
+    ties = {"t0": {"from": "a", "to": "b", "limit_mw": limit_mw}}
+    (folder / "grid.json").write_text(json.dumps({"periods": 3, "areas": ["a", "b"], "ties": ties}))
+    for name, price in [("a", exporter), ("b", importer)]:
+        unit = {"no_load": 0, "price": price, "min_mw": 0, "max_mw": 1000, "start": 0}
+        solver = {"solver": "tests.adapter.outsiders.loose_milp:LooseMilp", "typical_price": 50}
+        area = solver | {"gap": 0, "demand_mw": [500] * 3, "units": [unit]}
+        (folder / f"areas/{name}.json").write_text(json.dumps(area))
+    return load_study(folder)
+
+
+@pytest.mark.parametrize(
+    ("exporter", "importer", "limit_mw"),
+    [(10, 50, 100), (10, 500, 100), (1, 50, 100), (10, 500, 0)],
+)
+def test_a_full_tie_between_engines_without_prices_is_priced_halfway(
+    exporter: float, importer: float, limit_mw: float, negotiator: Path, tmp_path: Path
+) -> None:
+    run = play(engines(tmp_path, exporter, importer, limit_mw), negotiator)
+    assert run.prices
+    assert run.prices["t0"] == pytest.approx([(exporter + importer) / 2] * 3, rel=0.05)
+
+
+def test_a_full_tie_to_a_slow_engine_without_prices_has_no_price(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    setting = Setting(negotiator, floor=lambda *_: 40, improve_for_s=0)
+    run = rehearse(engines(tmp_path, 10, 500, 100), setting)
+    assert run.result and run.prices
+    assert run.prices["t0"] == pytest.approx([math.nan] * 3, nan_ok=True)

@@ -78,7 +78,7 @@ class Report:
 
     @property
     def income(self) -> float:
-        """Exports less imports, at the border prices. NaN if a restore has lost those."""
+        """Exports less imports, at the border prices. NaN if one of those is not known."""
         return sum((trade.income for trade in self.trades), 0.0)
 
     @property
@@ -107,4 +107,4 @@ class Report:
         mwh = sign * schedule.period_hours * np.array(schedule.flows_mw[name][self.from_period :])
         prices = schedule.prices_per_mwh.get(name, [np.nan] * schedule.periods)[self.from_period :]
         exported, imported = (float(np.maximum(way, 0).sum()) for way in (mwh, -mwh))
-        return Trade(name, neighbour, exported, imported, float(mwh @ prices))
+        return Trade(name, neighbour, exported, imported, float(mwh @ np.where(mwh, prices, 0)))

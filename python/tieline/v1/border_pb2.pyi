@@ -442,16 +442,24 @@ class BoundTask(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    TERMS_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def terms(self) -> Global___Terms:
+        """Given if a limit or a ramp holds one of the area's ties. An area whose multipliers have so far included
+        that tie's rent then answers with its own `multipliers` near these terms, without the rent.
+        """
+
     def __init__(
         self,
         *,
         multipliers: _abc.Iterable[_builtins.float] | None = ...,
+        terms: Global___Terms | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -939,6 +947,7 @@ class Answer(_message.Message):
     TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
     UNPROVEN_FIELD_NUMBER: _builtins.int
     NO_SOLVER_CALL_FIELD_NUMBER: _builtins.int
+    NO_PRICES_FIELD_NUMBER: _builtins.int
     THEVENIN_FIELD_NUMBER: _builtins.int
     OFFERED_MW_FIELD_NUMBER: _builtins.int
     RESIDUAL_CHANGE_FIELD_NUMBER: _builtins.int
@@ -963,6 +972,10 @@ class Answer(_message.Message):
     """
     no_solver_call: _builtins.bool
     """The answer took no optimisation, so it says nothing of the area's pace."""
+    no_prices: _builtins.bool
+    """For a BoundTask: the area's engine reports no prices. On a tie that a limit or a ramp holds, its
+    price is then unknown, unless this answer has `multipliers`.
+    """
     residual_change: _builtins.float
     """With a validated plan, from an area that makes offers: its optimality residual less that of the last such plan
     on the way to this state, rounded to two digits. Two similar plans often have the same rounded residual.
@@ -1009,13 +1022,14 @@ class Answer(_message.Message):
         typical_price: _builtins.float = ...,
         unproven: _builtins.bool = ...,
         no_solver_call: _builtins.bool = ...,
+        no_prices: _builtins.bool = ...,
         thevenin: _abc.Iterable[_builtins.float] | None = ...,
         offered_mw: _abc.Iterable[_builtins.float] | None = ...,
         residual_change: _builtins.float | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_prices", b"no_prices", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__residual_change: _TypeAlias = _typing.Literal["residual_change"]  # noqa: Y015
     _WhichOneofArgType__residual_change: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change"]  # noqa: Y015

@@ -38,7 +38,9 @@ class Price(_message.Message):
     tie: _builtins.str
     @_builtins.property
     def per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """NaN where it is not known: in a kept past that had no such tie, or that a restore rebuilt."""
+        """NaN where it is not known: in a kept past that had no such tie, or that a restore rebuilt, and on a
+        full tie to a slow engine that reports no prices.
+        """
 
     @_builtins.property
     def spread_per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:

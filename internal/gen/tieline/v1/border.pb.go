@@ -1244,8 +1244,11 @@ func (x *PriceTask) GetTerms() *Terms {
 // BoundTask has the area prove a lower bound on its cost + sum(multipliers * exports), and report the
 // optimality residual of its latest answer. Later residuals are measured against this bound.
 type BoundTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Multipliers   []float64              `protobuf:"fixed64,1,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Multipliers []float64              `protobuf:"fixed64,1,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	// Given if a limit or a ramp holds one of the area's ties. An area whose multipliers have so far included
+	// that tie's rent then answers with its own `multipliers` near these terms, without the rent.
+	Terms         *Terms `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1283,6 +1286,13 @@ func (*BoundTask) Descriptor() ([]byte, []int) {
 func (x *BoundTask) GetMultipliers() []float64 {
 	if x != nil {
 		return x.Multipliers
+	}
+	return nil
+}
+
+func (x *BoundTask) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
 	}
 	return nil
 }
@@ -2070,6 +2080,9 @@ type Answer struct {
 	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The answer took no optimisation, so it says nothing of the area's pace.
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
+	// For a BoundTask: the area's engine reports no prices. On a tie that a limit or a ramp holds, its
+	// price is then unknown, unless this answer has `multipliers`.
+	NoPrices bool `protobuf:"varint,24,opt,name=no_prices,json=noPrices,proto3" json:"no_prices,omitempty"`
 	// For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
 	// less the means of its rows and columns. It is empty if they are all one bus.
 	Thevenin []float64 `protobuf:"fixed64,30,rep,packed,name=thevenin,proto3" json:"thevenin,omitempty"`
@@ -2200,6 +2213,13 @@ func (x *Answer) GetUnproven() bool {
 func (x *Answer) GetNoSolverCall() bool {
 	if x != nil {
 		return x.NoSolverCall
+	}
+	return false
+}
+
+func (x *Answer) GetNoPrices() bool {
+	if x != nil {
+		return x.NoPrices
 	}
 	return false
 }
@@ -4078,9 +4098,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"4\n" +
 	"\tPriceTask\x12'\n" +
-	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"-\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"V\n" +
 	"\tBoundTask\x12 \n" +
-	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\"J\n" +
+	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\x12'\n" +
+	"\x05terms\x18\x02 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"J\n" +
 	"\vCertifyTask\x12\x1c\n" +
 	"\tdirection\x18\x01 \x03(\x01R\tdirection\x12\x1d\n" +
 	"\n" +
@@ -4143,7 +4164,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\x85\x06\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa2\x06\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -4160,7 +4181,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"plans_only\x18\x14 \x01(\bR\tplansOnly\x12#\n" +
 	"\rtypical_price\x18\x15 \x01(\x01R\ftypicalPrice\x12\x1a\n" +
 	"\bunproven\x18\x16 \x01(\bR\bunproven\x12$\n" +
-	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\x12\x1a\n" +
+	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\x12\x1b\n" +
+	"\tno_prices\x18\x18 \x01(\bR\bnoPrices\x12\x1a\n" +
 	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\x12\x1d\n" +
 	"\n" +
 	"offered_mw\x182 \x03(\x01R\tofferedMw\x12,\n" +
@@ -4431,59 +4453,60 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	25, // 14: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
 	17, // 15: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
 	11, // 16: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	11, // 17: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 18: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	18, // 19: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	11, // 20: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	11, // 21: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	11, // 22: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 23: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	29, // 24: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	30, // 25: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	40, // 26: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	43, // 27: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	46, // 28: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	9,  // 29: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	10, // 30: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	32, // 31: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	31, // 32: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	27, // 33: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	8,  // 34: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	33, // 35: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
-	36, // 36: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	26, // 37: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 38: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	44, // 39: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	35, // 40: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	4,  // 41: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 42: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	6,  // 43: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	41, // 44: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	47, // 45: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	27, // 46: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	8,  // 47: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	42, // 48: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	33, // 49: tieline.v1.Version.secret:type_name -> tieline.v1.Token
-	45, // 50: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	45, // 51: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	41, // 52: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	41, // 53: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	7,  // 54: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	33, // 55: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
-	27, // 56: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	34, // 57: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	34, // 58: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	37, // 59: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	39, // 60: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	28, // 61: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	28, // 62: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	38, // 63: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	40, // 64: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	61, // [61:65] is the sub-list for method output_type
-	57, // [57:61] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	11, // 17: tieline.v1.BoundTask.terms:type_name -> tieline.v1.Terms
+	11, // 18: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 19: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	18, // 20: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	11, // 21: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	11, // 22: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	11, // 23: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 24: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	29, // 25: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	30, // 26: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	40, // 27: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	43, // 28: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	46, // 29: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	9,  // 30: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	10, // 31: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	32, // 32: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	31, // 33: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	27, // 34: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	8,  // 35: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	33, // 36: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
+	36, // 37: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	26, // 38: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 39: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	44, // 40: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	35, // 41: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	4,  // 42: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 43: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	6,  // 44: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	41, // 45: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	47, // 46: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	27, // 47: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	8,  // 48: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	42, // 49: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	33, // 50: tieline.v1.Version.secret:type_name -> tieline.v1.Token
+	45, // 51: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	45, // 52: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	41, // 53: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	41, // 54: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	7,  // 55: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	33, // 56: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
+	27, // 57: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	34, // 58: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	34, // 59: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	37, // 60: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	39, // 61: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	28, // 62: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	28, // 63: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	38, // 64: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	40, // 65: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	62, // [62:66] is the sub-list for method output_type
+	58, // [58:62] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }

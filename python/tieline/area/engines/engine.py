@@ -62,7 +62,7 @@ class Engine(Protocol):
         ...
 
     def own_multipliers(self, terms: Terms, relaxed: Optimum) -> Floats:
-        """Those of an optimum with nothing fixed, without the rent of any tie at its limit."""
+        """Those of an optimum with nothing fixed, without the rent of any tie that is held."""
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         """Solve with this unit commitment, or one that differs only where its multipliers are

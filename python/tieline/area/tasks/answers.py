@@ -1,6 +1,7 @@
 """The answer to each of the coordinator's tasks, for any engine. border.proto defines the tasks."""
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from decimal import ROUND_CEILING, Context
 
@@ -16,6 +17,7 @@ from tieline.area.tasks.state import NO_PLAN, State
 from tieline.area.tasks.transit import with_transit
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
+from tieline.common.engine_error import EngineError
 from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Terms
 from tieline.v1.border_pb2 import Answer, FixTask, KeepTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
@@ -81,7 +83,13 @@ class Tasks:
         multipliers = self._terms.table(task.bound.multipliers)
         bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
         state = self._with_bound(task, multipliers, state, bounds.integral)
-        return solved(state, Answer(residual=round_up(state.value() - bounds.relaxed)))
+        answer = Answer(residual=round_up(state.value() - bounds.relaxed))
+        if self._inputs.own and task.bound.HasField("terms"):
+            terms = self._terms.quadratic(task, task.bound.terms)
+            with suppress(EngineError):  # The run can do without these prices.
+                relaxed = self._engine.solve(terms, _nothing_fixed(state))
+                answer.multipliers[:] = _flat(self._engine.own_multipliers(terms, relaxed))
+        return solved(state, answer)
 
     def _with_bound(
         self, task: Task, multipliers: Floats, state: State, found: float | None = None

@@ -1,5 +1,6 @@
 """The answers of an integer-only area, whose engine takes bids and returns whole plans."""
 
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -8,6 +9,7 @@ from tieline.area.engines.bidding import Bidding, limits_mw, without_ramps
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.planner import Bids, Planner, WholePlan
+from tieline.area.engines.probing import probed_prices
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import kept, round_up, solved
@@ -27,6 +29,7 @@ class PlanState(State):
     """It has no decisions, since every call decides them all afresh."""
 
     proves: bool = False  # the engine's latest plan came with a bound
+    lacks_prices: bool = False  # it came without prices
 
 
 class PlansOnlyTasks:
@@ -85,6 +88,7 @@ class PlansOnlyTasks:
         answer = Answer(exports_mw=found.exports_mw.flat, multipliers=(-prices).flat)
         verdict = validate(self._inputs, found.plan)
         state = replace(state, exports_mw=found.exports_mw, proves=found.bound is not None)
+        state = replace(state, lacks_prices=found.prices is None)
         if verdict.cost is not None:
             state = replace(state, cost=verdict.cost)
         reply = solved(state, answer)
@@ -108,8 +112,21 @@ class PlansOnlyTasks:
         bound = self._lowest(task, state.bound_multipliers, state) if state.proves else None
         state = replace(state, bound=state.value() if bound is None else bound)
         residual, unproven = round_up(state.residual()), bound is None
-        return solved(
-            state, Answer(residual=residual, unproven=unproven, no_solver_call=not state.proves)
+        answer = Answer(residual=residual, unproven=unproven, no_solver_call=not state.proves)
+        answer.no_prices = bool(state.lacks_prices)
+        if state.lacks_prices and task.bound.HasField("terms"):
+            answer.no_solver_call = False
+            with suppress(EngineError, NoSolutionError):  # The run can do without these prices.
+                answer.multipliers[:] = (-self._probed_prices(task, state)).flat
+        return solved(state, answer)
+
+    def _probed_prices(self, task: Task, state: PlanState) -> Floats:
+        return probed_prices(
+            lambda bids: self._planner.plan(bids, task.search_seconds or np.inf),
+            state.exports_mw,
+            limits_mw(self._planner.ties, self._reader.shape[1]),
+            -self._reader.table(task.bound.terms.multipliers),
+            task.typical_price,
         )
 
     def _certify(self, task: Task, state: PlanState) -> FinishJobRequest:

@@ -49,8 +49,9 @@ class State:
     @classmethod
     @overhead
     def from_bytes(cls, data: bytes) -> Self:
-        buffer = io.BytesIO(zlib.decompress(data))
-        return cls(*(np.load(buffer)[()] for _ in fields(cls)))
+        """A field that an earlier release did not write has its default."""
+        buffer = io.BytesIO(raw := zlib.decompress(data))
+        return cls(*(np.load(buffer)[()] for _ in fields(cls) if buffer.tell() < len(raw)))
 
     @overhead
     def to_bytes(self) -> bytes:

@@ -1,7 +1,7 @@
-"""The price of an area with its own solver, on a tie that is at its limit.
+"""The price of an area with its own solver, on a tie that a limit or a ramp holds.
 
 Elsewhere the slope of the terms shows it. At a limit the area would trade the same at any better
-price, so the slope only repeats the coordinator's own. Two more requests therefore offer the last
+price, so the slope only repeats the coordinator's own. A few more requests therefore offer the last
 fraction of a MW in steps with a rising rent, and the area stops at the rent that it can afford.
 """
 
@@ -9,45 +9,77 @@ import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW
 from tieline.area.engines.own.model import NoSolutionError, OwnModel
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.common.engine_error import EngineError
+from tieline.common.solver_interface import Charge
+from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import Terms
 
 _WIDTH_MW = 0.5
-_LEAST_RENT, _MOST_RENT = 0.01, 1000  # in usual prices
+# A rent is sought by its level: it is sinh(level) hundredths of the usual price.
+_RENT_UNIT, _LEAST_LEVEL, _MOST_LEVEL, _FINE_ENOUGH = 0.01, 0.1, 12.0, 0.025
 
 
 def rents_at_limits(model: OwnModel, terms: Terms, exports_mw: Floats) -> Floats:
     """What to add to the terms' slope at these relaxed exports to get the area's multipliers."""
-    signs = np.zeros_like(exports_mw)
-    for row, tie in enumerate(model.ties):
-        has_room = tie.maximum_mw - tie.minimum_mw > _WIDTH_MW
-        signs[row, has_room & (exports_mw[row] > tie.maximum_mw - NOISE_MW)] = 1
-        signs[row, has_room & (exports_mw[row] < tie.minimum_mw + NOISE_MW)] = -1
+    signs, least = np.zeros_like(exports_mw), np.full_like(exports_mw, _LEAST_LEVEL)
+    for row, (tie, mw) in enumerate(zip(model.ties, exports_mw, strict=False)):
+        high, low = mw > tie.maximum_mw - NOISE_MW, mw < tie.minimum_mw + NOISE_MW
+        either_way = _held_by_ramp(tie, mw) | (high & low)
+        signs[row] = np.where(low & ~high, -1, high | either_way)
+        least[row, either_way] = -_MOST_LEVEL
+    most = np.full_like(exports_mw, _MOST_LEVEL)
     slopes = terms.multipliers + terms.tie_weights * (exports_mw - terms.targets_mw)
-    usual = model.solver.typical_price + np.abs(slopes)
-    least, most = _LEAST_RENT * usual, _MOST_RENT * usual
-    starts_mw, curves = exports_mw - signs * _WIDTH_MW, model.curves(terms)
-    for first in (True, False):  # The second narrows the range that the first has found.
-        if not signs.any():
-            break
-        rents = {}
+    unit = _RENT_UNIT * (model.solver.typical_price + np.abs(slopes))
+    starts_mw, plain = exports_mw - signs * _WIDTH_MW, _loosened(model.curves(terms), terms)
+    first = True
+    while (most - least)[signs != 0].max(initial=0) > _FINE_ENOUGH:
+        curves, levels = [*plain], {}
         for row, period in np.argwhere(signs).tolist():
             at, place = (row, period), row * model.periods + period
             # A solver may keep its model, so the number of steps must stay as it is.
-            rents[at] = np.geomspace(least[at], most[at], len(curves[place].blocks))
-            low_mw, high_mw = sorted([0.0, float(signs[at]) * _WIDTH_MW / len(rents[at])])
-            prices = slopes[at] + signs[at] * rents[at]
+            count = len(plain[place].blocks)
+            levels[at] = np.linspace(least[at], most[at], count if first else count + 2)
+            offered = levels[at] if first else levels[at][1:-1]
+            low_mw, high_mw = sorted([0.0, float(signs[at]) * _WIDTH_MW / count])
+            prices = slopes[at] + signs[at] * unit[at] * np.sinh(offered)
             steps = [(low_mw, high_mw, price) for price in prices.tolist()]
-            curves[place] = curves[place]._replace(target_mw=float(starts_mw[at]), blocks=steps)
+            curves[place] = plain[place]._replace(target_mw=float(starts_mw[at]), blocks=steps)
         try:
             answer = model.solve(terms, model.nothing_fixed(), curves=curves)
         except (EngineError, NoSolutionError):  # The run can do without these prices.
             return np.zeros_like(exports_mw)
-        for at, offered in rents.items():
-            taken = round(abs(answer.exports_mw[at] - starts_mw[at]) / _WIDTH_MW * len(offered))
-            if 0 < taken < len(offered):
-                least[at], most[at] = offered[taken - 1], offered[taken]
-            elif first:  # It has no rent, or cannot trade less at any price.
+        for at, ladder in levels.items():
+            count = len(ladder) if first else len(ladder) - 2
+            share = min(abs(answer.exports_mw[at] - starts_mw[at]) / _WIDTH_MW, 1)
+            above = round(share * count) + (not first)
+            if 0 < above < len(ladder):
+                least[at], most[at] = ladder[above - 1], ladder[above]
+            else:  # It has no rent, or cannot trade less at any price.
                 signs[at] = 0
-    return np.asarray(signs * np.sqrt(least * most))
+        first = False
+    return np.asarray(signs * unit * np.sinh((least + most) / 2))
+
+
+def _held_by_ramp(tie: TieEnd, mw: Floats) -> Bools:
+    """The periods into which, or out of which, the flow changes as fast as it may."""
+    if tie.ramp_mw is None:
+        return np.zeros(len(mw), bool)
+    into = np.abs(np.diff(mw, prepend=tie.initial_mw or 0)) > tie.ramp_mw - NOISE_MW
+    into[0] &= tie.initial_mw is not None
+    return np.asarray(into | np.append(into[1:], False))
+
+
+def _loosened(curves: list[Charge], terms: Terms) -> list[Charge]:
+    """Keep the ramps and the range of the net export from binding, or they would take the rent."""
+    loose = curves[: terms.targets_mw.size]
+    room_mw = 2 * _WIDTH_MW * len(terms.targets_mw)
+    for curve in curves[len(loose) :]:
+        blocks = [*curve.blocks]
+        # The outermost step that has a width grows, on either side. A ramp has one for both.
+        up = max((n for n, block in enumerate(blocks) if block[1] > 0), default=0)
+        down = max((n for n, block in enumerate(blocks) if block[0] < 0), default=len(blocks) // 2)
+        blocks[up] = (blocks[up][0], blocks[up][1] + room_mw, blocks[up][2])
+        blocks[down] = (blocks[down][0] - room_mw, *blocks[down][1:])
+        loose.append(curve._replace(blocks=blocks))
+    return loose

@@ -1,0 +1,42 @@
+"""The prices of an engine that takes bids and reports none.
+
+On a tie that is held, the steps that it took bound its price on one side only. Two more calls
+therefore offer a little power around its last plan, in steps that span every likely price.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from tieline.area.engines.planner import Bids, WholePlan
+from tieline.common.arrays import Floats
+
+_WIDTH_MW, _STEPS = 2.0, 20
+# A step's price differs from the guess by sinh(level) twentieths of the usual price.
+_UNIT, _MOST_LEVEL = 0.05, 8.0
+
+
+def probed_prices(
+    plan: Callable[[Bids], WholePlan],
+    exports_mw: Floats,
+    limits_mw: Floats,
+    guess: Floats,
+    typical_price: float,
+) -> Floats:
+    """[tie, period]. The guess stands where the second call does not bear out the first."""
+    least_mw, most_mw = limits_mw
+    low_mw = exports_mw - _WIDTH_MW / 2
+    inside_mw = low_mw.clip(least_mw, most_mw - _WIDTH_MW)
+    low_mw = np.where(most_mw - least_mw < _WIDTH_MW, low_mw, inside_mw)
+    edges_mw = np.linspace(low_mw, low_mw + _WIDTH_MW, _STEPS + 1, axis=-1)
+    base_mw = exports_mw.clip(low_mw, low_mw + _WIDTH_MW)
+    unit = _UNIT * (typical_price + np.abs(guess))
+    level, reach, borne_out = np.zeros_like(guess), _MOST_LEVEL, np.ones(guess.shape, bool)
+    for _ in range(2):
+        levels = level[..., None] + np.linspace(reach, -reach, _STEPS)
+        found = plan(Bids(edges_mw, guess[..., None] + unit[..., None] * np.sinh(levels), base_mw))
+        taken = np.round((found.exports_mw - low_mw) / _WIDTH_MW * _STEPS)
+        borne_out &= (taken > 0) & (taken < _STEPS)
+        apart = 2 * reach / (_STEPS - 1)
+        level, reach = level + reach - apart * (taken - 0.5), 0.6 * apart
+    return np.where(borne_out, guess + unit * np.sinh(level), guess)
