@@ -36,7 +36,7 @@ not in any multiplier that crosses the border.
 - `Brief.starting_flows`, `Brief.rolled`, `Brief.rolled_from_version` and `PlanKey.back_to_version` cross the border. They say only what the area has been told before. `Basis.carried` is stored. The plan's format is unchanged.
 - An area whose past differs from the schedule by more than 0.001 MW builds a second model, and proves each bound twice.
 - After an upgrade or a restore, the leader reads back through the versions of the present horizon, until a new one is committed.
-  If some are archived, the archive is out of reach, and protocol 3 recorded no flows, a run from period 0 that does not roll is refused. Other runs go on.
+  Before it archives one of them, it stores what it has found with the next version and with the latest.
 - After a roll, a worker also gets and reads its area's plan from before the roll. From that it corrects a unit's state that an earlier
   build has bent. If that plan has been archived, or lost in a restore, the record stays as it is.
 - The rule holds fully once the coordinator, the gateways and the workers are upgraded.
@@ -50,4 +50,10 @@ Egret rejected the chains' two start-up categories in most chains, so two of the
 - Case n remained for own solvers. After a roll and a version without a PyPSA generator, its output before the horizon was lost, and the next plan ramped from 0 MW and not from 100.
   `series_before` now keeps every series: `test_a_version_that_lacks_a_unit_does_not_change_what_it_did_before_the_roll`.
 - After a restore or an upgrade, an archive that was out of reach stopped every run. Now only a run that needs the archived flows is refused, and the record is completed
-  when the archive is back: `TestOnlyARunThatNeedsTheFlowsBeforeItsHorizonMissesTheArchive`. An archive that hangs instead of failing was not tried.
+  when the archive is back: see below. An archive that hangs instead of failing was not tried.
+
+**Runs go on without the archive.** That refusal still broke the promise that no run waits for the archive. The record is now completed in the
+transaction that archives a version, so the store keeps it. Only a store whose whole horizon an earlier release had archived without that record
+can lack it. While that archive cannot be read, the ends keep their ramps from their own records, as under protocol 3, and the method assumes no
+starting flow. `TestARunFromPeriod0DoesNotNeedTheArchive` replaces the test that expected the refusal. One refusal is kept for such a store, since
+a guess could drop a tie needlessly: a run from period 0 that does not roll, with an outage of a tie that has a ramp limit.

@@ -162,6 +162,15 @@ func withOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 	return grid
 }
 
+// mayTrip reports whether it takes a tie's starting flow to say what an outage does to its ramp.
+func mayTrip(grid *pb.Grid) bool {
+	h := publish.HorizonOf(grid, grid.Start)
+	return slices.ContainsFunc(grid.Outages, func(outage *pb.TieOutage) bool {
+		first, end := periodsOf(outage, h)
+		return first < end && slices.ContainsFunc(grid.Ties, func(tie *pb.Tie) bool { return tie.Name == outage.Tie && len(tie.RampMw) > 0 })
+	})
+}
+
 // periodsOf returns the first period of a horizon that an outage touches, and the one after the last.
 func periodsOf(o *pb.TieOutage, h publish.Horizon) (first, end int) {
 	first, end = int(o.FromPeriod), cmp.Or(int(o.UntilPeriod), h.Periods)

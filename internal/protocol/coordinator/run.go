@@ -184,7 +184,8 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 // negotiate starts a negotiation from the latest version, in place of any earlier one.
 func (l *Leader) negotiate(r *run, warmStart []byte) {
 	from, past := int(r.Request.FromPeriod), l.pastOf(r)
-	if past.LacksFlowsBefore(r.horizon(), from) {
+	unknownStart := past.LacksFlowsBefore(r.horizon(), from)
+	if unknownStart && mayTrip(r.submittedGrid) {
 		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, publish.ErrCarriedArchived.Error()+": keep a period, or roll the horizon")
 		return
 	}
@@ -214,6 +215,9 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	r.past, r.startingFlows = past, past.StartingFlows(grid.Ties, r.horizon(), from)
 	clear(r.orders)
 	flows := past.FlowsIn(r.horizon())
+	if unknownStart {
+		grid = withoutStartingFlows(grid)
+	}
 	r.negotiation = l.Method.New(method.Problem{
 		Grid: r.withHeldFlows(grid, flows), Held: r.held, FromPeriod: from, Base: flows, WarmStart: warmStart, Settings: l.settingsFor(r),
 	})

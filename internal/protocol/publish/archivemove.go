@@ -66,7 +66,7 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack) (b
 	}
 	change := store.Change{
 		If:  []store.Condition{store.CounterAt(archivedKey, gone.versions)},
-		Put: []store.Entry{store.Counter(archivedKey, number)},
+		Put: append(a.keptCarried(ctx, number, latest), store.Counter(archivedKey, number)),
 	}
 	var keys []string
 	for _, entry := range entries {

@@ -54,7 +54,7 @@ func (b Base) LacksFlowsBefore(h Horizon, from int) bool {
 	return b.LacksCarried() && leadsIn && shift+from == 0
 }
 
-// ErrCarriedArchived comes with a version that is complete but for that record. Most runs can do without it.
+// ErrCarriedArchived comes with a version that is complete but for that record. Nearly every run can do without it.
 var ErrCarriedArchived = errors.New("the flows before the horizon are only in the archive, which cannot be read")
 
 // RollsInto reports whether a version covered the period before a horizon that continues this one.
@@ -122,6 +122,26 @@ func (l Ledger) withCarried(ctx context.Context, base Base) (Base, error) {
 	base.Basis = proto.CloneOf(base.Basis)
 	base.Basis.Carried = carried
 	return base, nil
+}
+
+// keptCarried returns the records that the coordinator completes before a version leaves its store, since they may be
+// found only through that version. Every later version leads back to the next one, unless a run went back further.
+func (a Archive) keptCarried(ctx context.Context, leaving, latest uint64) (entries []store.Entry) {
+	if a.Area != "" {
+		return nil
+	}
+	ledger := Ledger{Store: a}
+	for _, number := range slices.Compact([]uint64{leaving + 1, latest}) {
+		base, err := ledger.Base(ctx, number)
+		if err != nil || !base.LacksCarried() {
+			continue
+		}
+		// An older file that is damaged must not stop the archiving.
+		if base.Basis.Carried, err = ledger.findCarried(ctx, base); err == nil {
+			entries = append(entries, store.Record(basisKey(number), base.Basis))
+		}
+	}
+	return entries
 }
 
 func (l Ledger) findCarried(ctx context.Context, base Base) (*records.Carried, error) {

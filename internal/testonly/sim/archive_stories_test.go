@@ -3,13 +3,13 @@ package sim
 import (
 	"errors"
 	"maps"
-	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
 )
@@ -108,39 +108,52 @@ func TestAnAreaJoinsAlthoughAnArchivedVersionCannotBeRead(t *testing.T) {
 }
 
 // A rebuilt version does not record the flows before its horizon, and the versions that have them may be archived.
-func TestOnlyARunThatNeedsTheFlowsBeforeItsHorizonMissesTheArchive(t *testing.T) {
-	s := newStory(t, 1)
-	s.coordinator.shelf = shelf{}
-	s.elect(s.coordinator, 0)
-	restore := s.backUp(s.coordinator)
-	rolled := func(from uint32) *submission {
-		request := startingAt(dawn.Add(time.Hour))
-		request.FromPeriod = from
-		return s.submit(request)
-	}
-	s.wantCommitted(s.submit(startingAt(dawn)), 1)
-	s.wantCommitted(rolled(0), 2)
-	s.wantCommitted(rolled(0), 3)
-	s.wantLatest(3, s.groups()...)
-	restore()
-	s.runFor(restoreTakes + 10*time.Second)
-	for moved := true; moved; {
-		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
-	}
-	unmounted := maps.Clone(s.coordinator.shelf)
-	clear(s.coordinator.shelf)
-	s.kill(s.coordinator.leader())
+func TestARunFromPeriod0DoesNotNeedTheArchive(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		s := newStory(t, 1)
+		s.coordinator.shelf = shelf{}
+		s.elect(s.coordinator, 0)
+		restore := s.backUp(s.coordinator)
+		rolled := func(from uint32) *submission {
+			request := startingAt(dawn.Add(time.Hour))
+			request.FromPeriod = from
+			return s.submit(request)
+		}
+		latest := func() (base publish.Base) {
+			s.must(func() (err error) { base, err = s.ledger().LatestBase(ctx); return err })
+			return base
+		}
+		s.wantCommitted(s.submit(startingAt(dawn)), 1)
+		s.wantCommitted(rolled(0), 2)
+		s.wantCommitted(rolled(0), 3)
+		s.wantLatest(3, s.groups()...)
+		restore()
+		s.runFor(restoreTakes + 10*time.Second)
+		rebuilt := latest().Basis
+		for moved := true; moved; {
+			s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+		}
+		if upgraded { // An earlier release kept nothing back when it archived.
+			s.must(func() error {
+				_, err := s.ledger().Store.Write(ctx, store.Change{Put: []store.Entry{store.Record("basis/000000000003", rebuilt)}})
+				return err
+			})
+		}
+		unmounted := maps.Clone(s.coordinator.shelf)
+		clear(s.coordinator.shelf)
+		s.kill(s.coordinator.leader())
 
-	s.wantCommitted(rolled(1), 4)
-	if run := s.await(rolled(0)); run.Refusal != pb.Run_REFUSAL_COORDINATOR_FAILED || !strings.Contains(run.Reason, "archive") {
-		t.Errorf("a run that lacks its starting flows ended as %v", run)
-	}
-	maps.Copy(s.coordinator.shelf, unmounted)
-	s.wantCommitted(rolled(0), 5)
-	var latest publish.Base
-	s.must(func() (err error) { latest, err = s.ledger().LatestBase(ctx); return err })
-	if carried := latest.Basis.GetCarried(); carried.GetVersion() != 1 {
-		t.Errorf("version 5 started from %v", carried)
+		s.wantCommitted(rolled(1), 4)
+		s.wantCommitted(rolled(0), 5)
+		if carried := latest().Basis.GetCarried(); upgraded != (carried == nil) || !upgraded && carried.Version != 1 {
+			t.Errorf("without the archive, version 5 started from %v", carried)
+		}
+		maps.Copy(s.coordinator.shelf, unmounted)
+		s.runFor(10 * time.Second)
+		s.wantCommitted(rolled(0), 6)
+		if carried := latest().Basis.GetCarried(); carried.GetVersion() != 1 {
+			t.Errorf("version 6 started from %v", carried)
+		}
 	}
 }
 
