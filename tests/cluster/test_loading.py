@@ -74,6 +74,39 @@ def test_a_refused_command_has_changed_nothing(rig: Rig, tmp_path: Path) -> None
     assert logs(rig) == before
 
 
+def test_a_revision_needs_only_the_accepted_ties_that_the_grid_has(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    shutil.rmtree(rig.study)
+    shutil.rmtree(study_of(rig.study, PERIODS) / "scenarios")
+    grid, own = json.loads((rig.study / "grid.json").read_bytes()), rig.folder / "credentials"
+    kept, removed = grid["ties"]
+    with rig.running():
+        write_json(tmp_path / "public/grid.json", grid | {"ties": {kept: grid["ties"][kept]}})
+        dispatcher = own / "coordination"
+        assert tieline("load", tmp_path / "public", "--dir", dispatcher).status == 0
+        for tie, status in [(kept, 2), (removed, 0)]:
+            write_json(patch := tmp_path / "patch.json", {"network": {"tie_bus": {tie: None}}})
+            revised = tieline("revise", patch, "--patch", "--dir", own / "areas" / NORTH)
+            assert (revised.status, tie in revised.stderr) == (status, True)
+        rig.run().json()
+
+
+def test_a_revision_can_withdraw_the_consent_to_market_flows(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    shutil.rmtree(rig.study / "scenarios")
+    grid = json.loads((rig.study / "grid.json").read_bytes())
+    ties = {name: tie | {"kind": "ac", "reactance": 0.1} for name, tie in grid["ties"].items()}
+    write_json(rig.study / "grid.json", grid | {"ties": ties})
+    write_json(forgetful := tmp_path / "file.json", json.loads((rig.study / AREA).read_bytes()))
+    for path in rig.study.glob("areas/*.json"):
+        write_json(path, json.loads(path.read_bytes()) | {"share_market_flows": True})
+    with rig.running():
+        rig("revise", forgetful, "--area", NORTH).assert_bad_input("share_market_flows")
+        write_json(patch := tmp_path / "patch.json", {"share_market_flows": False})
+        revised = rig("revise", patch, "--patch", "--area", NORTH)
+        assert (revised.status, "declined" in revised.stderr) == (0, True)
+
+
 def test_a_load_that_fails_midway_says_so_and_the_next_repairs_it(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:

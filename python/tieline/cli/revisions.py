@@ -30,9 +30,10 @@ def revise(
     area = access.own_area(area)
     with Gateway(access.endpoint(area)) as gateway:
         if scenario:
-            revision = revising.load_patch(gateway, scenario, file)
+            revision = revising.load_patch(gateway, scenario, file, access.coordinator)
         else:
-            revision = (revising.patch_file if patch else revising.replace_file)(gateway, file)
+            load = revising.patch_file if patch else revising.replace_file
+            revision = load(gateway, file, access.coordinator)
     report = {"area": area, "revision": revision, "scenario": scenario or None}
     loaded = f"scenario {scenario} on revision" if scenario else "revision"
     print(json.dumps(report) if as_json else f"{area} now has {loaded} {revision}.")

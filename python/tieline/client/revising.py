@@ -5,11 +5,15 @@ file is still the one that it was made from. Runs under way keep the revision th
 """
 
 import json
+import logging
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 from tieline.client import unit_outages
-from tieline.client.errors import BadRequestError
+from tieline.client.coordinator import Coordinator
+from tieline.client.endpoint import Endpoint
+from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.common.engine_error import EngineError
 from tieline.study.area_file import parse_area_sources
@@ -18,27 +22,34 @@ from tieline.study.errors import InputError
 from tieline.v1.border_pb2 import Brief, Tie
 from tieline.v1.gateway_pb2 import GetAreaResponse
 
+log = logging.getLogger(__name__)
 
-def replace_file(gateway: Gateway, file: Source) -> int:
+_GLANCE_PATIENCE_S = 5.0
+_CONSENT = "share_market_flows"
+
+
+def replace_file(gateway: Gateway, file: Source, coordinator: Endpoint | None = None) -> int:
     """Loads a whole file, and returns its revision. The outages in force stay."""
-    _check(_accepted(gateway), file)
+    _check_revision(gateway, coordinator, file)
     return load_keeping_outages(gateway, file.content)
 
 
-def patch_file(gateway: Gateway, patch: Source) -> int:
+def patch_file(gateway: Gateway, patch: Source, coordinator: Endpoint | None = None) -> int:
     """Applies a JSON Merge Patch to the file for good, and returns the new revision."""
     held, file = _held(gateway)
-    _check(_accepted(gateway), file, patch)
+    _check_revision(gateway, coordinator, file, patch)
     old = file.decode()
     patched = merge_patch(old, patch.decode())
     unit_outages.warn_of_dropped(old, patched)
     return _load(gateway, json.dumps(patched).encode(), held)
 
 
-def load_patch(gateway: Gateway, scenario: str, patch: Source) -> int:
+def load_patch(
+    gateway: Gateway, scenario: str, patch: Source, coordinator: Endpoint | None = None
+) -> int:
     """Loads the area's part of a scenario, and returns the revision that it was checked against."""
     held, file = _held(gateway)
-    _check(_accepted(gateway, scenario), file, patch)
+    _check_revision(gateway, coordinator, file, patch, scenario)
     gateway.load_area(patch.content, scenario, mark=held.mark, revised=True)
     return held.revision
 
@@ -107,6 +118,39 @@ def _accepted(gateway: Gateway, scenario: str = "") -> Brief | None:
         for tie in last.ties
     ]
     return Brief(periods=last.periods, period_ms=last.period_ms, ties=ties)
+
+
+def _check_revision(
+    gateway: Gateway,
+    coordinator: Endpoint | None,
+    file: Source,
+    patch: Source | None = None,
+    scenario: str = "",
+) -> None:
+    """An area accepts a tie before the grid has it, and may do so long after the grid has lost it.
+    Neither must hold up its forecasts. Nor must a tie keep it from withdrawing a consent."""
+    brief = _accepted(gateway, scenario)
+    try:
+        return _check(brief, file, patch)
+    except InputError as error:
+        if brief is None:
+            raise
+        misfit = error
+    usual, in_grid = _accepted(gateway) or brief, None
+    if coordinator:
+        with suppress(UnavailableError), Coordinator(coordinator, _GLANCE_PATIENCE_S) as client:
+            listed = client.tie_outages()
+            in_grid = listed.ties if listed.period_minutes else None
+    idle = [tie.name for tie in usual.ties if in_grid is not None and tie.name not in in_grid]
+    needed = Brief(periods=brief.periods, period_ms=brief.period_ms)
+    needed.ties.extend(tie for tie in brief.ties if tie.name not in idle)
+    if merge_patch(file.decode(), patch.decode() if patch else {}).get(_CONSENT) is False:
+        for tie in needed.ties:
+            tie.ClearField("reactance")
+    if needed == brief:
+        raise misfit
+    _check(needed, file, patch)
+    log.warning("runs with all the ties that you have accepted will be declined: %s", misfit)
 
 
 def _check(brief: Brief | None, file: Source, patch: Source | None = None) -> None:
