@@ -26,3 +26,5 @@ A restore of the coordinator forgets the mark until the next slot.
 
 **A third reader** read the alignment with the day, and added a test of it for own solvers, which passed. The changed test of the present period is as strict for every timetable with intraday slots.
 For a lone gate just after midnight it now relies on the coordinator's holding the run until midnight, which `TestADayAheadRunAcrossMidnightKeepsItsHorizonAndWaitsForIt` checks.
+
+**A fourth reader** compared the rules with the bug, by reading only. Each of the three that are new follows from the demand that the latest version has the present period, and none was changed.

@@ -18,3 +18,5 @@ Relaxed solutions alone do not contradict the claim that there is no integer one
 **A third reader** had a solver in a real cluster give up once, on its first integer request of a run, and the run was refused because the area had "no schedule at any flows". A `None` that nothing contradicts
 is now believed only when the same request gives it twice, for engines that take bids too. `test_giving_up_once_before_any_such_solution_proves_nothing_either` failed first in all three cases.
 An area that really has no plan now takes one more call to say so.
+
+**A fourth reader** rehearsed a solver that gives up on its first request, on its second, and so on to the 39th, and an engine up to its 13th. No run was refused.

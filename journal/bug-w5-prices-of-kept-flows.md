@@ -34,6 +34,10 @@ Engines that take bids and give no prices had the same fault: 205 for 255. The p
 `test_a_full_tie_of_a_first_run_is_priced_halfway` failed before in all four cases. See also `test_a_full_tie_between_engines_without_prices_is_priced_halfway`
 and `test_a_full_tie_to_a_slow_engine_without_prices_has_no_price`.
 
+A solver that gave up on one of these requests, in a first run or in a kept one, left the price with its rent: 33.5 for 30. It is now asked again, and after a second
+failure the price is unknown (`test_a_solver_that_fails_to_show_its_rent_leaves_no_false_price`). We rehearsed 144 first and intraday runs of two areas, with a full,
+a ramping or a closed tie, and a built-in, relaxable or bidding solver at either end, quick or slow. Every price was within 6%, but for the unknown ones of a slow engine without prices.
+
 **Their cost.** Where a tie is held, each stopping test takes three to six more relaxed solves of an own solver, or two more calls of a quick engine without prices.
 The income of an area whose price is unknown is unknown too. `BoundTask.terms` and `Answer.no_prices` cross the border. All this holds once the coordinator,
 the gateway and its workers are upgraded.

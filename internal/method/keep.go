@@ -146,7 +146,12 @@ func (k *keeping) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if terms != nil {
 		m.record(a, &pb.Answer{ExportsMw: answer.GetRelaxedExportsMw(), Multipliers: answer.GetMultipliers()})
 		a.Curve = m.asked(a, terms).toward(a.Latest, m.settings.Price.Step)
-		b.run.Equilibrium.noteQuote(a, a.Latest.Multipliers)
+		b.run.Equilibrium.noteQuote(a, a.Latest.Multipliers.Map(func(i, t int) float64 {
+			if answer.GetNoPrices() && !b.run.Equilibrium.Market.isFree(a.Ends[i].Tie, t) {
+				return math.NaN()
+			}
+			return a.Latest.Multipliers[i][t]
+		}))
 	}
 }
 

@@ -209,3 +209,17 @@ class HangsWhileReading(Valley):
     def __init__(self, area: Area) -> None:
         threading.Event().wait(PATIENCE_S)
         super().__init__(area)
+
+
+class FailsAtRents(Valley):
+    """Gives up on as many requests that measure a rent as its file says."""
+
+    def __init__(self, area: Area) -> None:
+        super().__init__(area)
+        self.failures = area.file["failures"]
+
+    def solve(self, request: Request) -> Solution | None:
+        if self.failures and len({block[:2] for block in request.charges[0].blocks}) == 1:
+            self.failures -= 1
+            return None
+        return super().solve(request)

@@ -8,6 +8,7 @@ import pytest
 from tieline.study import Study, load_study
 
 from bench.rehearsal import Rehearsal, Setting, rehearse
+from tests.adapter.example import patch_file
 
 pytestmark = pytest.mark.usefixtures("named_engines")
 
@@ -62,6 +63,20 @@ def test_a_full_tie_of_a_first_run_is_priced_halfway(
     run = play(valleys(tmp_path, 1, 400, 50, 9000, **tie), negotiator)
     assert run.prices
     assert run.prices["t0"] == pytest.approx([25] * 3, rel=0.1)
+
+
+@pytest.mark.parametrize(("failures", "known"), [(1, 1), (100, math.nan)])
+def test_a_solver_that_fails_to_show_its_rent_leaves_no_false_price(
+    failures: int, known: float, negotiator: Path, tmp_path: Path
+) -> None:
+    run = None
+    for importer in (50, 500):
+        valleys(folder := tmp_path / str(importer), 1, 400, importer, 9000)
+        failing = {"solver": "tests.adapter.gallery:FailsAtRents", "failures": failures}
+        patch_file(folder / "areas/a.json", failing)
+        run = play(load_study(folder), negotiator, run)
+        assert run.prices
+        assert run.prices["t0"][-1] == pytest.approx(known * importer / 2, rel=0.05, nan_ok=True)
 
 
 def engines(folder: Path, exporter: float, importer: float, limit_mw: float) -> Study:

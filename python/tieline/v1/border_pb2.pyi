@@ -973,8 +973,8 @@ class Answer(_message.Message):
     no_solver_call: _builtins.bool
     """The answer took no optimisation, so it says nothing of the area's pace."""
     no_prices: _builtins.bool
-    """For a BoundTask: the area's engine reports no prices. On a tie that a limit or a ramp holds, its
-    price is then unknown, unless this answer has `multipliers`.
+    """For a BoundTask or a KeepTask: the area's solver reports no prices. On a tie that a limit or a ramp
+    holds, its price is then unknown, unless a BoundTask's answer has `multipliers`.
     """
     residual_change: _builtins.float
     """With a validated plan, from an area that makes offers: its optimality residual less that of the last such plan

@@ -39,7 +39,7 @@ class Price(_message.Message):
     @_builtins.property
     def per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """NaN where it is not known: in a kept past that had no such tie, or that a restore rebuilt, and on a
-        full tie to a slow engine that reports no prices.
+        full tie to an operator's solver whose price could not be measured.
         """
 
     @_builtins.property

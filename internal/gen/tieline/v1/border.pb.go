@@ -2080,8 +2080,8 @@ type Answer struct {
 	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The answer took no optimisation, so it says nothing of the area's pace.
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
-	// For a BoundTask: the area's engine reports no prices. On a tie that a limit or a ramp holds, its
-	// price is then unknown, unless this answer has `multipliers`.
+	// For a BoundTask or a KeepTask: the area's solver reports no prices. On a tie that a limit or a ramp
+	// holds, its price is then unknown, unless a BoundTask's answer has `multipliers`.
 	NoPrices bool `protobuf:"varint,24,opt,name=no_prices,json=noPrices,proto3" json:"no_prices,omitempty"`
 	// For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
 	// less the means of its rows and columns. It is empty if they are all one bus.

@@ -157,7 +157,7 @@ type Price struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tie   string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
 	// NaN where it is not known: in a kept past that had no such tie, or that a restore rebuilt, and on a
-	// full tie to a slow engine that reports no prices.
+	// full tie to an operator's solver whose price could not be measured.
 	PerMwh []float64 `protobuf:"fixed64,2,rep,packed,name=per_mwh,json=perMwh,proto3" json:"per_mwh,omitempty"`
 	// How much more it was worth at the end in `to_area` than in `from_area`. `per_mwh` lies halfway.
 	// Unless the tie is congested, this is only what the stopping test let pass.

@@ -9,6 +9,7 @@ import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW, Engine, Optimum
 from tieline.area.engines.own.engine import NoPlanError
+from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
@@ -86,10 +87,19 @@ class Tasks:
         answer = Answer(residual=round_up(state.value() - bounds.relaxed))
         if self._inputs.own and task.bound.HasField("terms"):
             terms = self._terms.quadratic(task, task.bound.terms)
-            with suppress(EngineError):  # The run can do without these prices.
-                relaxed = self._engine.solve(terms, _nothing_fixed(state))
-                answer.multipliers[:] = _flat(self._engine.own_multipliers(terms, relaxed))
+            own = self._own_multipliers(terms, state)
+            answer.multipliers[:], answer.no_prices = [] if own is None else _flat(own), own is None
         return solved(state, answer)
+
+    def _own_multipliers(
+        self, terms: Terms, state: State, relaxed: Optimum | None = None
+    ) -> Floats | None:
+        """None if the solver fails twice. The run can do without these prices, and says so."""
+        for _ in range(2):
+            with suppress(EngineError, NoSolutionError):
+                relaxed = relaxed or self._engine.solve(terms, _nothing_fixed(state))
+                return self._engine.own_multipliers(terms, relaxed)
+        return None
 
     def _with_bound(
         self, task: Task, multipliers: Floats, state: State, found: float | None = None
@@ -191,11 +201,11 @@ class Tasks:
         return reply
 
     def _keep(self, task: Task, state: State) -> FinishJobRequest:
-        relaxed = None
+        relaxed = own = None
         if task.keep.HasField("terms"):
             terms = self._terms.quadratic(task, task.keep.terms)
             relaxed = self._engine.solve(terms, _nothing_fixed(state))
-            relaxed = replace(relaxed, multipliers=self._engine.own_multipliers(terms, relaxed))
+            own = self._own_multipliers(terms, state, relaxed)
             state = _after(state, relaxed)
         state = self._from_base(task, task.keep.multipliers, state)
         standing = standing_plan(self._inputs, self._terms.table(task.keep.targets_mw))
@@ -204,7 +214,8 @@ class Tasks:
         reply = kept(self._inputs, standing, self._base_plan_json, task.keep, state)
         if relaxed:
             reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
-            reply.answer.multipliers[:] = _flat(relaxed.multipliers)
+            reply.answer.multipliers[:] = _flat(relaxed.multipliers if own is None else own)
+            reply.answer.no_prices = own is None
             if not reply.plan_json:
                 reply.answer.residual = round_up(state.residual())
         return reply

@@ -8,9 +8,8 @@ fraction of a MW in steps with a rising rent, and the area stops at the rent tha
 import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW
-from tieline.area.engines.own.model import NoSolutionError, OwnModel
+from tieline.area.engines.own.model import OwnModel
 from tieline.common.arrays import Bools, Floats
-from tieline.common.engine_error import EngineError
 from tieline.common.solver_interface import Charge
 from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import Terms
@@ -45,10 +44,7 @@ def rents_at_limits(model: OwnModel, terms: Terms, exports_mw: Floats) -> Floats
             prices = slopes[at] + signs[at] * unit[at] * np.sinh(offered)
             steps = [(low_mw, high_mw, price) for price in prices.tolist()]
             curves[place] = plain[place]._replace(target_mw=float(starts_mw[at]), blocks=steps)
-        try:
-            answer = model.solve(terms, model.nothing_fixed(), curves=curves)
-        except (EngineError, NoSolutionError):  # The run can do without these prices.
-            return np.zeros_like(exports_mw)
+        answer = model.solve(terms, model.nothing_fixed(), curves=curves)
         for at, ladder in levels.items():
             count = len(ladder) if first else len(ladder) - 2
             share = min(abs(answer.exports_mw[at] - starts_mw[at]) / _WIDTH_MW, 1)
