@@ -131,11 +131,13 @@ def _check_revision(
     Neither must hold up its forecasts. Nor must a tie keep it from withdrawing a consent."""
     brief = _accepted(gateway, scenario)
     try:
-        return _check(brief, file, patch)
+        _check(brief, file, patch)
     except InputError as error:
         if brief is None:
             raise
         misfit = error
+    else:
+        return
     usual, in_grid = _accepted(gateway) or brief, None
     if coordinator:
         with suppress(UnavailableError), Coordinator(coordinator, _GLANCE_PATIENCE_S) as client:
