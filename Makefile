@@ -130,7 +130,7 @@ faults-restores: install ## The first kind, with a coordinator that loses every 
 faults-hostile: install ## The first kind, with replicas that lie and areas that attack
 	rm -rf build/faults-hostile
 	go run ./tests/faults run build/faults-hostile --storm 1 --faults 25 --versions 30 \
-		--stories lying-replica,revoked-replica,revoked-worker,forged-name $(ARGS)
+		--stories lying-replica,revoked-replica,revoked-workers,forged-name $(ARGS)
 
 faults-chains: install ## Random chains of rolls, trips, holds and restores, with leaders that fail in every run
 	rm -rf build/faults-chains

@@ -13,14 +13,14 @@ import (
 	"tieline/tests/faults/record"
 )
 
-// Squat keeps so many connections open to every replica of the coordinator, with a key that it should not
+// Squat keeps a connection open to every replica of the coordinator for each of some keys that it should not
 // trust, until stop is called. Each calls now and then, and names no protocol.
-func (l *Load) Squat(key tls.Certificate, connections int) (stop func()) {
+func (l *Load) Squat(keys []tls.Certificate) (stop func()) {
 	return l.attack(record.Squat, "", func(ctx context.Context) int {
 		var squatters sync.WaitGroup
 		var replies atomic.Int64
 		for _, node := range l.cluster.Members(record.Coordinator) {
-			for range connections {
+			for _, key := range keys {
 				squatters.Go(func() { replies.Add(squat(ctx, key, node.URL)) })
 			}
 		}

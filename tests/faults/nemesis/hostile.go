@@ -17,15 +17,15 @@ import (
 var hostileStories = []story{
 	{"lying-replica", (*Nemesis).lyingReplica},
 	{"revoked-replica", (*Nemesis).revokedReplica},
-	{"revoked-worker", (*Nemesis).revokedWorker},
+	{"revoked-workers", (*Nemesis).revokedWorkers},
 	{"forged-name", (*Nemesis).forgedName},
 }
 
 const (
 	// siege is how long an attack lasts that may hold up the runs.
 	siege = 10 * time.Second
-	// crowd is more connections than the coordinator allows one area's nodes.
-	crowd = 32
+	// crowd is how many connections the coordinator allows one area's nodes. It shares them out by holder.
+	crowd = 16
 )
 
 // lyingReplica puts a liar in the place of one of the coordinator's replicas, and has the gateways change leaders
@@ -66,18 +66,24 @@ func (n *Nemesis) revokedReplica(random *rand.Rand, _ int) error {
 	})
 }
 
-// revokedWorker tries to take all of an area's connections to the coordinator while its gateway is down.
-func (n *Nemesis) revokedWorker(random *rand.Rand, telling int) error {
-	area, name := load.Pick(random, n.cluster.Groups()[1:]), fmt.Sprint("stolen-", telling)
-	folder := filepath.Join(n.cluster.Dir, "guests", name)
-	if err := n.cluster.Enrol(area, folder, "worker", name); err != nil {
+// revokedWorkers try to take all of an area's connections to the coordinator while its gateway is down.
+func (n *Nemesis) revokedWorkers(random *rand.Rand, telling int) error {
+	area, keys := load.Pick(random, n.cluster.Groups()[1:]), make([]tls.Certificate, crowd)
+	for i := range keys {
+		name := fmt.Sprintf("stolen-%d-%d", telling, i)
+		folder := filepath.Join(n.cluster.Dir, "guests", name)
+		err := n.cluster.Enrol(area, folder, "worker", name)
+		if err == nil {
+			keys[i], err = testbed.KeyOf(folder)
+		}
+		if err = errors.Join(err, n.revoke(area, name)); err != nil {
+			return err
+		}
+	}
+	if err := n.cluster.SendCard(area); err != nil {
 		return err
 	}
-	key, err := testbed.KeyOf(folder)
-	if err = errors.Join(err, n.revoke(area, name), n.cluster.SendCard(area)); err != nil {
-		return err
-	}
-	return n.during(random, strike{injury: n.squat("revoked worker", key, crowd)}, func() error { return n.restartGateway(random, area) })
+	return n.during(random, strike{injury: n.squat("revoked workers", keys...)}, func() error { return n.restartGateway(random, area) })
 }
 
 // forgedName has an area call under a name that is not valid text, while its own gateway is down.
@@ -88,11 +94,11 @@ func (n *Nemesis) forgedName(random *rand.Rand, _ int) error {
 		return err
 	}
 	down := strike{injury: kill, victims: n.cluster.Members(area), disables: []string{area}}
-	return n.together(random, []strike{down, {injury: n.squat("forged name", key, 1)}}, func() error { return n.wait(siege) })
+	return n.together(random, []strike{down, {injury: n.squat("forged name", key)}}, func() error { return n.wait(siege) })
 }
 
-func (n *Nemesis) squat(kind string, key tls.Certificate, connections int) injury {
-	return injury{kind, func(*blow) (func(), error) { return n.load.Squat(key, connections), nil }}
+func (n *Nemesis) squat(kind string, keys ...tls.Certificate) injury {
+	return injury{kind, func(*blow) (func(), error) { return n.load.Squat(keys), nil }}
 }
 
 func (n *Nemesis) revoke(group, name string) error {
