@@ -31,3 +31,5 @@ and the version has the signature of its origin (`publish/signature.go`). A gate
 
 **Cost.** About 35 bytes more in a `Prepare` and 70 in a version. Both come from the coordinator, and so reveal nothing of an area. The stored proposal has a new key once more, so a leader of an earlier build
 has the areas prepare again. A lone witness can be checked only for a version that this build proposed, and by a gateway of this build. An area can still invent an origin for a version of protocol 3, which never had one.
+
+Afterwards the input that `make fuzz` had found passed, and a minute of each of the eight Go targets found nothing.

@@ -42,7 +42,8 @@ def test_a_dispatcher_can_narrow_a_tie_but_not_widen_it(rig: Rig, tmp_path: Path
         write_json(tmp_path / f"scenarios/{name}/grid.json", {"ties": {tie: patch}})
     as_party(rig, None, "load", tmp_path).json()
 
-    closed = what_if(rig, "--scenario", "closed").json()
+    # A search that the clock ends may leave behind an answer that only the area has counted.
+    closed = what_if(rig, "--scenario", "closed", "--improve-for", "0s").json()
     entry = newest(rig, NORTH)
     assert (entry["run"], entry["calls"]) == (closed["run"], closed["solves"][NORTH])
     assert entry["ties"][tie]["limit_mw"] == 0
