@@ -1,6 +1,6 @@
 # B8: with nine ties a small shortage was never proved
 
-**State:** partly fixed. If every area takes 40 s a call, the run is refused at its deadline without a proof.
+**State:** fixed.
 
 **How it showed.** A lack of 3 MW was proved across eight ties. Across nine the run used its whole time, and named no period.
 
@@ -16,7 +16,10 @@ That guess can miss.
 
 **A second reader** found that the test's 1,800 s hid a failure: with the importer at 40 s, the usual 900 s gave no proof. The guess is now also tried in the middle of an attempt, once
 two slow calls in a row have closed nothing, and a network with many ties no longer waits for a second failure before it. The test has 900 s, and two more cases that failed. A feasible run
-that stalls so loses one slow call. With nine ties and both areas at 40 s there are only 22 rounds, which end before any proof is tried. That case is expected to fail.
+that stalls so loses one slow call. With nine ties and both areas at 40 s there are only 22 rounds, which end before any proof is tried.
 
 **A third reader** rehearsed five shortages of 1 to 8 MW across 2 to 12 ties, with either side slow or an engine, and each was proved within 610 s. Three studies with only 0.2 to 2 MW to spare all committed.
 Six of the eight were restored from their checkpoints before every answer.
+
+**When every area is slow,** none counted as slow, so the guess was never tried. Now any round of over 20 s counts. The guess also took in periods that had been open in the first rounds and were closed since, which spoilt it.
+The case with both areas at 40 s is proved after 520 s. Rounds in which only a quick engine is called no longer count, since they cost a feasible run a slow call for nothing.

@@ -1,6 +1,6 @@
 # H10: feasible studies priced until their deadline
 
-**State:** fixed for the six known studies. `case3022_goc` has not been run again.
+**State:** fixed for the six known studies. `case3022_goc` now ends its pricing, but [is still refused](bug-h19-random-studies-that-are-refused.md).
 
 **How it showed.** A start-up lag above the minimum down time, four studies with ties of 1e9 MW, and one in which free units set every price were all refused.
 

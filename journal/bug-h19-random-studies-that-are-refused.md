@@ -8,12 +8,12 @@
   13 others changed. `TestARunWaitsForEveryAnswerOnlyIfItHasTheTime` shows it.
   The review's own study had another cause. No area quoted a price, so the money scale stayed at its placeholder of 1 while the price was 10,000, and the test asked for more digits
   than the solver has. The scale is now taken from the prices at which the flows first meet. All three of its runs commit, and `test_a_price_of_shedding_is_found_beside_a_slow_area` shows it.
-- **An engine. This stays open.** The review's study commits twice, and its third run is refused. The engine's plans alternate between two, so its residuals never
+- **An engine.** The review's study committed twice, and its third run was refused. The engine's plans alternate between two, so its residuals never
   pass. To force an agreement there would publish prices that have not converged. To let its weights grow without a limit after 30 calls did not help.
-  `test_an_engine_agrees_although_no_price_balances_its_whole_units` is expected to fail.
-- **A scarce hour between a slow area and an engine. This is open too.** Such runs used to [shed load](bug-w17-engines-stop-too-soon.md), and now run out of calls.
-  `test_a_scarce_hour_is_priced_in_time_between_a_slow_area_and_an_engine` is expected to fail.
-- **`case3022_goc`** has no test, since it takes 770 s to show.
+  They must shrink instead: see the end of this file.
+- **A scarce hour between a slow area and an engine.** Such runs used to [shed load](bug-w17-engines-stop-too-soon.md), and then ran out of calls.
+- **`case3022_goc` is still refused.** It has no test, since it takes 20 minutes of processor time to show. Rehearsed at e861da4 in three areas with reactances, on a busy machine, its prices converged after 93 s.
+  Fixing and settling took until about 550 s. Confirming then took 12 s a round, and had brought the mismatch from 57 MW to 4 MW at the deadline. So it lacks speed, and does not stand still.
 
 In the open cases the refusal's reason is true, and the last schedule is kept.
 
@@ -31,3 +31,22 @@ Every refusal had an area at 40 s. Two of the last three unfinished runs were gi
 
 **A third reader** tried the money scale on twelve studies with wind and priced shedding alone, at scales from 0.001 to 100. Eleven committed, at most 1.4% too dear, where the method of 5489f1a committed seven.
 The twelfth has a slow area and an engine, and both refuse it at its deadline.
+
+## The causes that a fourth reader found
+
+| Cause | Change | Shown by |
+|---|---|---|
+| An engine that had only declined to quote had no pace, so the slow area beside it did not count as slow. That area priced against a guess for up to 400 s. | Where rounds take over 20 s, the engine is called first, and again after each of its call's lengths. | `test_a_scarce_hour_is_priced_in_time_between_a_slow_area_and_an_engine` |
+| Over-relaxed plans went round in a cycle of two. | After six calls, or a refutation, a period whose price has turned takes the plain step. | The same |
+| After a refutation the first flows were three times too far, and the weights' floor then let them move 4 MW a call. | The strained area's curve is the chord between its answers, and the floor falls with the price. A period that has passed its own test is relieved, and not refuted again. | `test_a_scarce_hour_is_priced_within_twenty_calls` |
+| The weights' cap let a price rise by a tenth a call while a small lack failed the test. | Such a lack may double the price. | The variants of [W17](bug-w17-engines-stop-too-soon.md): without it, three more of 20 hard ones were refused. |
+| A slow area's distance was the only part of the stopping test that did not widen when time was short. | It widens by the same factor of four. | No test of its own |
+| An engine's jumps between whole plans kept the weights stiff, and those threw the price about. | After 20 calls, `swings.go` halves the weights with each jump back to an earlier plan. | `test_an_engine_agrees_although_no_price_balances_its_whole_units` |
+| An area without a network quotes no price for its market flows. On a loop, that kept the test for a loose bound from ever passing. | Those rows are left out. | `TestALooseBoundEndsPricingAlthoughAnAreaOfOneBusQuotesNoPriceForItsMarketFlows` |
+
+**What failed.** To shrink the weights at any swing published plans that never settle, which `TestPlansThatNeverSettleAreNotPublished` caught. It now has quick engines too. Four more ideas each won as many studies as they lost:
+reading a price range from a plan that stays, rounds for a slow area without quick neighbours, counting failed tests across slow calls, and softening a slow area after one.
+
+**What is left.** At 40 s a run has 22 calls. A price that must climb a hundredfold among several engines can take more, and so can a tiny study with tight ramps. One case of
+`test_a_scarce_hour_is_priced_within_twenty_calls` is expected to fail. Two congested networks also priced until their limit of processor time: in one the true price is zero, so the money scale is the first-order solver's noise,
+and in the other two ties with reactances have ramps of about 1 MW.

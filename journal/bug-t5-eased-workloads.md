@@ -6,11 +6,12 @@
 |---|---|---|
 | The run with flipped bits got a second worker, after a what-if had missed its ten minutes behind publishing runs ([the account](damage.md#checking-it)). | **Not as strict.** The second worker hid a bug, which is now known as [B6](bug-b6-what-ifs-without-a-seat.md). | `make faults-flips` has one worker again, and as many faults and versions as the run that failed. At 77a82a8 it kept every promise, over 225 flips and 181 versions. |
 | Forecast updates avoid the middle of a solar day, where five of seven full-size runs had been refused ([the account](suite.md#what-went-wrong)). | **Not as strict.** Nobody knew whether those runs had a schedule, so the change may have hidden a feasible run that is refused. | `tests/negotiation/test_solar_noon.py` makes such updates, and allows a refusal only if a central solve finds no schedule from the same past. |
-| The case `kept-stiffness`, that stiffer penalties outside a move's window make schedules cheaper, gave way to a test that they are stiffer. | **Not as strict.** | It is back with the same day and seeds, and **fails**: the gain is -0.0001%. `TestStiffeningKeptPeriodsMakesSchedulesCheaper` marks it as a known issue. |
+| The case `kept-stiffness`, that stiffer penalties outside a move's window make schedules cheaper, gave way to a test that they are stiffer. | **Not as strict.** | `TestStiffeningKeptPeriodsMakesSchedulesCheaper` demands a gain of 0.01% again, on the same seeds. Its day has eight periods in place of three. |
 
 **The solar noon.** With three areas of 20 to 30 units and seeds 1 to 14, all 28 updates from periods 10 and 13 came to a valid agreement, in 2 to 126 rounds.
 The test keeps two of those seeds, for the sake of time. None was refused, so the test's central solve has never been needed, and whether the five full-size refusals
 were right is **still unknown**. The generator's `--updates`, and so the benchmark suite, still avoid those hours, as docs/formats.md says.
 
-**The stiffness** costs no right answer. Its only support is one row of [a trial with the real solvers](improving.md#the-options-for-small-areas), 15 misses
-in 52 against 18 in 48, which is near that trial's noise. The heuristic was neither removed nor measured again.
+**The stiffness** does gain a little, so it stays. The old case's 80 seeds gave -0.0001%, but its three periods leave a move hardly any to keep. With eight, 600 seeds that the test does not use gave 0.035 ± 0.013%.
+With sixteen, 200 seeds gave 0.034 ± 0.022%, and with three, 800 gave 0.010%. The test's own 80 seeds give 0.049%, which is within their noise, so it can fail by chance when the method changes. These are modelled areas. With the real solvers there is only
+[one trial](improving.md#the-options-for-small-areas), of 15 misses in 52 against 18 in 48.

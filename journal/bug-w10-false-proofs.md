@@ -1,6 +1,6 @@
 # W10: false proofs that an own solver's area has no plan
 
-**State:** fixed. An operator's own `Solver` that cannot ignore its costs no longer gives a proof.
+**State:** partly fixed. No false proof is left. A study that needs an own solver's plant at over 100 million typical prices is still refused.
 
 **How it showed.** Once a budget was used up, intraday runs on unchanged files were infeasible (a). With wind at 0.01, a feasible study had "no agreement" (b).
 
@@ -23,3 +23,6 @@ since the interface promises that the charges keep their form. So the only sound
 So the priced bound still ends the run, but the area marks it `unproven`, and the reason says only what was shown: that no agreement exists at the prices that were tried, and that a dearer one is not ruled out.
 A study that needs a plant at over 100 million typical prices is therefore still refused, but is no longer said to have no schedule. This holds once the area's workers and the coordinator have been upgraded.
 `test_no_proof_is_claimed_that_overlooks_a_solvers_dearest_plant` replaces the expected failure, and failed first. `TestAReasonClaimsNoProofThatRestsOnAPrice` and the example's famine check the reason.
+
+**A fourth reader** ran whole studies that need that plant. At 1e8 and 1e10 an hour they commit. At 1e13 the run is refused as `no_agreement`, with a reason that is true. That is still a feasible study
+that is refused, so `test_a_study_that_needs_an_own_solvers_dearest_plant_commits` is expected to fail. Any higher price would only move the threshold. An operator removes it by setting `can_ignore_costs`.

@@ -1,6 +1,6 @@
 # W17: with integer-only engines the stopping test passed too soon
 
-**State:** fixed, at the price of some refusals: see [H19](bug-h19-random-studies-that-are-refused.md).
+**State:** partly fixed. About one hard variant in 70 is still over 0.5% too dear, and some are refused: see [H19](bug-h19-random-studies-that-are-refused.md).
 
 **How it showed.** A schedule shed load beside spare units, and was 1.8 to 6.1% too dear, with most of the run's time unused.
 
@@ -49,3 +49,18 @@ stopping test remains. `tests/adapter/test_three_ways.py::test_a_day_of_runs` fa
 
 So these do not show what a refutation would cost at full size. The test's three cases, and an intraday run of each, were also rehearsed with the run restored from its checkpoint before every answer. Each
 refuted its prices once and committed within 342 s, and the first runs cost at most 0.02% too much. A refutation does not look at the time that is left.
+
+**A fourth reader** traced the schedules that were still too dear. Most had the right prices. A slow area's plan was a few MW off, and its neighbour followed it at any premium, by shedding load or by backing
+down cheap units. More time for improving did not mend that. So `relief.go` confirms such an agreement once more, with the roles exchanged, and keeps the cheaper one.
+`test_the_last_mw_of_a_slow_areas_plan_are_not_followed_at_any_price` has four cases, which were 0.7 to 2.9% too dear. In the others the test had passed on a price that had only wavered,
+while every plan stood still and 20 MW were lacking. Such a turn no longer counts. The lapse after 16 calls was read and left as it is: no variant that we traced was dear because of it.
+
+| 200 variants that had no part in the tuning | Over 0.5% too dear | The worst | Refused | Mean time |
+|---|---|---|---|---|
+| At e861da4 | 7 | 1.4% | 14 | 340 s |
+| With these changes and those of H19 | 3 | 0.7% | 7 | 304 s |
+
+**Cost.** An agreement that has lost over 2% of the value traded is published one or two slow calls later, even with `--improve-for 0s`. Relief ends when a fifth of the run's time is left.
+
+**What is left.** An agreement that comes after that is not relieved: `test_a_scarce_hour_is_met_cheaply_across_a_third_area` is 1.3% too dear, and is expected to fail. A slow area that plans again while the others fix their
+units reports no marginal costs, so it refutes nothing: one variant of the tuning set is 4.4% too dear for that reason. The gap bound was true in every case that had one.

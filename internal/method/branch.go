@@ -23,6 +23,8 @@ type branch struct {
 	Tracing *pb.Progress_Sample
 
 	Attempt attempt
+	// Relieved says that it has confirmed an agreement again for an area's sake: see relief.go.
+	Relieved bool
 	// With reactances: the areas' latest verdicts on their lines, by area, and the periods for which the
 	// latest confirmed plans broke the physical tolerances.
 	LineChecks    map[int]lineCheck

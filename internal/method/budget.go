@@ -117,6 +117,19 @@ func (b *budget) roundTime() time.Duration {
 	return longest
 }
 
+// lastRound is what the latest round took among those areas. Unlike roundTime it is known after one call.
+func (b *budget) lastRound() (longest time.Duration) {
+	for area, p := range b.Paces {
+		if !b.wasSlow(area) && !b.integerOnly(area) {
+			longest = max(longest, p.Last)
+		}
+	}
+	return longest
+}
+
+// roundsAreLong reports whether even the areas that are waited for take as long as a slow one.
+func (b *budget) roundsAreLong() bool { return b.lastRound() > b.settings.SlowAreas.LongCall }
+
 // freeRounds is how many rounds the others can play in a small share of an integer-only area's call. Its bids
 // describe them better for each, and that saves calls.
 func (b *budget) freeRounds() (rounds int) {
@@ -219,6 +232,9 @@ func (b *budget) improvedLongEnough() bool { return b.elapsed() >= b.improvingEn
 
 // mustPublish reports whether it must stop looking.
 func (b *budget) mustPublish() bool { return b.spare() < b.reserve() }
+
+// affordsASlowCall reports whether one more call to any area would end before that.
+func (b *budget) affordsASlowCall() bool { return b.spare()-b.slowestCall() > b.reserve() }
 
 // median returns the lower middle value, or zero if there is none.
 func median[T ~float64 | ~int64](values []T) T {

@@ -34,7 +34,7 @@ func Restore(checkpoint []byte) (*Run, error) {
 	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&r.shared); err != nil {
 		return nil, fmt.Errorf("reading a checkpoint: %w", err)
 	}
-	if s := r.Settings; s.Price.HopelessPrices == 0 { // The checkpoint is from a build that lacked some of these.
+	if s := r.Settings; s.SlowAreas.RelievingGap == 0 { // The checkpoint is from a build that lacked some of these.
 		defaults := DefaultSettings()
 		s.Price, s.IntegerOnly, s.SlowAreas = defaults.Price, defaults.IntegerOnly, defaults.SlowAreas
 	}

@@ -31,9 +31,14 @@ type confirming struct {
 	// MissedMW is the mismatch that the last round of such calls left.
 	MissedMW    float64
 	PinnedRound int
-	// Stalls counts the rounds of such calls in a row that left no less. Certificate is set while a proof is tried for that reason.
+	// Dear says that the open round has a dear call. Stalls counts such rounds in a row that left no less than the one
+	// before, which left StalledMW. Certificate is set while a proof is tried for that reason.
+	Dear        bool
 	Stalls      int
+	StalledMW   float64
 	Certificate *certificate
+	// Relieving says that the run has an agreement already, and tries to spare some areas its cost: see relief.go.
+	Relieving bool
 }
 
 func startConfirming(b *branch) stage {
@@ -61,10 +66,8 @@ func (c *confirming) step(b *branch) event {
 		if c.Pump.inVain(b) && !c.nearlyClosedRoundSlowArea(b) {
 			return stuck
 		}
-		if c.PinnedRound == b.StageRounds {
-			if c.noteMiss(m.totalMismatchMW()); c.triesAProof(b) {
-				return pending
-			}
+		if c.noteMiss(b); c.triesAProof(b) {
+			return pending
 		}
 		c.Pump.stroke(b)
 	}
@@ -79,6 +82,9 @@ func (c *confirming) step(b *branch) event {
 		b.ask(taskFor)
 		c.PinnedRound = b.StageRounds
 	}
+	c.Dear = slices.ContainsFunc(m.Areas, func(a *area) bool {
+		return b.Calls[a.Index] != nil && (b.run.Budget.dearToCall(a.Index) || b.run.Budget.roundsAreLong())
+	})
 	if len(b.Calls) == 0 { // Every plan is at its targets.
 		if b.run.consider(b, m) {
 			return finished
@@ -141,7 +147,9 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	r, s := b.run, b.run.Settings.Confirm
 	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, b.tempered(a)
 	least := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index]))
-	least = max(least, s.NegligibleShare*r.Budget.haste()*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
+	if !c.Relieving || b.StageRounds > 0 { // Otherwise there is no mismatch yet, and the area is meant to make one.
+		least = max(least, s.NegligibleShare*r.Budget.haste()*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
+	}
 	most := mostPremium
 	if b.Market.steers(a) {
 		most = mostSteeringPremium

@@ -38,18 +38,24 @@ func startFeasibilityCheck(b *branch) stage {
 	return f
 }
 
-func (c *confirming) noteMiss(mw float64) {
-	if c.Stalls++; c.MissedMW == 0 || mw < c.MissedMW-toleratedMW/2 {
-		c.Stalls = 0
+func (c *confirming) noteMiss(b *branch) {
+	mw := b.Market.totalMismatchMW()
+	if c.PinnedRound == b.StageRounds {
+		c.MissedMW = mw
 	}
-	c.MissedMW = mw
+	if c.Dear {
+		if c.Stalls++; c.StalledMW == 0 || mw < c.StalledMW-toleratedMW/2 {
+			c.Stalls = 0
+		}
+		c.StalledMW, c.Dear = mw, false
+	}
 }
 
 // triesAProof asks for the same guess in the middle of an attempt, once in a run, if two dear calls in a row have closed
 // nothing. To wait for the attempt's end would take most of the time.
 func (c *confirming) triesAProof(b *branch) bool {
 	r := b.run
-	if c.Stalls < 2 || r.Best != nil || r.Guessed || !b.isMain() || holding(b) || !r.Budget.anySlow() {
+	if c.Stalls < 2 || r.Best != nil || r.Guessed || !b.isMain() || holding(b) {
 		return false
 	}
 	r.Guessed, c.Certificate = true, askAlong(b, c.Pump.unbalancedZones(b))
@@ -61,9 +67,10 @@ func (c *confirming) triesAProof(b *branch) bool {
 // not close. It is the same on every tie of the areas that could still have passed the mismatch among themselves.
 func (p *pump) unbalancedZones(b *branch) table.Table {
 	m := b.Market
-	direction := table.Zeros(len(m.coupling.Ties), m.coupling.Periods)
+	direction, mismatchesMW := table.Zeros(len(m.coupling.Ties), m.coupling.Periods), m.mismatchesMW()
 	for t, misses := range p.Misses {
-		if 2*misses < slices.Max(p.Misses) {
+		closed := m.every(confirmed) && !slices.ContainsFunc(mismatchesMW, func(row []float64) bool { return math.Abs(row[t]) > exactMW })
+		if closed || 2*misses < slices.Max(p.Misses) {
 			continue
 		}
 		sign, zone := math.Copysign(1, p.Pushes.Net(t)), []*area{}

@@ -70,13 +70,13 @@ func TestHeuristicsThatMakeSchedulesCheaper(t *testing.T) {
 }
 
 func TestStiffeningKeptPeriodsMakesSchedulesCheaper(t *testing.T) {
+	t.Parallel()
 	day := lumpyDay
-	day.moves = 8
+	day.moves, day.periods = 8, 8 // With three periods a move keeps hardly any.
 	gain := heuristic{"kept-stiffness", day, 80, func(s *Settings) { s.Improve.KeptStiffness = 1 }}.meanGain(t, costGain)
-	if gain > 1e-4 { // The sign of a smaller one changes by chance.
-		t.Fatalf("known issue T5 is gone: it gains %g%%, so its case belongs with the other heuristics", 100*gain)
+	if gain <= 1e-4 { // The sign of a smaller one changes by chance.
+		t.Errorf("it gains only %g%%", 100*gain)
 	}
-	t.Skipf("known issue T5: stiffening the periods that a move keeps gains %g%% on modelled areas", 100*gain)
 }
 
 func TestHeuristicsThatMakeRunsShorter(t *testing.T) {

@@ -27,7 +27,7 @@ func worthAnotherAttempt(b *branch) bool {
 	if !b.isMain() {
 		return b.Attempt.Called
 	}
-	if r.Best == nil {
+	if r.Best == nil || r.relieving() && !b.Relieved { // A side branch is at it, and would end with this one.
 		return true
 	}
 	if r.Best.Held && r.Attempts == 1 && !r.Budget.dear() && !r.Budget.late() {

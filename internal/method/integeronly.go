@@ -62,6 +62,12 @@ func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 	s := m.settings.IntegerOnly
 	growth := 1 + s.Growth*max(1, float64(calls)/s.PatientCalls)
 	a.Curve = asked.toward(a.Latest, s.Step)
+	// Over-relaxation goes round in circles where a supply curve has a step, and bids that are coarse add to that.
+	if calls > s.OverRelaxedCalls || m.LeastWeights != nil {
+		plain, turned := asked.toward(a.Latest, admmStep), func(t int) bool { return !a.priceIsDrifting(t) }
+		a.Curve = point{splice(turned, plain.ExportsMW, a.Curve.ExportsMW), splice(turned, plain.Multipliers, a.Curve.Multipliers)}
+	}
+	balanced := s.BalanceTolerance * m.valueTraded()
 	m.followSecants(a, earlier, uint32(calls))
 	m.stiffenWhereStuck(a, earlier, asked)
 	m.setPenalty(a, func(t int) (net, split float64) {
@@ -75,6 +81,11 @@ func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 		}
 		// Under any steeper weights the stopping test could pass at prices that are far apart.
 		steepest := m.steepest(a, a.Curve.Multipliers, t)
+		// But a lack that keeps the test from passing must be able to double the price in a call, however small it is.
+		price, lackMW := m.usualPrice(a, a.Curve.Multipliers, t), max(math.Abs(m.lackingMW(t)), m.noiseMW(a))
+		if len(a.AskedBefore) > 1 && m.priceHasFarToGo(a, t) && (lackMW-m.noiseMW(a))*price > balanced {
+			steepest = max(steepest, price/lackMW)
+		}
 		return min(net, steepest), min(split, steepest)
 	})
 }

@@ -105,17 +105,19 @@ func TestAnAreaMayChangeItsKindOfSolverBetweenRuns(t *testing.T) {
 
 // The areas could confirm any flows at all here, so only the stopping test holds the run back.
 func TestPlansThatNeverSettleAreNotPublished(t *testing.T) {
-	m := engineTrial(t, slowCall, "hub", "east", "west")
-	hub := m.traders["hub"]
-	for ; m.now < trialDeadline; m.now += time.Second {
-		hub.price = 60 + 200*float64(hub.calls("plan")%2)
-		m.run.Tick(trialDeadline - m.now)
-		for _, call := range m.run.Calls() {
-			m.serve(call)
+	for _, call := range []time.Duration{slowCall, time.Second} {
+		m := engineTrial(t, call, "hub", "east", "west")
+		hub := m.traders["hub"]
+		for ; m.now < trialDeadline; m.now += time.Second {
+			hub.price = 60 + 200*float64(hub.calls("plan")%2)
+			m.run.Tick(trialDeadline - m.now)
+			for _, call := range m.run.Calls() {
+				m.serve(call)
+			}
 		}
-	}
-	if agreement, _ := m.run.Outcome(); agreement != nil {
-		t.Errorf("it agreed after %d plans", hub.calls("plan"))
+		if agreement, _ := m.run.Outcome(); agreement != nil {
+			t.Errorf("at %v a call it agreed after %d plans", call, hub.calls("plan"))
+		}
 	}
 }
 

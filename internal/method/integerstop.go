@@ -31,7 +31,7 @@ func (m *market) periodsBalance(leniency float64) bool {
 	for t := range m.coupling.Periods {
 		value := 0.0
 		for _, a := range m.Areas {
-			if a.IntegerOnly && a.ByRounds && a.priceIsDrifting(t) {
+			if a.IntegerOnly && a.ByRounds && m.priceHasFarToGo(a, t) {
 				offMW := math.Abs(a.Latest.ExportsMW[:a.Ties].Net(t) - a.Terms.ExportsMW[:a.Ties].Net(t))
 				value += max(offMW-m.noiseMW(a), 0) * m.usualPrice(a, a.Terms.Multipliers, t)
 			}
@@ -43,9 +43,26 @@ func (m *market) periodsBalance(leniency float64) bool {
 	return true
 }
 
-// noteAskedPrices keeps the last few multipliers under which an engine has planned.
-func (m *market) noteAskedPrices(a *area, asked point) {
-	a.AskedBefore = append(slices.Clone(a.AskedBefore[max(len(a.AskedBefore)+1-m.settings.IntegerOnly.DriftCalls, 0):]), asked.Multipliers)
+// noteHistory keeps the last few multipliers under which an area has planned, and the exports that it had before.
+func (m *market) noteHistory(a *area, earlier, asked point) {
+	extend := func(history []table.Table, latest table.Table) []table.Table {
+		return append(slices.Clone(history[max(len(history)+1-m.settings.IntegerOnly.DriftCalls, 0):]), latest)
+	}
+	a.AskedBefore, a.PlannedBeforeMW = extend(a.AskedBefore, asked.Multipliers), extend(a.PlannedBeforeMW, earlier.ExportsMW)
+}
+
+// priceHasFarToGo is false once a period's price has turned back for a reason. While the areas are out of balance and none
+// has changed its plan, a turn is only the weights' doing.
+func (m *market) priceHasFarToGo(a *area, t int) bool {
+	return a.priceIsDrifting(t) || math.Abs(m.lackingMW(t)) > m.noiseMW(a) && m.every(func(other *area) bool {
+		last := len(other.PlannedBeforeMW) - 1
+		return called(other) || last < 0 || other.movedMW(other.PlannedBeforeMW[last], t) <= m.noiseMW(other)
+	})
+}
+
+// movedMW is how far an area's latest net export is from an earlier one.
+func (a *area) movedMW(earlierMW table.Table, t int) float64 {
+	return math.Abs(a.Latest.ExportsMW[:a.Ties].Net(t) - earlierMW[:a.Ties].Net(t))
 }
 
 // priceIsDrifting reports whether each of those calls has moved the area's price of a period the same way.

@@ -23,9 +23,12 @@ type market struct {
 	FlowsMW  table.Table
 	// RampRents are those of the latest clearing.
 	RampRents table.Table
-	// LeastWeights, unless it is nil, has a floor for each period's weights on net export: see refute.go.
-	LeastWeights []float64
-	Areas        []*area
+	// LeastWeights, unless it is nil, has a floor for each period's weights on net export, and StrainedMW the move that it
+	// is for: see refute.go.
+	LeastWeights, StrainedMW []float64
+	// MostWeights, unless it is nil, has a ceiling or zero for each period's weights while pricing: see swings.go.
+	MostWeights []float64
+	Areas       []*area
 }
 
 // An area is all that a market knows of one. Its tables are signed as its exports.
@@ -80,8 +83,9 @@ type area struct {
 	// IntegerOnly says that it has no relaxation. ByRounds says that its plans are rounds of ADMM, and
 	// Unproven that its residual is measured against an earlier plan, for want of a bound.
 	IntegerOnly, ByRounds, Unproven bool
-	// AskedBefore has the multipliers of its last few plans, oldest first: see integerstop.go.
-	AskedBefore []table.Table
+	// AskedBefore has the multipliers of its last few plans, oldest first: see integerstop.go. PlannedBeforeMW has the
+	// exports of as many before the latest: see swings.go.
+	AskedBefore, PlannedBeforeMW []table.Table
 }
 
 // A point pairs an area's exports with the multipliers that call for them.

@@ -172,3 +172,15 @@ func TestASlowNetworkIsCalledBeforeTheOthersHaveClosedTheLastKilowatts(t *testin
 		t.Error("only the other area is called")
 	}
 }
+
+func TestALooseBoundEndsPricingAlthoughAnAreaOfOneBusQuotesNoPriceForItsMarketFlows(t *testing.T) {
+	for _, oneBus := range []bool{true, false} {
+		b, a := twoNetworks(t)
+		b.Market.coupling.Meshes[a.Index].OneBus = oneBus
+		a.Terms.Multipliers = rows(-10, -10, 5, -5)
+		p := &pricing{FailedTests: b.run.Settings.Price.TestsForABound}
+		if p.onlyTheBoundIsLoose(b) != oneBus {
+			t.Errorf("with one bus (%v) the test gives %v", oneBus, !oneBus)
+		}
+	}
+}

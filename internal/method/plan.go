@@ -56,6 +56,9 @@ func startPlanning(b *branch) stage {
 	if most := b.run.Settings.SlowAreas.MostSetbacks; calls.Setbacks == most && !b.run.Budget.affordsWaiting() {
 		calls.Setbacks = most - 1 // The stand-ins are then the only way to be in time.
 	}
+	if calls.Count > b.run.Settings.IntegerOnly.SwingingCalls && !plansHaveSettled(b) {
+		b.Market.dampSwings()
+	}
 	calls.Count++
 	return &planning{Blind: b.Market.every(func(a *area) bool { return !a.Known || len(a.Ends) == 0 })}
 }
@@ -117,8 +120,8 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		p.Multipliers = a.Latest.Multipliers
 		m.temper(a, asked)
 	}
-	if a.IntegerOnly && b.run.SlowCalls.Count > m.settings.IntegerOnly.GuessingCalls {
-		m.noteAskedPrices(a, asked)
+	if b.run.SlowCalls.Count > m.settings.IntegerOnly.GuessingCalls {
+		m.noteHistory(a, earlier, asked)
 	}
 	if a.ByRounds && a.Known {
 		m.learnByRounds(a, earlier, asked, b.run.SlowCalls.Count)

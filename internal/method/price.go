@@ -79,7 +79,7 @@ func (p *pricing) step(b *branch) event {
 		}
 	case testable:
 		p.Test = askForBounds(b, p.FailedTests, nil)
-	case priced && p.readyForPlans(b):
+	case priced && p.readyForPlans(b) || p.enginesAreDue(b):
 		if !b.awaitLateCalls() {
 			return needsPlans
 		}

@@ -17,9 +17,18 @@ func refutesPrices(b *branch) bool {
 		r.within(b.Market.gap(), s.RefutingGap) {
 		return false
 	}
+	// Prices that have passed a strained period's own test stand, if relief.go can still ask a pinned area to ease the strain.
+	relievable := slices.ContainsFunc(b.Market.Areas, pinned) && mayRelieve(b)
+	doubtful := func(t int, movedMW float64) bool {
+		tested := relievable && e.Market.leastWeight(t) > 0 && r.SlowCalls.Count < s.StrainedCalls
+		return !tested && e.Market.leftOpen(t, movedMW)
+	}
 	refuted, m := false, e.Market.copy()
+	m.LeastWeights, m.StrainedMW = make([]float64, m.coupling.Periods), make([]float64, m.coupling.Periods)
+	copy(m.LeastWeights, e.Market.LeastWeights)
+	copy(m.StrainedMW, e.Market.StrainedMW)
 	for i, a := range m.Areas {
-		refuted = m.learnStrain(a, b.Market.Areas[i], e.Market) || refuted
+		refuted = m.learnStrain(a, b.Market.Areas[i], doubtful) || refuted
 	}
 	if refuted {
 		r.Refutations++
@@ -35,7 +44,7 @@ func refutesPrices(b *branch) bool {
 
 // learnStrain moves an area's supply curve to what it confirmed, in the periods in which it had to leave its last
 // answer at far more than the usual price. It reports whether there were any.
-func (m *market) learnStrain(a, confirmed *area, priced *market) bool {
+func (m *market) learnStrain(a, confirmed *area, doubtful func(t int, movedMW float64) bool) bool {
 	if confirmed.MarginalCosts == nil || a.Ties == 0 {
 		return false
 	}
@@ -44,8 +53,9 @@ func (m *market) learnStrain(a, confirmed *area, priced *market) bool {
 	for t := range slopes {
 		movedMW := now.ExportsMW[:a.Ties].Net(t) - was.ExportsMW[:a.Ties].Net(t)
 		rise := (was.Multipliers[:a.Ties].Net(t) - now.Multipliers[:a.Ties].Net(t)) / float64(a.Ties)
-		if math.Abs(movedMW) > max(toleratedMW, m.noiseMW(a)) && priced.leftOpen(t, movedMW) && rise*movedMW > 0 && math.Abs(rise) > m.settings.Fix.TemperedPrices*m.usualPrice(a, was.Multipliers, t) {
-			slopes[t] = rise / movedMW
+		if math.Abs(movedMW) > max(toleratedMW, m.noiseMW(a)) && doubtful(t, movedMW) && rise*movedMW > 0 && math.Abs(rise) > m.settings.Fix.TemperedPrices*m.usualPrice(a, was.Multipliers, t) {
+			slopes[t], m.StrainedMW[t] = rise/movedMW, math.Abs(movedMW)
+			m.LeastWeights[t] = max(m.LeastWeights[t], m.settings.SlowAreas.StrainShare*slopes[t])
 		}
 	}
 	strained := func(t int) bool { return slopes[t] > 0 }
@@ -54,19 +64,28 @@ func (m *market) learnStrain(a, confirmed *area, priced *market) bool {
 	if slices.Max(slopes) == 0 {
 		return false
 	}
-	for t, slope := range slopes {
-		slopes[t] = max(m.settings.SlowAreas.StrainShare*slope, m.leastWeight(t))
-	}
-	m.LeastWeights = slopes
+	// Its curve is the chord between the two answers. A softer one would send the flows far past the first.
+	m.setPenalty(a, func(t int) (net, split float64) { return max(a.Penalty.Net[t], slopes[t]), a.Penalty.Split[t] })
 	return true
 }
 
 // leastWeight keeps the weights of such a period stiff. Under soft ones the same mismatch would pass the test again.
+// But the true price may be far below the one that the strain showed, and a floor for that one would let the flows move only
+// a few MW in a call. So the floor is no higher than one at which the same mismatch moves the present price by half.
 func (m *market) leastWeight(t int) float64 {
-	if m.LeastWeights == nil {
+	if m.LeastWeights == nil || m.LeastWeights[t] == 0 {
 		return 0
 	}
-	return m.LeastWeights[t]
+	if m.StrainedMW == nil { // The checkpoint is from a build that did not keep it.
+		return m.LeastWeights[t]
+	}
+	price := 0.0
+	for _, a := range m.Areas {
+		if a.Ties > 0 {
+			price = max(price, m.usualPrice(a, a.Curve.Multipliers, t))
+		}
+	}
+	return min(m.LeastWeights[t], price/2/m.StrainedMW[t])
 }
 
 // strainedPricesAgree tests the dual residual in each of those periods. Stiff weights keep an area at its target whatever
@@ -89,10 +108,12 @@ func strainedPricesAgree(b *branch, chosen func(*area) bool) bool {
 
 // leftOpen reports whether pricing ended with much of that move still lacking in a period. Otherwise whole
 // units have caused it since, and no price would mend that.
-func (m *market) leftOpen(t int, movedMW float64) bool {
-	lackingMW := 0.0
+func (m *market) leftOpen(t int, movedMW float64) bool { return m.lackingMW(t)/movedMW > 0.5 }
+
+// lackingMW is how much more the areas' latest answers import in a period than they export.
+func (m *market) lackingMW(t int) (lackingMW float64) {
 	for _, a := range m.Areas {
 		lackingMW -= a.Latest.ExportsMW[:a.Ties].Net(t)
 	}
-	return lackingMW/movedMW > 0.5
+	return lackingMW
 }

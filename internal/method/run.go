@@ -122,7 +122,7 @@ func (r *Run) advance() {
 // version's flows do not count as one that it has found.
 func (r *Run) mustEnd(b *branch) bool {
 	return r.Failure != nil || b.Stage != nil && r.canPublish() &&
-		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough())
+		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough() && !r.relieving())
 }
 
 func (r *Run) stopSideBranches() {

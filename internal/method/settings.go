@@ -269,6 +269,8 @@ type SlowAreaSettings struct {
 	// The weights then stay above StrainShare of the slope that it showed.
 	RefutingGap, StrainShare float64
 	MostRefutations          int
+	// An agreement that has lost this share is confirmed once more, for the sake of the areas that bear the loss.
+	RelievingGap float64
 	// StrainedCalls is for how many slow calls after that each strained period has its prices tested.
 	StrainedCalls int
 	// Although the prices have converged, it is called again while its part of the gap is over this share of
@@ -313,6 +315,9 @@ type IntegerOnlySettings struct {
 	// unless their price has turned back within the last DriftCalls. Turns in the first GuessingCalls say nothing.
 	BalanceTolerance          float64
 	DriftCalls, GuessingCalls int
+	// After OverRelaxedCalls, a period whose price has turned back takes ADMM's plain step. After SwingingCalls, its weights
+	// shrink if an engine's plan still jumps there.
+	OverRelaxedCalls, SwingingCalls int
 	// After so many calls the weights grow faster, and after StrictCalls the tolerances begin to widen.
 	PatientCalls, StrictCalls float64
 	// An area confirms first under SoftPremium, in typical prices. The next makes the remaining mismatch worth
@@ -423,12 +428,12 @@ func DefaultSettings() *Settings {
 		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
-			MostDistance: 2e-3, FirstDistance: 8e-4, MostSetbacks: 4, WaitingRounds: 20, RefutingGap: 0.04, StrainShare: 0.1, MostRefutations: 2, StrainedCalls: 16, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
+			MostDistance: 2e-3, FirstDistance: 8e-4, MostSetbacks: 4, WaitingRounds: 20, RefutingGap: 0.04, StrainShare: 0.1, MostRefutations: 2, StrainedCalls: 16, RelievingGap: 0.02, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 8, Transit: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,
-			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, BalanceTolerance: 5e-4, DriftCalls: 4, GuessingCalls: 3, PatientCalls: 10, StrictCalls: 5, SoftPremium: 1, FirmShare: 4e-3, MostPremium: 3000,
+			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, BalanceTolerance: 5e-4, DriftCalls: 4, GuessingCalls: 3, OverRelaxedCalls: 6, SwingingCalls: 20, PatientCalls: 10, StrictCalls: 5, SoftPremium: 1, FirmShare: 4e-3, MostPremium: 3000,
 			ReplanningRounds: 2, Stiffness: []float64{0.1, 2, 0.5, 1, 0.25, 4}, ReplanEvery: 3, LostGap: 0.1,
 		},
 		Sharing: SharingSettings{MostStrokes: 9, WeightPower: 3, MostStiffness: 100, TieShare: 0.1, NetFirming: 1000, TieFirming: 100, EngineSlope: 30, Beyond: 0.1},

@@ -3,6 +3,7 @@ package method
 import (
 	"math"
 	"slices"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
@@ -116,6 +117,9 @@ func plansAreNear(b *branch) bool {
 	if b.run.SlowCalls.Count == 1 && !b.run.Base.Warm {
 		limit = m.settings.SlowAreas.FirstDistance * m.valueTraded()
 	}
+	if b.run.Budget.hurried() { // Every other part of the test is widened as much.
+		limit *= m.settings.Price.MostLeniency
+	}
 	return m.every(func(a *area) bool { return called(a) || a.Plan != nil }) &&
 		m.distance() <= limit && plansHaveSettled(b) && strainedPricesAgree(b, standIn) &&
 		m.estimatedGap(func(a *area) bool { return a.ByRounds && !a.IntegerOnly }) <= m.settings.IntegerOnly.RoundsShare*limit
@@ -126,6 +130,15 @@ func (p *pricing) readyForPlans(b *branch) bool {
 	m, s := b.Market, b.run.Settings.SlowAreas
 	rested := p.Rounds > max(1, b.run.Budget.freeRounds()) && m.estimatedGap(called) <= max(s.RestTolerance*m.valueTraded(), s.RestShare*m.estimatedGap(standIn))
 	return !m.every(called) && (p.Rounds >= s.MostStaleness || rested && !plansAreNear(b))
+}
+
+// enginesAreDue is for rounds that are too long for the others to come to rest between an engine's calls. They then price
+// for no longer than its call takes. One that has never been called comes first, since only its pace can show who is slow.
+func (p *pricing) enginesAreDue(b *branch) bool {
+	budget := b.run.Budget
+	return budget.roundsAreLong() && slices.ContainsFunc(b.Market.Areas, func(a *area) bool {
+		return a.IntegerOnly && time.Duration(p.Rounds)*budget.lastRound() >= budget.Paces[a.Index].Last
+	}) && !plansAreNear(b)
 }
 
 // pin makes a slow area's plan its latest answer, and has the flows at its ties follow that.

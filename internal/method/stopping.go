@@ -19,6 +19,7 @@ type stoppingTest struct {
 
 // equilibrium takes the tighter of the bounds, after a test that has passed.
 func (t *stoppingTest) equilibrium(m *market) *equilibrium {
+	m.MostWeights = nil
 	e := newEquilibrium(m, t.Prices)
 	if t.Earlier != nil && t.Earlier.SlowGap < e.SlowGap {
 		m.Areas = t.Earlier.Market.Areas
@@ -57,6 +58,9 @@ func (p *pricing) onlyTheBoundIsLoose(b *branch) bool {
 	m, s, leniency := b.Market, b.run.Settings.Price, p.leniency(b)
 	offPrices := m.sumOverEnds(func(a *area, i, t int) float64 {
 		if a.StandIn { // It has passed its own test, in plansAreNear.
+			return 0
+		}
+		if i >= a.Ties && !m.steers(a) { // Its market flows are zero at any price, so it quotes none.
 			return 0
 		}
 		return math.Abs(a.offPrice(i, t)) * max(math.Abs(a.Terms.ExportsMW[i][t]), s.LeastTradedShare*a.CapacityMW/float64(a.Ties))

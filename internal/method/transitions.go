@@ -94,6 +94,7 @@ var transitions = []transition{
 
 	{confirmStage, finished, keptCheaply, endRun},
 	{confirmStage, finished, holding, negotiate},
+	{confirmStage, finished, worthRelieving, startRelieving},
 	{confirmStage, finished, worthSettlingAgain, startSettlingAgain},
 	{confirmStage, finished, goodEnough, endRun},
 	{confirmStage, finished, worthAnotherAttempt, startMoreAttempts},

@@ -88,15 +88,45 @@ def test_engines_go_on_while_the_price_of_a_scarce_hour_is_climbing(
     assert excess_cost(scarce, play(scarce, negotiator, engines="ab")) < 2e-3
 
 
+def scarce_hours(folder: Path, lacking_mw: float, peak_price: float, ties: str = "ab") -> Study:
+    """In three hours b lacks some power, and only a has any to spare."""
+    north = [10000, 4400, 4200, 4800, 10000, 10000]
+    south = [10000 + lacking_mw, 6200, 7100, 6300, 10000 + lacking_mw, 10000 + lacking_mw]
+    areas = {
+        "a": area(north, unit(10000, 20), unit(2000, peak_price, rise=0)),
+        "b": area(south, unit(10000, 30), shedding_price=20000),
+        "c": area([5000, 3000, 2800, 3200, 5000, 5000], unit(5000, 25), shedding_price=20000),
+    }
+    return study(folder, ties.split(), 2000, **{a: areas[a] for a in areas if a in ties})
+
+
 @pytest.mark.parametrize(("slow", "engines"), [("a", "a"), ("", "a"), ("a", "")])
 def test_no_load_is_shed_for_want_of_asking_the_area_that_has_spare_units(
     slow: str, engines: str, negotiator: Path, tmp_path: Path
 ) -> None:
-    north = area([10000, 4400, 4200, 4800, 10000, 10000], unit(10000, 20), unit(2000, 1000, rise=0))
-    demand_mw = [10010, 6200, 7100, 6300, 10010, 10010]
-    south = area(demand_mw, unit(10000, 30), shedding_price=20000)
-    scarce = study(tmp_path, ["ab"], 2000, a=north, b=south)
+    scarce = scarce_hours(tmp_path, 10, 1000)
     assert excess_cost(scarce, play(scarce, negotiator, slow, engines)) < 5e-3
+
+
+@pytest.mark.parametrize(
+    ("hours", "engines"),
+    [((5, 5000), ""), ((50, 5000), ""), ((10, 5000), "a"), ((10, 300, "ac cb"), "")],
+)
+def test_the_last_mw_of_a_slow_areas_plan_are_not_followed_at_any_price(
+    hours: Any, engines: str, negotiator: Path, tmp_path: Path
+) -> None:
+    scarce = scarce_hours(tmp_path, *hours)
+    assert excess_cost(scarce, play(scarce, negotiator, "a", engines)) < 5e-3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W17: beside a slow area, a first agreement can still be too dear",
+)
+def test_a_scarce_hour_is_met_cheaply_across_a_third_area(negotiator: Path, tmp_path: Path) -> None:
+    scarce = scarce_hours(tmp_path, 50, 5000, "ac cb")
+    assert excess_cost(scarce, play(scarce, negotiator, "a", "b")) < 5e-3
 
 
 def test_a_shortage_beside_a_slow_area_is_proved(negotiator: Path, tmp_path: Path) -> None:
@@ -115,19 +145,9 @@ def test_a_proof_names_the_period_in_which_an_engines_area_is_short(
     assert str(run.reason).endswith(": b is short in period 0; tie ab0 in period 0")
 
 
-ALL_SLOW = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue B8: a small shortage is not proved in time if every area takes 40 s a call",
-)
-
-
 @pytest.mark.parametrize(
     ("ties", "slow", "engines"),
-    [
-        *[(9, "", ""), (2, "b", ""), (9, "b", ""), (2, "", "ab"), (2, "ab", "ab")],
-        pytest.param(9, "ab", "", marks=ALL_SLOW),
-    ],
+    [(9, "", ""), (2, "b", ""), (9, "b", ""), (2, "", "ab"), (2, "ab", "ab"), (9, "ab", "")],
 )
 def test_a_small_shortage_is_proved(
     ties: int, slow: str, engines: str, negotiator: Path, tmp_path: Path
@@ -166,11 +186,6 @@ def test_a_price_of_shedding_is_found_beside_a_slow_area(negotiator: Path, tmp_p
     assert excess_cost(dark, play(dark, negotiator, slow="b")) < 0.01
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue H19: an engine whose plans alternate at any price is refused",
-)
 def test_an_engine_agrees_although_no_price_balances_its_whole_units(
     negotiator: Path, tmp_path: Path
 ) -> None:
@@ -185,16 +200,31 @@ def test_an_engine_agrees_although_no_price_balances_its_whole_units(
     assert run.result, run.reason
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue H19: a scarce hour between a slow area and an engine needs too many calls",
-)
 def test_a_scarce_hour_is_priced_in_time_between_a_slow_area_and_an_engine(
     negotiator: Path, tmp_path: Path
 ) -> None:
-    north = area([10000, 4400, 4200, 4800, 10000, 10000], unit(10000, 20), unit(2000, 5000, rise=0))
-    demand_mw = [10010, 6200, 7100, 6300, 10010, 10010]
-    south = area(demand_mw, unit(10000, 30), shedding_price=20000)
-    scarce = study(tmp_path, ["ab"], 2000, a=north, b=south)
+    scarce = scarce_hours(tmp_path, 10, 5000)
     assert excess_cost(scarce, play(scarce, negotiator, slow="a", engines="b")) < 5e-3
+
+
+TOO_FEW_CALLS = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue H19: among engines, a price that must climb a hundredfold takes too long",
+)
+
+
+@pytest.mark.parametrize(
+    ("hours", "slow", "engines"),
+    [
+        ((5, 300), "a", "a"),
+        ((5, 300, "ac cb"), "a", "b"),
+        ((10, 5000, "ac cb"), "a", "b"),
+        pytest.param((10, 5000, "ab bc"), "b", "abc", marks=TOO_FEW_CALLS),
+    ],
+)
+def test_a_scarce_hour_is_priced_within_twenty_calls(
+    hours: Any, slow: str, engines: str, negotiator: Path, tmp_path: Path
+) -> None:
+    scarce = scarce_hours(tmp_path, *hours)
+    assert excess_cost(scarce, play(scarce, negotiator, slow, engines)) < 5e-3

@@ -1,0 +1,49 @@
+package method
+
+import "slices"
+
+// To save calls, the others follow a slow area's last plan at almost any premium, and an engine soon meets its targets at
+// any premium too. But those flows are only near the optimum, and where an area's supply has a step, the last few MW can
+// cost more than all the rest: it sheds load, or backs down cheap units, to spare a neighbour a small change.
+
+// worthRelieving reports whether an agreement has lost so much in that way that it is tried the other way round.
+func worthRelieving(b *branch) bool {
+	r, m := b.run, b.Market
+	return mayRelieve(b) && !goodEnough(b) && !r.within(m.gap(), r.Settings.SlowAreas.RelievingGap) && slices.ContainsFunc(m.Areas, r.bearsTheLoss)
+}
+
+// mayRelieve allows it once in the main branch, and once in a side branch that comes to an agreement sooner.
+func mayRelieve(b *branch) bool {
+	done := slices.ContainsFunc(b.run.Branches, func(other *branch) bool { return other.Relieved && (other == b || !b.isMain()) })
+	return !done && b.run.Budget.affordsASlowCall() && !b.Market.every(called) && !b.run.Coupling.Meshed()
+}
+
+// bearsTheLoss reports whether the area's residual has grown by half of that gap since pricing ended.
+func (r *Run) bearsTheLoss(a *area) bool {
+	e := r.Equilibrium
+	return !r.isHeld(a.Index) && a.Residual-e.Market.Areas[a.Index].Residual > r.Settings.SlowAreas.RelievingGap/2*e.ValueTraded
+}
+
+// startRelieving confirms again. Those areas leave any flow that is dear at the converged prices, and the others are asked
+// to follow them, however slow they are. The run keeps the cheaper of the two agreements.
+func startRelieving(b *branch) stage {
+	r := b.run
+	b.Relieved = true
+	for i, a := range b.Market.Areas {
+		if r.bearsTheLoss(a) {
+			a.Confirmed, a.Latest.Multipliers = false, r.Equilibrium.Market.Areas[i].Curve.Multipliers
+		}
+	}
+	c := startConfirming(b).(*confirming)
+	c.Relieving, c.Pump.HeldUntil = true, -1
+	c.Pump.Sharing = nil // It moves the flows a little past an area's answer, which is onto the next step.
+	return c
+}
+
+// relieving reports whether that is under way. It is part of confirming, so the time for improving does not limit it.
+func (r *Run) relieving() bool {
+	return slices.ContainsFunc(r.Branches, func(b *branch) bool {
+		c, ok := b.Stage.(*confirming)
+		return ok && c.Relieving
+	})
+}

@@ -1,0 +1,23 @@
+"""A study whose only schedule needs a plant that is dearer than any price that a run tries."""
+
+from pathlib import Path
+
+import pytest
+from tieline.study import load_study
+
+from bench.rehearsal import Setting, rehearse
+from tests.adapter.example import example_study
+
+
+@pytest.mark.usefixtures("named_engines")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W10: a plant at over 100 million typical prices is never asked for",
+)
+def test_a_study_that_needs_an_own_solvers_dearest_plant_commits(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    study = load_study(example_study(tmp_path, gas={"per_hour": 1e13}, lake_mwh=100))
+    run = rehearse(study, Setting(negotiator, floor=lambda *_: 2, improve_for_s=0))
+    assert run.result, run.reason
