@@ -12,3 +12,6 @@
 
 **Cost.** Two new fields, and two more reads for each status. A dispatcher is not told, since nothing new leaves the
 area.
+
+**Another reader** found that a dispatcher's `status` said "The cluster can take a run" before any grid had been loaded. That is now an obstacle too, at the cost of
+one more read (`test_status_fails_while_the_coordinator_has_no_grid`, which failed first).

@@ -21,3 +21,5 @@ certificates that are still valid can rotate its authority, which ends them all,
 next new revocation. Running the last `tieline party revoke` again now writes a card that fits, and the error says so.
 The way out by a rotation works even though the card in between cannot be admitted.
 `test_a_card_that_has_grown_too_large_can_be_admitted_again` covers both.
+
+**A third reader** read which revocations a card drops, for each role and through a rotation, and reran the tests and the review's script. Nothing was found.

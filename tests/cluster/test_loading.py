@@ -258,6 +258,22 @@ def test_status_fails_for_an_area_that_has_loaded_nothing(
         assert tieline("status", "--dir", own).status == 0
 
 
+def test_status_fails_while_the_coordinator_has_no_grid(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    rig = Rig(tmp_path, 1)
+    shutil.rmtree(rig.study / "scenarios")
+    monkeypatch.setattr(loading, "load_checked", lambda *_: None)
+    monkeypatch.setattr(loading, "accept_after_upgrade", lambda _: None)
+    with lifecycle.running(rig.folder, layout.Settings(str(rig.study), replicas=1)):
+        own = rig.folder / "credentials/coordination"
+        for folder in (own, rig.folder):
+            obstacles = " ".join(tieline("status", "--dir", folder, "--json").json(4)["obstacles"])
+            assert "has no grid" in obstacles
+        assert rig("load").status == 0
+        assert "has no grid" not in tieline("status", "--dir", own).stdout
+
+
 def test_validate_rejects_a_file_that_does_not_cover_the_horizon(tmp_path: Path) -> None:
     study = study_of(tmp_path, PERIODS)
     with edited(study / "grid.json", start="2030-01-01T00:00Z"):

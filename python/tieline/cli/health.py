@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from tieline.cli import expiries, stores
-from tieline.client import Access, ControlRoom, Endpoint, Gateway, UnavailableError
+from tieline.client import Access, ControlRoom, Coordinator, Endpoint, Gateway, UnavailableError
 from tieline.operations.cluster import Cluster, processes
 from tieline.operations.cluster.survey import awaits_confirmation, survey
 from tieline.v1.control_room_pb2 import GetHealthResponse
@@ -82,6 +82,11 @@ class Health:
         if status.no_accepted_ties:
             self.obstacles.append(f"{area} has accepted no ties: run `tieline load`")
 
+    def review_grid(self, coordinator: Endpoint) -> None:
+        with Coordinator(coordinator, _PATIENCE_S) as client:
+            if not client.tie_outages().period_minutes:
+                self.obstacles.append("the coordinator has no grid: a dispatcher must load one")
+
     def warn_of_expiries(self, reported: Iterable[Expiry]) -> None:
         self.warnings += expiries.warnings(reported)
 
@@ -131,6 +136,8 @@ def of_local(cluster: Cluster) -> Health:
         leader = cluster.endpoint().only(coordinator.leader)
         with suppress(UnavailableError), ControlRoom(leader, _PATIENCE_S) as room:
             health.warn_of_areas(room.health())
+            if not any(seen.obstacles()):  # The answer may need an area.
+                health.review_grid(leader)
     return health
 
 
@@ -141,8 +148,11 @@ def of_remote(access: Access) -> Health:
         with ControlRoom(access.endpoint(), _PATIENCE_S) as room:
             seen = room.health()
             _add_coordinators_view(health, seen, access)
-            if seen.epoch and room.overview().files_unconfirmed:
+            overview = room.overview() if seen.epoch else None
+            if overview and overview.files_unconfirmed:
                 health.obstacles.append(awaits_confirmation(None))
+            if overview and not overview.latest_version:
+                health.review_grid(access.endpoint())
     except UnavailableError as error:
         health.obstacles.append(f"the coordinator cannot be reached: {error}")
     for area in access.areas:
