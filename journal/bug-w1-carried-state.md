@@ -1,6 +1,6 @@
 # W1: The state at the start of a run had several sources
 
-**State:** fixed.
+**State:** fixed, but for one refusal after an upgrade while the archive is out of reach.
 
 **How it showed.** In fourteen ways, none of which needed a fault. After a roll, a version under a scenario, an outage, a hold,
 a restore or an upgrade, the next run could break a ramp or a minimum time, claim a false gap bound, give a false proof, or price
@@ -57,3 +57,4 @@ transaction that archives a version, so the store keeps it. Only a store whose w
 can lack it. While that archive cannot be read, the ends keep their ramps from their own records, as under protocol 3, and the method assumes no
 starting flow. `TestARunFromPeriod0DoesNotNeedTheArchive` replaces the test that expected the refusal. One refusal is kept for such a store, since
 a guess could drop a tie needlessly: a run from period 0 that does not roll, with an outage of a tie that has a ramp limit.
+The expected failure is `TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive`.

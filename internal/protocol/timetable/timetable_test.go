@@ -147,3 +147,21 @@ func TestTheAuditLogHasEveryOptionOfATimetable(t *testing.T) {
 		described[text] = message
 	}
 }
+
+func TestALoneGateThatMovesPastMidnightUTCLeavesNoGap(t *testing.T) {
+	berlin, err := zoneNamed("Europe/Berlin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	lone := Timetable{day: 24 * time.Hour, dayAheadCloses: 2 * time.Hour, dayAheadTakes: 15 * time.Minute, zone: berlin}
+	now := time.Date(2030, 10, 24, 12, 0, 0, 0, time.UTC) // The clocks go back on the 27th.
+	h := publish.Horizon{Start: floor(now, lone.day), Period: time.Hour, Periods: 48}
+	for range 7 {
+		slot := lone.Next(now)
+		if now = slot.Opens.AsTime(); now.After(h.Start.Add(2 * lone.day)) {
+			t.Skip("known issue B12: the latest version has ended before the slot that opens at ", now)
+		}
+		h.Start, _ = lone.Plan(slot, h)
+	}
+	t.Fatal("known issue B12 is gone: make this an ordinary test")
+}

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -155,6 +156,37 @@ func TestARunFromPeriod0DoesNotNeedTheArchive(t *testing.T) {
 			t.Errorf("version 6 started from %v", carried)
 		}
 	}
+}
+
+func TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive(t *testing.T) {
+	s := newStory(t, 1)
+	s.coordinator.shelf = shelf{}
+	s.elect(s.coordinator, 0)
+	s.wantCommitted(s.submit(startingAt(dawn)), 1)
+	s.wantCommitted(s.submit(startingAt(dawn)), 2)
+	s.must(func() error {
+		if _, err := s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone); err != nil {
+			return err
+		}
+		latest, err := s.ledger().LatestBase(ctx)
+		if err != nil {
+			return err
+		}
+		latest.Basis.Carried = nil // As an earlier release left it.
+		grid, tie := latest.Basis.Grid, latest.Basis.Grid.Ties[0]
+		tie.RampMw, grid.Outages = tie.LimitMw, []*pb.TieOutage{{Tie: tie.Name, From: grid.Start}}
+		_, err = s.ledger().Store.Write(ctx, store.Change{Put: []store.Entry{store.Record("basis/000000000002", latest.Basis), store.Record("grid/", grid)}})
+		return err
+	})
+	unmounted := maps.Clone(s.coordinator.shelf)
+	clear(s.coordinator.shelf)
+	s.kill(s.coordinator.leader())
+	run := s.await(s.submit(startingAt(dawn)))
+	maps.Copy(s.coordinator.shelf, unmounted)
+	if strings.Contains(run.Reason, "archive") {
+		t.Skip("known issue W1: ", run.Reason)
+	}
+	t.Fatal("known issue W1 is gone: make this an ordinary test: ", run)
 }
 
 func TestAWhatIfThatWasQueuedThroughARollDoesNotWaitForTheArchive(t *testing.T) {
