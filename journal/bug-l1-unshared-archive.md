@@ -36,3 +36,12 @@ So did a real cluster of 5489f1a after an upgrade, with a tmpfs mounted over its
 
 That costs a hard link for each file. If the folder is on another local mount than `data_dir`, as it is under the systemd unit, it costs a copy: about 3 GB a year at a large coordinator. Deleting
 archived files no longer frees their space unless the spares go too.
+
+**A fourth reader** found two faults in the spares, and fixed them.
+
+- **Copies could fill the store's disk.** With 750 MB of earlier files on one disk and `data_dir` on another of 700 MB, the first move copied until the disk was full. Backups then failed, and the coordinator could not restart.
+  Copies are now counted first, and leave three times the size of `data_dir` free. A new version without room for its spare stays in the store. Earlier files that would take over half of the room get none, which the log says, since they have left
+  the store already and stopping would not protect them (`TestSparesLeaveTheStoreItsRoom`).
+- **A damaged file replaced its good spare** after the next start, as it would after a copy into the mounted folder that was cut short. The spare now stays, and any other is replaced in one step (`TestADamagedFileNeverReplacesItsSpare`).
+
+The spares could also make up for files that a restore had failed to put back, so the tests of restores now remove them first. The test that replaced the expected failure asks for something else, that nothing is lost, and is strict about that.

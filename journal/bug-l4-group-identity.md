@@ -1,6 +1,6 @@
 # L4: Nothing said which group an archive, a disk or a backup belongs to
 
-**State:** fixed.
+**State:** partly fixed. A backup of an earlier founding with the same authorities passes if one side has no version, and no fix is possible.
 
 **How it showed.** (a) Another system's archived flows were served as version 1, and a gateway served another area's plan. (b) One foreign disk with a longer log overwrote two good ones.
 (c) A coordinator that was restored from another system's backup served that system's versions.
@@ -48,7 +48,7 @@ the group drew a new one, and took an older copy of its own disk for another gro
 | What was left | Fix | Test |
 |---|---|---|
 | Another system's backup passed if this system had no version, or on a new machine if the backup had none. | Every store of every release holds its party's trust file. A backup or a disk that has none of the replica's authorities, its own or a partner's, is refused. The identity in the replica's note overrules that. | `TestAnotherSystemsBackupIsRefusedWithNoVersionToCompare`, `TestANewMachineKnowsAnotherSystemsDisk`, `TestABackupOutlivesNewAuthorities`, `test_a_system_without_versions_refuses_another_systems_backups` |
-| Such a backup put its files in an empty archive. | It is refused first. One of an earlier founding has the same authorities, so files for an empty archive wait in its folder `restoring`, where they can be read, until the group is reconciled. The next restore discards them. | `TestAnotherSystemsBackupLeavesAnEmptyArchiveEmpty`, `TestABackupsFilesEnterAnEmptyArchiveOnceTheGroupIsReconciled` |
+| Such a backup put its files in an empty archive. | It is refused first. One of an earlier founding has the same authorities, so files for an empty archive wait in its folder `restoring`, where they can be read, until the group is reconciled. A restore of another group's backup discards them. | `TestAnotherSystemsBackupLeavesAnEmptyArchiveEmpty`, `TestABackupsFilesEnterAnEmptyArchiveOnceTheGroupIsReconciled` |
 | A shorter disk of an earlier release was replaced by a group that had been restored, or had never restarted. | Another system's shows by its authorities. For an earlier founding's, a running replica reads its landmarks again. They end at the record that a restore now leaves, so they can be held against a disk of the first generation. | `TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone` |
 
 Comparing the party's own authority alone would refuse the documented ways to change the number of replicas and to recover from a stolen key. etcd's cluster id is the generation, and so 1 in every founding.
@@ -61,3 +61,15 @@ A replica of an earlier release does not look in `restoring`.
 own from before that restore, and is replaced as that must be. A backup of an earlier founding *under the same authorities* is accepted if it contradicts no version, and
 [must be](limits-without-a-fix.md#a-backup-of-an-earlier-founding). The simulator has no authorities, so its two expected failures were of that kind. They are now
 `TestABackupOfAnEarlierFoundingWithoutVersionsRecoversThem` and `TestABackupIsServedAfterEveryGroupHasBeenFoundedAgain`.
+
+**A fourth reader** restored backups of 5489f1a, eb95a54 and e861da4 on real processes, without the notes as on new machines, and into freshly founded local clusters, one of them with three replicas for one.
+A fresh cluster refuses them until its note is emptied, as the error says. That step is new, and cannot be spared, since such a cluster *is* another system. Restores needed no such step after one authority had been rotated
+and retired, after both of a gateway's had, or after the coordinator had been founded again with three replicas. An area that was founded again started from its old disk.
+
+- **A second restore deleted the files of the first.** With the archive restored from a full backup, and then the store from a later one taken `--without-archive`, the archived versions were gone, and nothing said so. Waiting files now
+  stay if the new backup's store knows them, and the command says when it discards any. That costs one more pass over the backup, only while files wait
+  (`test_the_archive_and_the_store_can_come_from_two_backups`, `TestASecondRestoreKeepsTheFilesOfTheGroupsFirst`).
+- **Two expected failures had become tests of acceptance.** Those stay, since [the runbook](../docs/runbook.md#something-is-wrong) promises such restores, and the simulator cannot show the refusal by authorities. But
+  a trial's backup passes in the same way. The argument that nothing can tell the two apart holds, and what is left is a known issue again: `test_the_backup_of_a_trial_with_the_same_authorities_is_refused`.
+- `TestAnotherSystemsBackupLeavesAnEmptyArchiveEmpty` now has the right backup restored before it expects archiving to go on. If the old disk is put back instead, the wrong files stay in `restoring`, and nothing is archived until
+  that folder is removed, as `status` says. That is on purpose, since they may be those of another group that is being restored. The other changed tests are as strict as before.

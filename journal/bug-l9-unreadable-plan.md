@@ -16,3 +16,5 @@ Only a run from period 0 in a study without times goes on, because it takes noth
 
 **A third reader** wrote plans with odd names, and read them back. A solver in Python could name a series `1` or `("lake", 1)`, which JSON turned into a string. The past was then under another name, and a plan with
 both names could not be read at all. Such a name is now a faulty answer, with a message that says so (`test_a_series_must_be_named_as_it_will_be_read_back`). The interface has always asked for strings.
+
+**Another reader** wrote plans whose series had empty, accented and NumPy names, and one with a null character, and read each back unchanged. A name that is not valid Unicode cannot be written at all, and so cannot be published.

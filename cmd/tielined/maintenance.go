@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -101,7 +102,13 @@ func restore(command *cobra.Command, node *config.Node, args []string) error {
 	if err != nil {
 		return fmt.Errorf("restoring %s: %w", args[0], err)
 	}
-	if err = archive.Discard(node); err == nil && includesArchive(command) {
+	discarded, err := archive.Discard(command.Context(), node, func(use func(store.Store) error) error {
+		return replica.ViewBackup(node, io.NewSectionReader(state, 0, state.Size()), use)
+	})
+	if err == nil && discarded {
+		command.Println("Discarded the files that an earlier restore had left waiting in the archive. This backup does not know them.")
+	}
+	if err == nil && includesArchive(command) {
 		err = archive.Unpack(archived, node)
 	}
 	if err != nil {

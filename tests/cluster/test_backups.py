@@ -9,7 +9,7 @@ import pytest
 from tieline.client import Gateway, UnavailableError
 from tieline.operations.cluster import Cluster, processes
 
-from tests.cluster.rig import NORTH, Rig, tieline
+from tests.cluster.rig import BASIN, NORTH, Rig, tieline
 from tests.privacy import nodes
 from tests.waiting import eventually
 
@@ -51,6 +51,8 @@ def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(ri
     command = [str(processes.program("tielined")), "backup", str(replica.config), str(backup)]
     assert b"--without-archive" in subprocess.run(command, capture_output=True, check=False).stderr
 
+    # The spares would make up for files that the backup lacks.
+    shutil.rmtree(replica.data_dir.with_suffix(".archive"), ignore_errors=True)
     nodes.restore(replica, backup)
     rig.up()
     assert rig("confirm").status == 0
@@ -58,6 +60,33 @@ def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(ri
     assert "A18" in document
     assert rig(*export).stdout == document
     assert rig.run("--from-period", 2, "--key", "once").json()["version"] == intraday
+
+
+def test_the_archive_and_the_store_can_come_from_two_backups(rig: Rig) -> None:
+    cluster = Cluster.open(rig.folder)
+    replica, archive = cluster.replicas(None)[0], cluster.archive(None)
+    version = rig.commit()
+    schedule = rig.schedule("--version", version)
+    nodes.stop(replica)
+    nodes.configure(replica, archive={"dir": str(archive), "keep": 1})
+    rig.up()
+    rig.commit()
+    rig.commit()
+    eventually((archive / f"version/{version + 1:012}.gz").exists)
+    tielined = processes.program("tielined")
+    nodes.back_up(replica, weekly := replica.folder / "weekly")
+    daily = replica.folder / "daily"
+    subprocess.run([tielined, "backup", "--without-archive", replica.config, daily], check=True)
+
+    nodes.stop(replica)
+    shutil.rmtree(archive)
+    shutil.rmtree(replica.data_dir.with_suffix(".archive"), ignore_errors=True)
+    for backup in (weekly, daily):
+        shutil.rmtree(replica.data_dir)
+        subprocess.run([tielined, "restore", replica.config, backup], check=True)
+    rig.up()
+    assert rig("confirm").status == 0
+    assert rig.schedule("--version", version) == schedule
 
 
 def test_a_system_without_versions_refuses_another_systems_backups(
@@ -103,3 +132,39 @@ def test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone(rig: Rig) -
         return False
 
     eventually(is_in_doubt)
+
+
+@pytest.fixture(scope="module")
+def founded_again(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
+    """A system without versions. Beside its folder are the coordinator's backups of its trial."""
+    with Rig(tmp_path_factory.mktemp("trial"), 1, "--replicas", 1).running() as rig:
+        cluster = Cluster.open(rig.folder)
+        nodes.back_up(cluster.replicas(None)[0], rig.folder.with_name("without-versions"))
+        rig.commit()
+        nodes.back_up(cluster.replicas(None)[0], rig.folder.with_name("with-a-version"))
+        rig("down")
+        for area in (None, NORTH, BASIN):
+            (replica,) = cluster.replicas(area)
+            shutil.rmtree(replica.data_dir)
+            subprocess.run([processes.program("tielined"), "init", replica.config], check=True)
+        rig.up()
+        yield rig
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue L4: an earlier founding's backup passes if one side has no version",
+)
+@pytest.mark.parametrize("backup", ["with-a-version", "without-versions"])
+def test_the_backup_of_a_trial_with_the_same_authorities_is_refused(
+    founded_again: Rig, backup: str
+) -> None:
+    (replica,) = Cluster.open(founded_again.folder).replicas(None)
+    nodes.stop(replica)
+    shutil.rmtree(replica.data_dir)
+    if backup == "without-versions":  # Only a new machine takes this one.
+        (replica.folder / "trust.json.group").unlink(missing_ok=True)
+    file = founded_again.folder.with_name(backup)
+    command = [str(processes.program("tielined")), "restore", str(replica.config), str(file)]
+    assert subprocess.run(command, check=False).returncode

@@ -103,16 +103,25 @@ func CheckPacked(archived *io.SectionReader, node *config.Node) error {
 	})
 }
 
-// Discard removes the files of an earlier restore whose group was never reconciled. Its backup has them.
-func Discard(node *config.Node) error {
+// Discard removes the files of an earlier restore whose group was never reconciled, and reports whether it did.
+// They stay if they are of the backup that `view` shows, which may lack them.
+func Discard(ctx context.Context, node *config.Node, view func(func(store.Store) error) error) (bool, error) {
 	if node.Archive == nil {
-		return nil
+		return false, nil
 	}
 	waiting := string(Folder(node.Archive.Dir).restoring())
 	if _, err := patiently(waiting, func() (fs.FileInfo, error) { return os.Stat(waiting) }); err != nil {
-		return nil // The archive may be out of reach.
+		return false, nil // The archive may be out of reach.
 	}
-	return Folder(node.Archive.Dir).discardRestored()
+	var ours bool
+	err := view(func(copied store.Store) error {
+		ours = checkWaiting(ctx, copied, node) == nil
+		return nil
+	})
+	if err != nil || ours {
+		return false, err
+	}
+	return true, Folder(node.Archive.Dir).discardRestored()
 }
 
 // Unpack gives the node's archive those of a backup's files that it lacks. A damaged one is moved aside.

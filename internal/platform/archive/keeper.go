@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,11 +27,6 @@ const (
 	longestMove = 30 * time.Second
 
 	readBackQuestion = "archived"
-)
-
-var (
-	errSeen    = errors.New("one file is enough")
-	errNotOurs = errors.New("it has none of this group's versions")
 )
 
 // Behind puts a node's archive, if it has one, behind a store.
@@ -149,10 +143,8 @@ func (k *Keeper) moveOne(ctx context.Context, term store.Store) (bool, error) {
 	folder, archive := Folder(k.node.Archive.Dir), withoutSpares(term, k.node)
 	if _, err := os.Stat(string(folder.restoring())); err == nil {
 		// They may be those of a wrong backup, if the right one was restored while the folder was out of reach.
-		waiting, ours := archive, false
-		waiting.Shelf = folder.restoring()
-		if err := waiting.Walk(ctx, func(string, publish.File) error { ours = true; return errSeen }); !ours {
-			return false, fmt.Errorf("%s is left from a restore: %w", waiting.Shelf, cmp.Or(err, errNotOurs))
+		if err := checkWaiting(ctx, term, k.node); err != nil {
+			return false, fmt.Errorf("%s is left from a restore: %w. If that was of the wrong backup, remove the folder", folder.restoring(), err)
 		}
 		if err := folder.admitRestored(); err != nil {
 			return false, err
@@ -166,10 +158,14 @@ func (k *Keeper) readBackAlone(keys []string, fingerprint string) error {
 	if s := sparesOf(k.node); s.needed() {
 		err := s.keep(keys)
 		if err == nil && !k.spared.Load() {
-			err = s.keepAll()
+			// Those have left the store already, so it would not help them to keep others in it.
+			if err = s.keepAll(); errors.Is(err, errNoRoom) {
+				k.log.Warn("the files that were archived earlier get no spares", "folder", s.folder, "cause", err)
+				err = nil
+			}
 		}
 		if err != nil {
-			return fmt.Errorf("%s may be a mount point, and its files cannot be given spares: %w", s.archive, err)
+			return fmt.Errorf("%s may be a mount point, and its files cannot be given spares: %w. Make %s a folder with room, or a link to one", s.archive, err, s.folder)
 		}
 		k.spared.Store(true)
 	}

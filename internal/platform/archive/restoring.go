@@ -1,23 +1,31 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"tieline/internal/host/store"
+	"tieline/internal/platform/config"
 	"tieline/internal/protocol/publish"
 )
 
 // An empty archive cannot contradict a backup, and only the comparison with the other groups shows whether that
 // is of an earlier founding. So its files wait in a folder of their own, where they can be read, until the group
-// has been reconciled. The next restore discards them.
+// has been reconciled. A restore of another group's backup discards them.
 
 func (f Folder) restoring() Folder { return Folder(filepath.Join(string(f), "restoring")) }
 
 // getAdmitted is Get without those files.
 func (f Folder) getAdmitted(key string) (publish.File, error) {
 	return patiently(f.path(key), func() (publish.File, error) { return f.read(key) })
+}
+
+// checkWaiting says why those files are not of the group that has this store.
+func checkWaiting(ctx context.Context, s store.Store, node *config.Node) error {
+	return publish.Archive{Store: s, Shelf: Folder(node.Archive.Dir).restoring(), Area: node.Area}.CheckOldest(ctx)
 }
 
 // admitRestored moves those files to their places.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,10 +18,18 @@ import (
 // is hidden once the share is mounted. So it gives each such file a second name beside its data_dir, a spare.
 
 // spares has them, in the layout of the archive.
-type spares struct{ archive, folder Folder }
+type spares struct {
+	archive, folder Folder
+	dataDir         string
+}
+
+// reserve is how many times the size of data_dir stays free: for a restart, a backup, and the store's growth.
+const reserve = 3
+
+var errNoRoom = errors.New("the store needs the rest of the disk, so there is no room")
 
 func sparesOf(node *config.Node) spares {
-	return spares{Folder(node.Archive.Dir), Folder(filepath.Clean(node.DataDir) + ".archive")}
+	return spares{Folder(node.Archive.Dir), Folder(filepath.Clean(node.DataDir) + ".archive"), node.DataDir}
 }
 
 // Get stands in for a file that a mount hides. No mount makes the folder itself go away.
@@ -56,47 +65,89 @@ func (s spares) keepAll() error {
 	return s.keep(keys)
 }
 
-// keep returns once these files' spares are on disk.
+// keep returns once these files' spares are on disk. It makes no copy unless all of them fit.
 func (s spares) keep(keys []string) error {
 	folders := map[string]bool{filepath.Dir(string(s.folder)): true, string(s.folder): true}
 	if err := os.MkdirAll(string(s.folder), 0o700); err != nil {
 		return err
 	}
+	var toCopy []string
+	var size int64
 	for _, key := range keys {
-		folders[filepath.Dir(s.folder.path(key))] = true
-		if err := linkOrCopy(s.archive.path(key), s.folder.path(key)); err != nil {
+		folder := filepath.Dir(s.folder.path(key))
+		folders[folder] = true
+		source, err := os.Stat(s.archive.path(key))
+		if err = errors.Join(err, os.MkdirAll(folder, 0o700)); err != nil {
+			return err
+		}
+		if !s.stands(key, source) && s.link(key) != nil {
+			toCopy, size = append(toCopy, key), size+source.Size()
+		}
+	}
+	if len(toCopy) > 0 && size > s.room()/2 { // Years of earlier files must leave some for the next.
+		return fmt.Errorf("%w for %d KiB of copies", errNoRoom, size>>10+1)
+	}
+	for _, key := range toCopy {
+		if err := s.copy(key); err != nil {
 			return err
 		}
 	}
 	return syncFolders(folders)
 }
 
-func linkOrCopy(from, to string) error {
-	source, err := os.Stat(from)
+// stands reports whether a file has a spare that should stay.
+func (s spares) stands(key string, source fs.FileInfo) bool {
+	spare, err := os.Stat(s.folder.path(key))
 	if err != nil {
-		return err
+		return false
 	}
 	// A spare that is older than its file was made of another, in an earlier founding say.
-	if spare, err := os.Stat(to); err == nil && spare.Size() == source.Size() && !spare.ModTime().Before(source.ModTime()) {
-		return nil
+	if spare.Size() == source.Size() && !spare.ModTime().Before(source.ModTime()) {
+		return true
 	}
-	if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
+	_, err = s.archive.read(key)
+	return errors.Is(err, errDamaged) // The spare may be the last good copy.
+}
+
+// link takes no space, but cannot cross from one mount to another.
+func (s spares) link(key string) error {
+	partial := filepath.Join(string(s.folder), ".partial-link")
+	_ = os.Remove(partial) // If it stays, the link fails.
+	if err := os.Link(s.archive.path(key), partial); err != nil {
 		return err
 	}
-	if err := os.Remove(to); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if os.Link(from, to) == nil { // It takes no space, but cannot cross from one mount to another.
-		return nil
-	}
-	content, err := os.ReadFile(from)
+	return os.Rename(partial, s.folder.path(key))
+}
+
+func (s spares) copy(key string) error {
+	content, err := os.ReadFile(s.archive.path(key))
 	if err != nil {
 		return err
 	}
-	return durable.Replace(to, func(file *os.File) error {
+	return durable.Replace(s.folder.path(key), func(file *os.File) error {
 		_, err := file.Write(content)
 		return err
 	})
+}
+
+// room is how many bytes copies may take. An archive is often on another disk because the store's is small.
+func (s spares) room() int64 {
+	var system syscall.Statfs_t
+	if syscall.Statfs(string(s.folder), &system) != nil {
+		return 0
+	}
+	room := int64(system.Bavail) * int64(system.Bsize)
+	if sameDevice(string(s.folder), s.dataDir) {
+		_ = fs.WalkDir(os.DirFS(s.dataDir), ".", func(_ string, entry fs.DirEntry, err error) error {
+			if err == nil {
+				if file, err := entry.Info(); err == nil {
+					room -= reserve * file.Size()
+				}
+			}
+			return nil // The store's files come and go.
+		})
+	}
+	return room
 }
 
 func syncFolders(folders map[string]bool) (err error) {

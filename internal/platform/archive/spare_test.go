@@ -84,15 +84,48 @@ func TestAVersionWithoutASpareStaysInTheStore(t *testing.T) {
 	}
 }
 
-func TestSparesAcrossTwoFileSystems(t *testing.T) {
-	const mounted = "/dev/shm"
-	k, s := keeperOfOne(t, ""), committed(t, 0)
+const mounted = "/dev/shm"
+
+// onAnotherDisk returns a folder that is not on the file system of a keeper's archive.
+func onAnotherDisk(t *testing.T, k *Keeper) string {
 	other, err := os.MkdirTemp(mounted, "")
-	defer os.RemoveAll(other)
+	t.Cleanup(func() { _ = os.RemoveAll(other) })
 	if err != nil || sameDevice(mounted, "/dev") || sameDevice(mounted, k.node.Archive.Dir) {
 		t.Skip(mounted, "is no file system of its own: ", err)
 	}
-	if (spares{mounted, sparesOf(k.node).folder}).needed() || !(spares{mounted, Folder(other)}).needed() {
+	return other
+}
+
+// writeHuge makes a file that is larger than any disk here, and takes no space.
+func writeHuge(t *testing.T, path string) {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600), os.Truncate(path, 1<<42)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSparesLeaveTheStoreItsRoom(t *testing.T) {
+	k, s := keeperOfOne(t, ""), committed(t, 0)
+	k.node.DataDir = filepath.Join(onAnotherDisk(t, k), "data")
+	database := filepath.Join(k.node.DataDir, "state", "db")
+	writeHuge(t, database)
+	if err := k.moveAll(t, s); !strings.Contains(fmt.Sprint(err), "no room") || s["version/000000000001"].Value == nil {
+		t.Fatal("spares take what the store needs: ", err)
+	}
+
+	// An archive that has outgrown the store's disk before an upgrade goes on, with spares of its new files.
+	writeHuge(t, Folder(k.node.Archive.Dir).path("run/earlier"))
+	if err := errors.Join(os.Remove(database), k.moveAll(t, s)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := sparesOf(k.node).Get("version/000000000004"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSparesAcrossTwoFileSystems(t *testing.T) {
+	k, s := keeperOfOne(t, ""), committed(t, 0)
+	other := onAnotherDisk(t, k)
+	if (spares{archive: mounted, folder: sparesOf(k.node).folder}).needed() || !(spares{archive: mounted, folder: Folder(other)}).needed() {
 		t.Error("a mount needs spares if, and only if, it is of the disk that has data_dir")
 	}
 	k.node.DataDir = filepath.Join(other, "data")
@@ -101,5 +134,24 @@ func TestSparesAcrossTwoFileSystems(t *testing.T) {
 	}
 	if value, err := read(t, Behind(s, k.node), "version/000000000001"); value == nil || err != nil {
 		t.Error("no copy was made: ", err)
+	}
+}
+
+// The disk was full when somebody copied the spares into the mounted folder.
+func TestADamagedFileNeverReplacesItsSpare(t *testing.T) {
+	const key = "version/000000000001"
+	k, s := keeperOfOne(t, ""), committed(t, 0)
+	k.node.Archive.Keep = 2
+	path := Folder(k.node.Archive.Dir).path(key)
+	if err := errors.Join(k.moveAll(t, s), os.Remove(path), os.WriteFile(path, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	restarted := &Keeper{node: k.node, log: k.log, alone: true}
+	k.node.Archive.Keep = 1
+	if err := restarted.moveAll(t, s); err != nil {
+		t.Error("one damaged file stops the archiving: ", err)
+	}
+	if _, err := sparesOf(k.node).Get(key); err != nil {
+		t.Error("the last good copy is gone: ", err)
 	}
 }

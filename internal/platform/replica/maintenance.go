@@ -93,6 +93,11 @@ func Restore(node *config.Node, backup io.Reader, doubts ...func(store.Store) er
 	return errors.Join(err, dir.Close())
 }
 
+// ViewBackup shows a backup's state, from a temporary file in the node's data directory.
+func ViewBackup(node *config.Node, backup io.Reader, use func(store.Store) error) error {
+	return disk.CheckTransfer(backup, node.DataDir, func(image disk.Image) error { return image.View(use) })
+}
+
 // Override tells the waiting members of the node's group to go on without the
 // silent ones, and returns who was told. It holds until each has joined.
 func Override(ctx context.Context, node *config.Node) ([]string, error) {

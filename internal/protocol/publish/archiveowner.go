@@ -152,6 +152,26 @@ func (a Archive) Check(ctx context.Context) error {
 	return err
 }
 
+// CheckOldest returns nil only if the shelf begins with the group's history. It may lack the newest versions.
+func (a Archive) CheckOldest(ctx context.Context) error {
+	var gone extent
+	var first *pb.Version
+	if err := store.Read(ctx, a.Store, append(gone.queries(), store.One(versionKey(1), &first))...); err != nil {
+		return err
+	}
+	file, err := a.get(versionKey(1), gone)
+	switch {
+	case err != nil || gone.owns(file):
+		return err
+	case gone.versions > 0:
+		return a.checkHistory(ctx, gone)
+	case first == nil:
+		return errors.New("it has none of this group's versions")
+	}
+	_, err = a.existing(first, gone)
+	return err
+}
+
 // checkNewest catches a shelf that is not mounted, not shared between the replicas, or another group's.
 func (a Archive) checkNewest(ctx context.Context, gone extent) error {
 	if _, err := a.get(versionKey(gone.versions), gone); err != nil {
