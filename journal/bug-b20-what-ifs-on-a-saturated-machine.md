@@ -18,5 +18,16 @@ then lose the idle time beyond their ration.
 **The tests.** `test_a_what_if_gets_its_share_of_a_processor_that_another_solver_keeps_busy` fails without the replacement. It used to compare two bare processes, which no
 fix could change, and now asks the same share of a real worker. `test_ration.py` checks the accounts. The other tests of a worker switch the replacement off, since they watch one process.
 
-**The cost.** A starved solver's call and warm models are lost once. A busy worker reads `/proc` twenty times a second. The thirteenth is on top of the second in thirteen that
+**The runs again,** on three cores. The recorder's runs 5 and 6 kept every promise, with 10 and 11 what-ifs evaluated. In the second, four solvers were replaced. But run 6 also kept every promise once
+at e861da4, with three evaluated, so a single pass proves little. A day with events (`--faults 60 --versions 30`) evaluated 22 what-ifs beside 103 versions, where the run on four cores had evaluated none.
+It was **interrupted** after ten minutes, before its read-back, and so counts as failed: *atomic*, *one outcome*, *once a slot*, *admission* and *revoked*, as in that earlier interrupted run.
+
+**The cost.** We ran `bench load what-ifs` with its three publishing runs repeated for 40 s, on three cores beside three busy loops. It had three areas of 300 units, two workers each, and six what-ifs.
+
+| | Publishing runs, against the same without what-ifs | What-ifs, with a deadline of 90 s |
+|---|---|---|
+| e861da4, one trial | 1.14 times as long | All six were still in round 1 at their deadline. |
+| Now, two trials | 1.06 and 1.09 | They ended after 33 to 83 s. |
+
+The first row shows how noisy the ratio is, so it is not shown that the cost stays under a twelfth. Nor was it measured at full size. A starved solver's call and warm models are lost once. A busy worker reads `/proc` twenty times a second. The thirteenth is on top of the second in thirteen that
 a worker without pauses gives to what-ifs. Workers of an earlier build on the same machine are not counted among those who share it.
