@@ -23,3 +23,6 @@ Six of the eight were restored from their checkpoints before every answer.
 
 **When every area is slow,** none counted as slow, so the guess was never tried. Now any round of over 20 s counts. The guess also took in periods that had been open in the first rounds and were closed since, which spoilt it.
 The case with both areas at 40 s is proved after 520 s. Rounds in which only a quick engine is called no longer count, since they cost a feasible run a slow call for nothing.
+
+**At full size** a surplus of 62 MW at a solar noon was still unproved after 220 quick rounds. The guess is now also tried where no area is slow, once five rounds of the pump have closed nothing. It proves that surplus in round 30, and another
+in round 26 in place of 114. `test_a_small_surplus_is_proved_in_the_first_attempt` took 87 rounds before. A feasible run that stalls so loses one round.

@@ -48,5 +48,5 @@ The twelfth has a slow area and an engine, and both refuse it at its deadline.
 reading a price range from a plan that stays, rounds for a slow area without quick neighbours, counting failed tests across slow calls, and softening a slow area after one.
 
 **What is left.** At 40 s a run has 22 calls. A price that must climb a hundredfold among several engines can take more, and so can a tiny study with tight ramps. One case of
-`test_a_scarce_hour_is_priced_within_twenty_calls` is expected to fail. Two congested networks also priced until their limit of processor time: in one the true price is zero, so the money scale is the first-order solver's noise,
-and in the other two ties with reactances have ramps of about 1 MW.
+`test_a_scarce_hour_is_priced_within_twenty_calls` is expected to fail. Three studies of congested networks also priced without end. In two the true price is zero, so the money scale is the first-order solver's noise, and
+the test asks for more digits than it has. The coordinator cannot tell noise from a low price, so the next thing to try is for that solver to report zero within its accuracy. In the third, two ties with reactances have ramps of about 1 MW.

@@ -31,8 +31,8 @@ type confirming struct {
 	// MissedMW is the mismatch that the last round of such calls left.
 	MissedMW    float64
 	PinnedRound int
-	// Dear says that the open round has a dear call. Stalls counts such rounds in a row that left no less than the one
-	// before, which left StalledMW. Certificate is set while a proof is tried for that reason.
+	// Dear says that the open round has a dear call. Stalls counts such rounds in a row, or any if no area has a stand-in,
+	// that left no less than the one before, which left StalledMW. Certificate is set while a proof is tried for that reason.
 	Dear        bool
 	Stalls      int
 	StalledMW   float64

@@ -43,7 +43,7 @@ func (c *confirming) noteMiss(b *branch) {
 	if c.PinnedRound == b.StageRounds {
 		c.MissedMW = mw
 	}
-	if c.Dear {
+	if c.Dear || b.Market.every(called) {
 		if c.Stalls++; c.StalledMW == 0 || mw < c.StalledMW-toleratedMW/2 {
 			c.Stalls = 0
 		}
@@ -51,11 +51,15 @@ func (c *confirming) noteMiss(b *branch) {
 	}
 }
 
-// triesAProof asks for the same guess in the middle of an attempt, once in a run, if two dear calls in a row have closed
-// nothing. To wait for the attempt's end would take most of the time.
+// triesAProof asks for the same guess in the middle of an attempt, once in a run, if two dear calls or a few cheap ones in a
+// row have closed nothing. To wait for the attempt's end would take most of the time, and in a large system the
+// feasibility stage may not find the direction in its rounds.
 func (c *confirming) triesAProof(b *branch) bool {
-	r := b.run
-	if c.Stalls < 2 || r.Best != nil || r.Guessed || !b.isMain() || holding(b) {
+	r, enough := b.run, 2
+	if !r.Budget.anySlow() && !r.Budget.roundsAreLong() {
+		enough = r.Settings.Confirm.ExactRounds
+	}
+	if c.Stalls < enough || r.Best != nil || r.Guessed || !b.isMain() || holding(b) {
 		return false
 	}
 	r.Guessed, c.Certificate = true, askAlong(b, c.Pump.unbalancedZones(b))

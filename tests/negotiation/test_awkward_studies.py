@@ -160,6 +160,17 @@ def test_a_small_shortage_is_proved(
     assert str(run.reason).endswith("period 2")
 
 
+def test_a_small_surplus_is_proved_in_the_first_attempt(negotiator: Path, tmp_path: Path) -> None:
+    """As at a solar noon, the units cannot get out of the way of what must be taken."""
+    sun = {"sun": {"power_output_minimum": [0, 1603, 0], "power_output_maximum": [0, 1603, 0]}}
+    sunny = area([1000] * 3, unit(2000, 20, 200), renewable_generators=sun)
+    noon = study(tmp_path, ["ab"] * 9, 200, a=sunny, b=area([1000] * 3, unit(2000, 50, 200)))
+    run = play(noon, negotiator)
+    assert str(run.reason).startswith("no agreement exists, even with fractional commitments")
+    assert str(run.reason).endswith("period 1")
+    assert run.rounds < 30
+
+
 def test_a_start_up_lag_above_the_minimum_down_time_only_widens_the_bound(
     negotiator: Path, tmp_path: Path
 ) -> None:
