@@ -173,3 +173,22 @@ func TestTheFlowsLeaveASlowAreasPlanThatAQuickEngineCannotMeet(t *testing.T) {
 		t.Errorf("east was asked to confirm %d times", east.calls("confirm"))
 	}
 }
+
+// A held area is never called, so it never gets a pace, and the others would never be asked for their prices.
+func TestAnEngineWithoutAPaceIsDueUnlessItIsHeld(t *testing.T) {
+	for _, held := range [][]string{nil, {"east"}} {
+		m := engineTrial(t, 0, "east")
+		m.traders["hub"].takes, m.traders["west"].takes = each(slowCall), each(slowCall)
+		for ; m.in(quoteStage); m.now += time.Second {
+			m.run.Tick(trialDeadline - m.now)
+			for _, call := range m.run.Calls() {
+				m.serve(call)
+			}
+		}
+		m.run.HeldAreas, m.area("east").Plan = held, nil
+		m.run.Budget.Paces[m.area("east").Index] = pace{}
+		if due := (&pricing{}).enginesAreDue(m.main()); due != (held == nil) {
+			t.Errorf("with %v held, the engine is due: %v", held, due)
+		}
+	}
+}

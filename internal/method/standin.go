@@ -137,7 +137,7 @@ func (p *pricing) readyForPlans(b *branch) bool {
 func (p *pricing) enginesAreDue(b *branch) bool {
 	budget := b.run.Budget
 	return budget.roundsAreLong() && slices.ContainsFunc(b.Market.Areas, func(a *area) bool {
-		return a.IntegerOnly && time.Duration(p.Rounds)*budget.lastRound() >= budget.Paces[a.Index].Last
+		return b.run.replans(a) && time.Duration(p.Rounds)*budget.lastRound() >= budget.Paces[a.Index].Last
 	}) && !plansAreNear(b)
 }
 
