@@ -1,6 +1,6 @@
 # H1: one run's calculation could hang the coordinator's leader for ever
 
-**State:** fixed.
+**State:** partly fixed. An endless allocation can be blamed on another run.
 
 **How it showed.** The leader spun with its lock held, while raft's heartbeats kept it in place. No run got an outcome. It
 happened with an area held beside integer-only engines, and when one area changed its `plans_only` flag during a run.
@@ -53,3 +53,11 @@ The tests are `TestRequestsThatWaitForALongStep...`, `TestGarbageBesideALargeHea
 In 9 trials a leader died six times, three times before it had stored the refusal, so that the next leader took the run up again. The memory is now also read with every tick, and work
 is given up at once if the memory runs away while it is the only run being calculated. The same 9 trials were then refused within 0.3 s, and no replica died. So were one with small frames and,
 after 1.5 s, an endless allocation. `TestWorkThatRunsAwayAloneIsStuckBeforeTheNextBeat` tests the new function, so only the trials have a "before". Beside another run's long step, the beats still decide.
+
+**A fifth reader** saw that test fail with the early verdict taken out, but it passed without the call from the watchdog's loop. `TestARecursionIsCaughtWithinATickWhoeverElseIsAtWork` now runs that loop
+over a real stack of 160 MB, and fails without the call. It also showed that a recursion had a sound run refused, if that run's step began later. Each calculation now notes its goroutine, which costs 2 µs, and when the memory
+runs away beside another run, the watchdog reads from the goroutines' traces which one is deep. This was tried in the loop alone, not in a cluster.
+
+**Still open.** Go does not say which goroutine has allocated the heap. So an endless allocation beside another run's step is still blamed, after up to a second more, on the step that began last. If that is the wrong one,
+a sound run is refused, and the next leader meets the runaway again. To refuse neither would restart one leader after another, and to wait for the sound step to end would let the memory run out.
+`TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater` is expected to fail.

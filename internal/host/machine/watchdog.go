@@ -48,6 +48,7 @@ type watchdog struct {
 
 type work struct {
 	subject      string
+	goroutine    string
 	had, allowed time.Duration
 	// found is the memory that was in use at its first beat, and glimpsed that at its first glance.
 	found    memory
@@ -56,6 +57,9 @@ type work struct {
 
 func (w *watchdog) begin(subject string, more time.Duration) (done func()) {
 	begun := &work{subject: subject, allowed: stuckAfter + more}
+	if subject != "" {
+		begun.goroutine = ownGoroutine()
+	}
 	w.note(func() { w.works[begun] = struct{}{} })
 	return func() { w.note(func() { delete(w.works, begun) }) }
 }
@@ -98,7 +102,7 @@ func (w *watchdog) keepWatch(ctx context.Context) error {
 	return nil
 }
 
-// glance returns the work under which the memory has run away, if no other subject's could be to blame.
+// glance returns the work under which the memory has run away, if no other subject's could be to blame or its stack shows it.
 func (w *watchdog) glance(inUse func() memory) *Stuck {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -116,8 +120,17 @@ func (w *watchdog) glance(inUse func() memory) *Stuck {
 		each.glimpsed = cmp.Or(each.glimpsed, &now)
 		alone, runaway = alone && each.subject == works[0].subject, runaway || now.hasRunAwayFrom(*each.glimpsed)
 	}
-	if alone && runaway {
+	if !runaway {
+		return nil
+	}
+	if alone {
 		return &Stuck{works[0].subject}
+	}
+	recursing := recursingGoroutines()
+	for _, each := range works {
+		if recursing[each.goroutine] {
+			return &Stuck{each.subject}
+		}
 	}
 	return nil
 }

@@ -1,8 +1,12 @@
 package machine
 
 import (
+	"context"
+	"errors"
+	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -152,4 +156,62 @@ func TestWorkThatRunsAwayAloneIsStuckBeforeTheNextBeat(t *testing.T) {
 	if stuck := w.glance(grown); stuck == nil || stuck.Subject != "run 7" {
 		t.Fatalf("got %v", stuck)
 	}
+}
+
+// recurse waits at the bottom of so many frames of 8 kB.
+//
+//go:noinline
+func recurse(frames int, leave <-chan struct{}) byte {
+	var frame [8 << 10]byte
+	if frames > 0 {
+		frame[frames%len(frame)] = recurse(frames-1, leave)
+	}
+	<-leave
+	return frame[frames/2%len(frame)]
+}
+
+func TestARecursionIsCaughtWithinATickWhoeverElseIsAtWork(t *testing.T) {
+	defer runtime.GC() // New goroutines start with the average stack of the last collection.
+	for _, subjects := range [][]string{{"runaway"}, {"sound", "runaway"}, {"runaway", "sound"}} {
+		runtime.GC() // It frees the last case's stack.
+		synctest.Test(t, func(t *testing.T) {
+			var w watchdog
+			var stuck *Stuck
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			ended, start := make(chan error, 1), make(chan struct{})
+			go func() { ended <- w.keepWatch(ctx) }()
+			for _, subject := range subjects {
+				go func() {
+					defer w.begin(subject, 0)()
+					<-start
+					recurse(map[string]int{"runaway": 20_000, "sound": 200}[subject], ctx.Done())
+				}()
+				time.Sleep(watchdogBeat)
+				synctest.Wait()
+			}
+			close(start)
+			time.Sleep(TickInterval)
+			synctest.Wait()
+			cancel()
+			if err := <-ended; !errors.As(err, &stuck) || stuck.Subject != "runaway" {
+				t.Errorf("of %v: %v", subjects, err)
+			}
+		})
+	}
+}
+
+// Go does not say which goroutine has allocated the heap.
+func TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater(t *testing.T) {
+	var w watchdog
+	for _, subject := range []string{"runaway", "sound"} {
+		w.begin(subject, 0)
+		w.noteMemory(memory{})
+		w.beat(watchdogBeat, 1)
+	}
+	w.noteMemory(memory{total: 3 << 30})
+	if stuck := w.beat(watchdogBeat, 1); stuck != nil && stuck.Subject == "sound" {
+		t.Skip("known issue H1: an endless allocation is blamed on the run whose step began last")
+	}
+	t.Fatal("known issue H1 is gone: make this an ordinary test")
 }
