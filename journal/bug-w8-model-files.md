@@ -1,6 +1,6 @@
 # W8: a model file was read as another model
 
-**State:** fixed.
+**State:** partly fixed. A misnamed series passes if no row shows its periods.
 
 **How it showed.** `gas - link - 90 = 0` lost its 90. An MPS file that maximised was minimised. One series served two ties, so the area exported
 twice what it made. The check of a plan uses the same matrix, and passed all three.
@@ -29,3 +29,11 @@ An intraday run then fixed its future at the published values: 5,400 was given f
 if another number in the series' names follows the periods of its balances (two cases of `test_a_bad_file_names_its_field`, which failed first).
 The cost is that a file which only day-ahead runs used must now be named rightly too. A misnamed series that is in no row with the exports cannot be told from
 variables of the initial state with any certainty, so there the documented rule for names is all that holds.
+
+**A fifth reader** found that this check rejected three valid models, in which a unit's number happened to be a period's: a start's output in later periods, a cascade of dams, and two contracts without a period
+(`test_a_units_number_may_happen_to_be_a_periods`). It is replaced by `misnumbered.py`, which dates the variables outwards from the exports, row by row, and rejects a family of names only if another of its numbers follows those dates in over
+three quarters of its members. That also finds a misnamed commitment, store or start, which are in no row with the exports (four more cases of `test_a_bad_file_names_its_field`). All seven failed first.
+Of 400 random, rightly named models of unit commitment with lags, the new check rejected none. Of 200 with one misnamed series, it missed three. It takes 0.4 s for 87,000 variables.
+
+**Still open.** A series that is only in rows over many periods, such as a budget, has no date. `delivery_3_1` there could as well be the third contract in period 1, so only the documented rule for names can decide.
+`test_a_misnamed_series_that_is_only_in_a_budget_is_rejected` is expected to fail.

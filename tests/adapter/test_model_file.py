@@ -2,6 +2,8 @@
 
 import json
 import re
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +19,7 @@ from tests.adapter.example import ENGINES, engines_study, faults, patch_file
 
 MODEL = (ENGINES / "areas" / "valley.lp").read_text()
 ALONE_COST = 250 * 55 + 2 * 900  # the lake leaves 250 MWh to two hours of gas
+STARTS = "".join(f" up_{t}: start_{t}_1 - on_{t} + on_{t - 1} >= 0\n" for t in range(1, 8))
 
 
 def valley(folder: Path, model: str = MODEL, **changes: Any) -> Study:
@@ -62,6 +65,40 @@ def test_a_balance_may_have_variables_of_other_periods(tmp_path: Path) -> None:
     valley(tmp_path, model)
 
 
+@pytest.mark.parametrize(
+    "terms",
+    [
+        # Two units whose output rises for two periods after a start.
+        lambda t: [f"start_{unit}_{t - lag}" for unit in (1, 2) for lag in (1, 2) if t >= lag],
+        # Water that takes one period from the first dam, and two from the second.
+        lambda t: [f"release_{dam}_{t - dam}" for dam in (1, 2) if t >= dam],
+        # Two contracts that have no period.
+        lambda t: ["block1"] * (t < 4) + ["block2"] * (2 <= t < 6),
+    ],
+    ids=["starts", "cascade", "blocks"],
+)
+def test_a_units_number_may_happen_to_be_a_periods(
+    tmp_path: Path, terms: Callable[[int], list[str]]
+) -> None:
+    def with_terms(balance: re.Match[str]) -> str:
+        t = int(balance[1])
+        return " + ".join([balance[0], *terms(t), *(f"{fuel}_{t}" for fuel in ("coal", "oil"))])
+
+    valley(tmp_path, re.sub(r"- ridge_(\d)", with_terms, MODEL))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W8: nothing shows the period of a variable that is only in a budget",
+)
+def test_a_misnamed_series_that_is_only_in_a_budget_is_rejected(tmp_path: Path) -> None:
+    terms = " ".join(f"+ gas_{t} - delivery_{t}_1" for t in range(8))
+    with suppress(InputError):
+        valley(tmp_path, MODEL.replace("Bounds", f" fuel: {terms} <= 0\nBounds"))
+        raise AssertionError("every delivery is taken to be of period 1")
+
+
 def test_a_tie_that_the_grid_has_lost_carries_nothing(tmp_path: Path) -> None:
     engines_study(tmp_path)
     patch_file(tmp_path / "grid.json", {"ties": {"ridge": None}})
@@ -92,8 +129,12 @@ def test_a_scenario_brings_its_own_model(tmp_path: Path) -> None:
         (MODEL.replace("900 on_1", "900 on_01"), {}, "period_pattern: .* on_01 and on_1"),
         (re.sub(r"gas_(\d)", r"gas_\1_1", MODEL), {}, "period_pattern: .* of gas_0_1"),
         (re.sub(r"gas_(\d)", r"gas_t\1", MODEL), {}, "period_pattern: .* of gas_t0"),
+        (re.sub(r"on_(\d)", r"on_\1_1", MODEL), {}, "period_pattern: .* of on_0_1"),
+        (re.sub(r"lake_(\d)", r"lake_\1_1", MODEL), {}, "period_pattern: .* of lake_2_1"),
+        (re.sub(r"lake_(\d)", r"lake\1", MODEL), {}, "period_pattern: .* of lake0"),
+        (MODEL.replace("Bounds", STARTS + "Bounds"), {}, "period_pattern: .* of start_3_1"),
     ],
-    ids=range(13),
+    ids=range(17),
 )
 def test_a_bad_file_names_its_field(
     tmp_path: Path, model: str, changes: dict[str, Any], message: str

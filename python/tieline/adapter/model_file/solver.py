@@ -1,7 +1,5 @@
 """HiGHS solves the file's model. The check multiplies out its rows, and uses no solver."""
 
-import re
-from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import cached_property
@@ -10,6 +8,7 @@ import numpy as np
 
 from tieline.adapter import Area, Dispatch, Request, Solution, Solver
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
+from tieline.adapter.model_file.misnumbered import misnumbered
 from tieline.adapter.model_file.reading import PERIOD, read_model
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
 from tieline.area.model.assemble import DECIMALS
@@ -20,9 +19,6 @@ from tieline.common.known_fields import suggestion
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Model, Positive, Time
 from tieline.study.times import time_text
-
-# A period's balance, a variable in it that is not of that period, and the period's number.
-_Stray = tuple[int, int, int]
 
 
 class ModelFile(Model):
@@ -65,7 +61,7 @@ class ModelFileSolver(Solver):
         self._exports = {
             tie: self._open.get(file.exports.get(tie, ""), closed) for tie in area.ties
         }
-        self._check_periods(numbers)
+        self._check_periods(numbers[:end])
 
         matrix = self._named.matrix
         integers = {*matrix.integers.tolist()}
@@ -141,36 +137,27 @@ class ModelFileSolver(Solver):
         rows, periods = self._named.matrix.rows, self._periods
         exports = [self._whole[name] for name in self._file.exports.values()]
         is_export = np.isin(np.arange(len(periods)), exports)
-        others, at_home = 0, set()
-        strays: list[_Stray] = []
-        for row in np.flatnonzero(abs(rows) @ is_export).tolist():
+        others, strays = 0, []
+        for row in np.flatnonzero(abs(rows) @ is_export):
             variables = rows.indices[rows.indptr[row] : rows.indptr[row + 1]]
             own, rest = (
                 {*periods[variables[is_export[variables]]]},
                 variables[~is_export[variables]],
             )
             if len(own) == 1:
-                (period,), others = own, others + len(rest)
-                strays += [(row, v, numbers[period]) for v in rest if periods[v] != period]
-                at_home.update(rest[periods[rest] == period].tolist())
-        if len(strays) <= others / 2:  # A few are usual, such as a store's level the period before.
-            strays = self._misnumbered([stray for stray in strays if stray[1] not in at_home])
-        for row, variable, _ in strays:
+                others += len(rest)
+                strays += [(row, variable) for variable in rest if periods[variable] not in own]
+        if len(strays) > others / 2:
+            row, variable = strays[0]
             raise FieldError(
                 f"does not find the period of {self._named.variables[variable]}, which should be "
                 f"that of the exports in row {self._named.rows[row]}",
                 "period_pattern",
             )
-
-    def _misnumbered(self, strays: list[_Stray]) -> list[_Stray]:
-        """Those of a series that has its rows' periods at another place in its names."""
-        series: dict[tuple[str, str], list[_Stray]] = defaultdict(list)
-        for stray in strays:
-            name = self._named.variables[stray[1]]
-            for digits in re.finditer("[0-9]+", name):
-                if int(digits[0]) == stray[2]:
-                    series[name[: digits.start()], name[digits.end() :]].append(stray)
-        return next((s for s in series.values() if len({number for *_, number in s}) > 1), [])
+        # A few strays are usual, such as a store's level in the period before.
+        if found := misnumbered(self._named, numbers, np.flatnonzero(is_export)):
+            reason = "does not find the period of {}, which by its rows is {}".format(*found)
+            raise FieldError(reason, "period_pattern")
 
     @cached_property
     def _periods(self) -> Ints:

@@ -1,0 +1,74 @@
+"""Finding a series whose period is at another place in its names than where it was read.
+
+The exports' periods are certain. A row that has them dates its other variables, and those whose
+names agree date further rows in turn. A family of names is misnumbered if one of its other numbers
+follows those dates better. A few matches prove nothing, since a unit's number can be a period's.
+"""
+
+import re
+from collections import defaultdict
+
+import numpy as np
+
+from tieline.adapter.model_file.reading import NamedMatrix
+from tieline.common.arrays import Ints
+
+_NUMBER = re.compile("[0-9]+")
+_NEVER = np.iinfo(np.int64).max // 2
+_CONVINCING_SHARE = 0.75
+
+
+def misnumbered(named: NamedMatrix, numbers: range, exports: Ints) -> tuple[str, int] | None:
+    """A variable of such a series, and the number of the period that its rows are of."""
+    read = np.full(len(named.variables), _NEVER)
+    for series in named.numbered.values():
+        read[[*series.values()]] = [n if n in numbers else _NEVER for n in series]
+    first, last = _dates(named, read, exports)
+    # One without a period is never past, which is right if it reaches the last period.
+    taken = np.minimum(read, numbers[-1])
+    agrees, is_dated = (first <= taken) & (taken <= last), first <= last
+    if agrees[is_dated].all():
+        return None
+    families: dict[tuple[str, int], list[tuple[int, int]]] = defaultdict(list)
+    for variable in np.flatnonzero(is_dated).tolist():
+        shape = _NUMBER.sub("#", name := named.variables[variable])
+        for place, number in enumerate(map(int, _NUMBER.findall(name))):
+            if number in numbers:
+                families[shape, place].append((variable, number))
+    for family in families.values():
+        variables, found = np.array(family).T
+        begin, end, agreeing = first[variables], last[variables], agrees[variables]
+        follows = (begin <= found) & (found <= end)
+        if len({*found[follows & ~agreeing].tolist()}) <= len(numbers) / 2:
+            follows = (found == begin) | (found == end)  # Few names need closer matches.
+        strays = np.flatnonzero(follows & ~agreeing)
+        is_better = follows.sum() > max(agreeing.sum(), _CONVINCING_SHARE * len(family))
+        if is_better and len({*found[strays].tolist()}) > 1:
+            return named.variables[variables[strays[0]]], int(found[strays[0]])
+    return None
+
+
+def _dates(named: NamedMatrix, read: Ints, exports: Ints) -> tuple[Ints, Ints]:
+    """For each variable, the first and the last period of its rows, as far as those are known."""
+    rows, columns = named.matrix.rows, named.matrix.rows.tocsc()
+    first, last = np.full(len(read), _NEVER), np.full(len(read), -_NEVER)
+    is_sure, is_seen = np.zeros(len(read), bool), np.zeros(rows.shape[0], bool)
+    first[exports] = last[exports] = read[exports]
+    newly = exports
+    while len(newly):
+        is_sure[newly] = True
+        reached = np.unique(columns[:, newly].indices)
+        reached = reached[~is_seen[reached]]
+        is_seen[reached] = True
+        row, variable = rows[reached].nonzero()
+        sure = is_sure[variable]
+        begin, end = np.full(len(reached), _NEVER), np.full(len(reached), -_NEVER)
+        np.minimum.at(begin, row[sure], read[variable[sure]])
+        np.maximum.at(end, row[sure], read[variable[sure]])
+        dated = ~sure & (end - begin <= 1)[row]  # A budget over many periods dates nothing.
+        row, variable = row[dated], variable[dated]
+        np.minimum.at(first, variable, begin[row])
+        np.maximum.at(last, variable, end[row])
+        agrees = (first[variable] <= read[variable]) & (read[variable] <= last[variable])
+        newly = np.unique(variable[agrees])
+    return first, last
