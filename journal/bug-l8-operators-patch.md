@@ -1,6 +1,6 @@
 # L8: creating a scenario deleted the operator's own patch
 
-**State:** fixed.
+**State:** partly fixed. A study that is changed during an upgrade replaces the revisions, which are then kept as files.
 
 **How it showed.** On a local cluster, `load` with a new and empty scenario folder deleted what `revise --scenario` had
 stored.
@@ -26,3 +26,10 @@ had the next `load` or `up` replace every operator's revision in silence. `loade
 stays unless the study's file for that area has changed, or the revision does not fit the new grid, which gives a warning
 (`test_a_change_to_the_study_undoes_no_revision_of_another_file`, which failed first). The first load of a changed study
 after an upgrade has no such record, and still replaces every file.
+
+**A fourth reader** found that a revision which withdrew `share_market_flows` counted as not fitting, so an edit of another area's file gave the consent back. It now stays (`test_a_revision_can_withdraw_the_consent_to_market_flows`).
+And `up` and `load` now make the missing record while the study is unchanged, which costs one reading of it (`test_a_revision_outlasts_an_upgrade_and_a_later_change_to_the_study`). Both failed first.
+
+**Still open.** If the study is changed before this release has once seen it unchanged, nothing says which files changed: the old record is one digest of them all, and the gateway's log has none. The files' times would mislead when
+a folder is swapped, and to pass over a file that did change would publish schedules from stale data. So the study's files are loaded, and a revision that is replaced without having been known to be due is kept in the area's credentials folder,
+from which `revise` loads it again (`test_a_revision_that_is_replaced_unasked_can_be_loaded_again`). `test_a_revision_outlasts_a_change_to_the_study_during_an_upgrade` is expected to fail.

@@ -28,3 +28,6 @@ by bidding low came to nothing, since the prices then settled at the honest area
 So a coordinator could show a narrowed brief, which is admitted, and go on being answered from the model with the withdrawn limits. The name now has a digest of the whole brief
 (`TestAWorkerGetsNewInputsWhenABriefIsNarrowed`, which failed first; the attack was not run against a real worker). It costs two digests of the brief for each task, and a gateway whose leadership
 passes between an earlier build and this one solves its open tasks again. `TestABriefThatIsWidenedInMidRunNeverReachesAWorker` now works the name out, and has one more assertion.
+
+**Another reader** finds the changed `TestABriefThatIsWidenedInMidRunNeverReachesAWorker` as strict as before: it still reads the inputs under the accepted name and checks their limits, and now also asks under the widened one.
+The worker's other cache of models compares the whole brief too.

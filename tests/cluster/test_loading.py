@@ -30,6 +30,11 @@ def study_of(folder: Path, periods: int) -> Path:
     return folder
 
 
+def file_in_force(rig: Rig) -> Any:
+    with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as gateway:
+        return json.loads(gateway.area().json)
+
+
 @pytest.fixture(scope="module")
 def rig(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
     rig = Rig(tmp_path_factory.mktemp("loading"), 1, "--replicas", 1)
@@ -105,6 +110,9 @@ def test_a_revision_can_withdraw_the_consent_to_market_flows(tmp_path: Path) -> 
         write_json(patch := tmp_path / "patch.json", {"share_market_flows": False})
         revised = rig("revise", patch, "--patch", "--area", NORTH)
         assert (revised.status, "declined" in revised.stderr) == (0, True)
+        with edited(rig.study / f"areas/{BASIN}.json", **{"x-note": "edited"}):
+            assert rig("load").status == 0
+        assert file_in_force(rig)["share_market_flows"] is False
 
 
 def test_a_load_that_fails_midway_says_so_and_the_next_repairs_it(
@@ -200,6 +208,45 @@ def test_a_change_to_the_study_undoes_no_revision_of_another_file(tmp_path: Path
         write_json(rig.study / "grid.json", grid | {"ties": grid["ties"] | {"later": tie}})
         assert "does not fit" in rig("load").stderr
         assert reserves() == 2
+
+
+@pytest.fixture
+def upgraded(tmp_path: Path) -> Iterator[Rig]:
+    """An earlier release has loaded the study, and North has revised its reserves to 1."""
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    shutil.rmtree(rig.study / "scenarios")
+    with rig.running():
+        write_json(patch := tmp_path / "patch.json", {"reserves": 1})
+        assert rig("revise", patch, "--patch", "--area", NORTH).status == 0
+        (rig.folder / "loaded-areas.json").unlink()
+        yield rig
+
+
+def test_a_revision_outlasts_an_upgrade_and_a_later_change_to_the_study(upgraded: Rig) -> None:
+    upgraded.up()
+    with edited(upgraded.study / "grid.json", **{"x-note": "edited"}):
+        assert upgraded("load").status == 0
+    assert file_in_force(upgraded)["reserves"] == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue L8: an earlier release did not record which files of a study it loaded",
+)
+def test_a_revision_outlasts_a_change_to_the_study_during_an_upgrade(upgraded: Rig) -> None:
+    with edited(upgraded.study / "grid.json", **{"x-note": "edited"}):
+        upgraded.up()
+    assert file_in_force(upgraded)["reserves"] == 1
+
+
+def test_a_revision_that_is_replaced_unasked_can_be_loaded_again(upgraded: Rig) -> None:
+    with edited(upgraded.study / "grid.json", **{"x-note": "edited"}):
+        said = upgraded("load").stderr
+    (copy,) = upgraded.folder.glob("credentials/areas/*/revision-*.json")
+    assert (str(copy) in said, copy.stat().st_mode & 0o077) == (True, 0)
+    assert upgraded("revise", copy, "--area", NORTH).status == 0
+    assert file_in_force(upgraded)["reserves"] == 1
 
 
 def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> None:

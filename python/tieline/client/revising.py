@@ -8,6 +8,7 @@ import json
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from copy import deepcopy
 from typing import Any
 
 from tieline.client import unit_outages
@@ -68,7 +69,8 @@ def misfit(gateway: Gateway, checked: bytes) -> str:
     """Why the file in force cannot serve the accepted ties, as a checked one can, or else ""."""
     try:
         if (file := _held(gateway)[1]).content != checked:
-            _check(_accepted(gateway), file)
+            brief = _accepted(gateway)
+            _check(brief and _as_consented(brief, file.decode()), file)
     except (BadRequestError, EngineError, InputError) as error:
         return str(error)
     return ""
@@ -146,13 +148,20 @@ def _check_revision(
     idle = [tie.name for tie in usual.ties if in_grid is not None and tie.name not in in_grid]
     needed = Brief(periods=brief.periods, period_ms=brief.period_ms)
     needed.ties.extend(tie for tie in brief.ties if tie.name not in idle)
-    if merge_patch(file.decode(), patch.decode() if patch else {}).get(_CONSENT) is False:
-        for tie in needed.ties:
-            tie.ClearField("reactance")
+    needed = _as_consented(needed, merge_patch(file.decode(), patch.decode() if patch else {}))
     if needed == brief:
         raise misfit
     _check(needed, file, patch)
     log.warning("runs with all the ties that you have accepted will be declined: %s", misfit)
+
+
+def _as_consented(brief: Brief, document: dict[str, Any]) -> Brief:
+    """A file that withdraws the consent to market flows is not meant to serve a reactance."""
+    brief = deepcopy(brief)
+    if document.get(_CONSENT) is False:
+        for tie in brief.ties:
+            tie.ClearField("reactance")
+    return brief
 
 
 def _check(brief: Brief | None, file: Source, patch: Source | None = None) -> None:

@@ -76,6 +76,9 @@ class CheckedStudy:
     def read(cls, folder: Path, scenario: str | None = None) -> CheckedStudy:
         return cls(_digest(folder, scenario), _loadable(folder, scenario))
 
+    def area_digests(self) -> dict[str, str]:
+        return {a: hashlib.sha256(file).hexdigest() for a, file in self.study.area_json.items()}
+
     def areas_new_to(self, cluster: Cluster) -> list[str]:
         return [area for area in self.study.grid.areas if area not in cluster.areas]
 
@@ -108,8 +111,9 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
         loaded = _Loaded.read(cluster)
         # If this is interrupted, no digest may vouch for the mixture that it leaves.
         scenarios, known = dict.fromkeys(loaded.scenarios, ""), sorted({*ties} & {*loaded.ties})
-        digests = {a: hashlib.sha256(f).hexdigest() for a, f in checked.study.area_json.items()}
+        digests = checked.area_digests()
         unchanged = dict(digests.items() & loaded.areas.items())
+        changed = {*loaded.areas} - {*unchanged}
         partly = loaded.study and _PARTLY_LOADED
         mixed = replace(loaded, study=partly, scenarios=scenarios, areas=unchanged)
         replace(mixed, ties=known).write(cluster)
@@ -117,12 +121,12 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
         accepting.accept(access, {"": checked.study.grid.message()}, keep_earlier=True)
         # The grid goes first, but no run may meet a new tie before its two areas know of it.
         if areas_first := loaded.study and not set(ties) <= set(loaded.ties):
-            _load_areas(cluster, checked.study.area_json, unchanged)
+            _load_areas(cluster, checked.study.area_json, unchanged, changed)
         leaving.agree(cluster, areas)
         _load_grid(cluster, checked.study)
         leaving.record(cluster, areas)
         if not areas_first:
-            _load_areas(cluster, checked.study.area_json, unchanged)
+            _load_areas(cluster, checked.study.area_json, unchanged, changed)
         accept_study(cluster)
         replace(mixed, study=checked.digest, ties=ties, accepted=True, areas=digests).write(cluster)
 
@@ -159,11 +163,24 @@ def accept_study(cluster: Cluster) -> None:
 
 
 def accept_after_upgrade(cluster: Cluster) -> None:
-    """Accepts the ties of an unchanged study that an earlier release has loaded."""
+    """Accepts the ties of an unchanged study that an earlier release has loaded, and records it."""
     with files.locked(cluster.folder / ".load.lock"):
+        _record_areas(cluster)
         if not (loaded := _Loaded.read(cluster)).accepted:
             accept_study(cluster)
             replace(loaded, accepted=True).write(cluster)
+
+
+def _record_areas(cluster: Cluster) -> None:
+    """Makes up for an earlier release, while the study still has the files that it loaded."""
+    folder, loaded = Path(cluster.settings.study), _Loaded.read(cluster)
+    if not loaded.areas and _digest(folder) == loaded.study:
+        from tieline.study import InputError
+
+        # This release may reject a file that the cluster has long since replaced.
+        with suppress(BadRequestError, InputError):
+            if (checked := CheckedStudy.read(folder)).digest == loaded.study:
+                replace(loaded, areas=checked.area_digests()).write(cluster)
 
 
 def reload_public_files(cluster: Cluster) -> None:
@@ -175,6 +192,7 @@ def reload_public_files(cluster: Cluster) -> None:
         return
     with files.locked(cluster.folder / ".load.lock"):
         check_grid(cluster, public := load_study(folder, only=[]))
+        _record_areas(cluster)
         accept_study(cluster)
         _load_grid(cluster, public)
         with Coordinator(cluster.endpoint()) as coordinator:
@@ -353,8 +371,13 @@ def _is_loaded(cluster: Cluster, scenario: str) -> bool:
         return scenario in coordinator.scenarios().scenarios
 
 
-def _load_areas(cluster: Cluster, contents: dict[str, bytes], unchanged: Container[str]) -> None:
-    """A file that has not changed in the study must not undo its operator's revision."""
+def _load_areas(
+    cluster: Cluster, contents: dict[str, bytes], unchanged: Container[str], changed: Container[str]
+) -> None:
+    """A file that has not changed in the study must not undo its operator's revision.
+
+    After an upgrade or an interrupted load, a file may not be known to be either.
+    """
     from tieline.client import revising
 
     def load(gateway: Gateway, area: str) -> None:
@@ -364,6 +387,11 @@ def _load_areas(cluster: Cluster, contents: dict[str, bytes], unchanged: Contain
             log.warning(
                 "the study's file replaces that of %s, which does not fit: %s", area, misfit
             )
+        if area not in changed and (held := gateway.area()).revision > 1:
+            if held.json != contents[area]:
+                copy = cluster.organisation(area) / f"revision-{held.revision}.json"
+                files.write(copy, held.json, mode=0o600)
+                log.warning("the file of %s that is replaced is kept as %s", area, copy)
         revising.load_keeping_outages(gateway, contents[area])
 
     ask_gateways(cluster.access(), [*contents], load)
