@@ -1,5 +1,6 @@
 """What a party's commands refuse, and what gRPC makes of a revocation. No daemon runs."""
 
+import json
 import stat
 from collections.abc import Callable
 from dataclasses import asdict, replace
@@ -140,6 +141,16 @@ def test_a_node_that_missed_a_whole_rotation_can_be_enrolled(north: Party, tmp_p
     north.retire()
     north.enrol(worker, "worker", "w")
     assert Trust.read(worker) == north.trust
+
+
+@pytest.mark.parametrize("role", ["ca", "../elsewhere", 7])
+def test_a_grants_role_cannot_name_another_file(north: Party, tmp_path: Path, role: object) -> None:
+    grant = north.sign(enrolment.request(north.folder), "operator", "bob")
+    (path := tmp_path / "grant.json").write_text(json.dumps(asdict(grant) | {"role": role}))
+    before = contents(north.folder)
+    with pytest.raises(BadRequestError, match=r"grant\.json: .* role"):
+        enrolment.accept(north.folder, enrolment.Grant.read(path))
+    assert contents(north.folder) == before
 
 
 def test_a_late_grant_does_not_undo_a_revocation(north: Party, tmp_path: Path) -> None:

@@ -36,6 +36,8 @@ class Grant:
         try:
             grant = cls(**json.loads(path.read_bytes()))
             x509.load_pem_x509_certificate(grant.certificate.encode())
+            if grant.role not in (*NODE_ROLES, "operator", "dispatcher", "reader"):
+                raise ValueError(f"{grant.role!r} is no role")  # It would name the key's file.
         except (ValueError, TypeError, AttributeError) as error:
             raise BadRequestError(f"{path}: is not from `tieline party sign`: {error}") from None
         return grant
