@@ -1,13 +1,24 @@
 """The client's requests are safe to deliver again after later changes."""
 
 from collections.abc import Callable, Iterator
+from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import pytest
-from tieline.client import BadRequestError, Coordinator, Gateway, outages, revising
-from tieline.operations.cluster import Cluster
+from tieline.client import (
+    Access,
+    BadRequestError,
+    Coordinator,
+    Gateway,
+    group_client,
+    outages,
+    revising,
+)
+from tieline.operations.cluster import Cluster, loading
 from tieline.study import load_study
 from tieline.v1.acceptance_pb2 import WhatIfCap
+from tieline.v1.gateway_pb2 import LoadAreaResponse
 
 from tests.cluster.rig import NORTH, Rig
 
@@ -26,7 +37,7 @@ def tapped(client: Any, change: Callable[[], object], *, delivered: bool = True)
         if not type(request).__name__.startswith(("Get", "List")):
             copies.append(lambda: send(method, request, *rest))
             if not delivered:
-                return None
+                return LoadAreaResponse()  # No other reply is looked at.
         return send(method, request, *rest)
 
     client.call = call
@@ -78,3 +89,32 @@ def test_an_outage_that_is_recorded_again_outlives_a_repair_that_was_held_up(rig
         with pytest.raises(BadRequestError, match="in between"):
             repair()
         assert [outage.tie for outage in public.tie_outages().outages] == [tie]
+
+
+@pytest.mark.parametrize("area", [None, NORTH])
+@pytest.mark.parametrize("during_the_load", [False, True])
+def test_a_scenario_that_was_held_up_does_not_outlast_a_load_without_it(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch, area: str | None, during_the_load: bool
+) -> None:
+    cluster = Cluster.open(rig.folder)
+    group: Any = group_client(area, cluster.endpoint(area))
+    with group:
+        group.delete_scenario("late")
+        load = partial(group.load_area, b"{}") if area else group.load_scenario
+        late = tapped(group, lambda: load("late"), delivered=False)
+        if during_the_load:
+            confirm = type(group).confirm_files
+            monkeypatch.setattr(type(group), "confirm_files", lambda *a: (late(), confirm(*a)))
+        loading.load_own_part(Access.open(cluster.organisation(area)), rig.study)
+        with suppress(BadRequestError):
+            late()
+        assert "late" not in group.scenarios().scenarios
+
+
+def test_a_load_does_not_stop_a_revised_patch(rig: Rig) -> None:
+    cluster = Cluster.open(rig.folder)
+    with Gateway(cluster.endpoint(NORTH)) as own:
+        late = tapped(own, lambda: own.load_area(b"{}", "own", revised=True), delivered=False)
+        loading.load_own_part(Access.open(cluster.organisation(NORTH)), rig.study)
+        late()
+        assert "own" in own.scenarios().scenarios

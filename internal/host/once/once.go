@@ -222,3 +222,14 @@ func Answer(ctx context.Context, revision uint64) {
 		a.answer.Revision = revision
 	}
 }
+
+// Scenarios begins the name of each scenario that a study's folder has. A load ends by stopping them all, because it
+// can delete only those that it sees, and an earlier load's request for another may still be on its way.
+const Scenarios = "the study's scenarios/"
+
+// Stop notes, before Write, a thing whose earlier requests may no longer change it, but do not stop this one.
+func Stop(ctx context.Context, thing string) {
+	if a, within := ctx.Value(attemptKey{}).(*attempt); within && !a.answered {
+		a.answer.Things = append(slices.Clone(a.answer.Things), thing)
+	}
+}

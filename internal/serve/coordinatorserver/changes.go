@@ -26,7 +26,7 @@ func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*p
 
 func (s *Service) LoadScenario(ctx context.Context, request *pb.LoadScenarioRequest) (*pb.LoadScenarioResponse, error) {
 	load := func(ctx context.Context) error { return s.frontend.LoadScenario(ctx, request.Scenario, request.Patch) }
-	return &pb.LoadScenarioResponse{}, s.change(ctx, request, load, "scenario "+request.Scenario)
+	return &pb.LoadScenarioResponse{}, s.change(ctx, request, load, "scenario "+request.Scenario, once.Scenarios+request.Scenario)
 }
 
 func (s *Service) DeleteScenario(ctx context.Context, request *pb.DeleteScenarioRequest) (*pb.DeleteScenarioResponse, error) {
@@ -35,7 +35,10 @@ func (s *Service) DeleteScenario(ctx context.Context, request *pb.DeleteScenario
 }
 
 func (s *Service) ConfirmFiles(ctx context.Context, request *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
-	confirm := func(ctx context.Context) error { return publish.ConfirmFiles(ctx, s.frontend.Ledger.Store) }
+	confirm := func(ctx context.Context) error {
+		once.Stop(ctx, once.Scenarios)
+		return publish.ConfirmFiles(ctx, s.frontend.Ledger.Store)
+	}
 	return &pb.ConfirmFilesResponse{}, s.change(ctx, request, confirm)
 }
 

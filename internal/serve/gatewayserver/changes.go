@@ -16,7 +16,11 @@ func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*p
 	if request.Scenario != "" {
 		thing = "scenarios/" + request.Scenario + "/" + thing
 	}
-	revision, err := once.Do(ctx, s.area.Store, request, []string{thing}, func(ctx context.Context) error {
+	things := []string{thing}
+	if request.Scenario != "" && len(request.Json) > 0 && !request.Revised {
+		things = append(things, once.Scenarios+request.Scenario)
+	}
+	revision, err := once.Do(ctx, s.area.Store, request, things, func(ctx context.Context) error {
 		_, err := gateway.LoadArea(ctx, s.area.Store, s.node.Area, request)
 		return err
 	})
@@ -24,7 +28,10 @@ func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*p
 }
 
 func (s *Service) ConfirmFiles(ctx context.Context, request *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
-	_, err := once.Do(ctx, s.area.Store, request, nil, func(ctx context.Context) error { return publish.ConfirmFiles(ctx, s.area.Store) })
+	_, err := once.Do(ctx, s.area.Store, request, nil, func(ctx context.Context) error {
+		once.Stop(ctx, once.Scenarios)
+		return publish.ConfirmFiles(ctx, s.area.Store)
+	})
 	return &pb.ConfirmFilesResponse{}, err
 }
 

@@ -322,16 +322,14 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
             revising.load_keeping_outages(gateway, study.area_json[area])
             for scenario in scenarios:
                 _load_patch(gateway, scenario.scenario, scenario.patch_json[area])
-            _delete_all_but(gateway, names)
-            gateway.confirm_files(mark)
+            _end_load(gateway, names, mark)
     if not access.areas:
         with Coordinator(access.endpoint()) as coordinator:
             mark = coordinator.scenarios().mark
             coordinator.load_grid(study.grid.message())
             for scenario in scenarios:
                 coordinator.load_scenario(scenario.scenario, scenario.grid_patch)
-            _delete_all_but(coordinator, names)
-            coordinator.confirm_files(mark)
+            _end_load(coordinator, names, mark)
     return areas or ["accepted ties" if access.areas else "grid"]
 
 
@@ -353,7 +351,15 @@ def unconfirmed_groups(access: Access) -> list[str | None]:
     return found + [area for area, status in statuses.items() if status.files_unconfirmed]
 
 
-def _delete_all_but(group: Coordinator | Gateway, kept: list[str]) -> None:
+def _end_load(group: Coordinator | Gateway, kept: list[str], mark: str) -> None:
+    revised = _delete_all_but(group, kept)
+    # This stops an earlier load's requests that are still on their way. One may just have arrived.
+    group.confirm_files(mark)
+    _delete_all_but(group, [*kept, *revised])
+
+
+def _delete_all_but(group: Coordinator | Gateway, kept: list[str]) -> list[str]:
+    """It spares the revised patches too, and returns their names."""
     held = group.scenarios()
     for name in sorted({*held.scenarios, *held.outdated} - {*kept}):
         if name in held.revised:
@@ -361,6 +367,7 @@ def _delete_all_but(group: Coordinator | Gateway, kept: list[str]) -> None:
         else:
             group.delete_scenario(name)
             log.warning("scenario %s is deleted, because the study does not have it", name)
+    return [*held.revised]
 
 
 def _is_loaded(cluster: Cluster, scenario: str) -> bool:
@@ -387,11 +394,11 @@ def _load_areas(
             log.warning(
                 "the study's file replaces that of %s, which does not fit: %s", area, misfit
             )
-        if area not in changed and (held := gateway.area()).revision > 1:
-            if held.json != contents[area]:
-                copy = cluster.organisation(area) / f"revision-{held.revision}.json"
-                files.write(copy, held.json, mode=0o600)
-                log.warning("the file of %s that is replaced is kept as %s", area, copy)
+        held = None if area in changed else gateway.area()
+        if held and held.revision > 1 and held.json != contents[area]:
+            copy = cluster.organisation(area) / f"revision-{held.revision}.json"
+            files.write(copy, held.json, mode=0o600)
+            log.warning("the file of %s that is replaced is kept as %s", area, copy)
         revising.load_keeping_outages(gateway, contents[area])
 
     ask_gateways(cluster.access(), [*contents], load)
