@@ -50,3 +50,16 @@ reading a price range from a plan that stays, rounds for a slow area without qui
 **What is left.** At 40 s a run has 22 calls. A price that must climb a hundredfold among several engines can take more, and so can a tiny study with tight ramps. One case of
 `test_a_scarce_hour_is_priced_within_twenty_calls` is expected to fail. Three studies of congested networks also priced without end. In two the true price is zero, so the money scale is the first-order solver's noise, and
 the test asks for more digits than it has. The coordinator cannot tell noise from a low price, so the next thing to try is for that solver to report zero within its accuracy. In the third, two ties with reactances have ramps of about 1 MW.
+Two studies with one quick engine made about 200 calls to it without converging. One of them had converged before these changes, and does under any of three small changes of settings, so it is a matter of luck.
+In that one the weights grow faster with each call, until the flows only creep. A limit on that growth is worth trying, but did not mend the other.
+
+| The differential check, with 15 to 20 s of processor time for a run | Runs | Invalid, false bound, false proof or crash | Refused | Unfinished |
+|---|---|---|---|---|
+| At e861da4, all kinds, seeds 40000 to 40029 | 1,016 | 0 | 6 | 4 |
+| At e861da4, ten kinds, seeds 40030 to 40059 | 761 | 0 | 0 | 3 |
+| With nearly all these changes, six kinds, seeds 42000 to 42044 | 680 | 0 | 7 | 5 |
+| Of those, `slow-engines` | 122 | 0 | 5 | 1 |
+| The same seeds of `slow-engines` at e861da4 | 116 | 0 | 7 | 2 |
+| With all of them, all kinds, seeds 43000 to 43023 | 811 | 0 | 3 | 3 |
+
+So on random studies the gain is small. It is larger on the scarce hours for which the changes were made.
