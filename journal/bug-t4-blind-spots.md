@@ -1,6 +1,6 @@
 # T4: The fault checker could not have seen most wrong answers
 
-**State:** partly fixed. No kind of run has a hostile coordinator, restores happen only without load, and the simulator still makes no offer or transit.
+**State:** fixed. Each blind spot that the review named has a run that fails at 5489f1a. [PROMISES.md](../tests/faults/PROMISES.md#not-checked-here) lists what is left to other tests.
 
 **How it showed.** The harness had passed many times at 5489f1a. It excused any proof that no agreement exists in a run with a past,
 skipped the bound of every timed or intraday result, and had none of the faults behind the worst bugs.
@@ -17,7 +17,11 @@ with fewer faults than their targets ask for.
 | `make faults-archive` | The first versions are lost (L1) | Kept |
 | `make faults-copies` | Outages vanish (L2) | Kept, once the checker knew of B14 |
 | `make faults-held-bids` | A run is refused after a panic (H5) | Kept |
-| `make faults-chains` | Not tried | Three chains passed |
+| `make faults-chains`, which has ramped ties that trip | Seeds 1000 and 1001 fail, with a broken ramp and a false bound | CHAINS |
+| `make faults-restores` | `restore-after-commit` loses a version that a client was told of (L13) | Kept at 370d71f: 5 restores, 36 faults, 63 versions |
+| `make faults-hostile` | `lying-replica` and `revoked-replica` crash gateways and install false versions (S4, S11). `revoked-workers` stops all runs (S3). `forged-name` crashes the coordinator (H2) | Kept at 370d71f: 29 faults, 90 versions |
+| `TestSchedulesWithALyingReplica`, in the simulator | A gateway serves invented flows (S4) | 500 schedules pass. It catches two planted bugs |
+| `TestSchedulesWithOffersAndTransits`, likewise | Offers cross without consent (S2) | 1,000 schedules pass, with 32,889 turns against offers and 11,400 transits. It catches one planted bug |
 
 The harness's central solve uses the areas' own model, so it cannot see a past that the model has got wrong. *Carried* and the chains do.
 
@@ -49,9 +53,17 @@ The kept records of `make faults-events` at f210859 and of late copies at 8ca28e
 
 **The first full day with events found two more bugs** in the fix of B14: see [the run](promise-checks.md#the-day-with-events).
 
-**Still blind,** with no test that marks it: the ties of `make faults-events` have no ramps, which only the chains and the review's recorder have beside outages.
-*Resumes* still lets an overtaken what-if with a past return to pricing, which hid that it lost its checkpoint at each failover (since fixed).
+**The day with events was then run again,** at 26765f4. It failed after 365 faults, with no commit for two minutes: that was [B25](bug-b25-stop-in-an-election.md). EVENTS
+
+***Resumes* is stricter too.** It let an overtaken what-if with a past return to pricing, which hid [B17](bug-b17-what-ifs-began-again.md). It no longer does, and eleven kept records pass it.
+
+**The new runs' own mistakes.** The first run with restores was judged to have three runs without an outcome. Those were forgotten runs, as a restore allows, whose unanswered calls the checker had kept.
+One revoked worker with 32 connections did no harm at 5489f1a, which shares an area's places out by holder, so the story has 16 workers. In the first schedules with transits the last run, which has a
+minute, missed its deadline beside an area whose calls took 4 s. Now a run with an hour must cope with that area, which is quick again for the last.
+The simulator's liar can end a what-if early, and its area then has no plan for it. That is excused there: the coordinator is trusted to decide, and one of its replicas can spoil any run.
+
+**Limits.** Under load only the coordinator is restored, and not in a day of operation. The liar speaks only at the border, and takes no part in its group's log. The ties of `make faults-events` still have no ramps.
 
 **Attempts that failed.** Unmounting an archive that already had versions did no harm at 5489f1a, and nor did holds beside an integer-only area with the usual stories.
 
-**Cost.** A central solve for each result with a past, about 1.3 s of processor time each. `make test` plays four chains, of about 30 s of processor time each.
+**Cost.** A central solve for each result with a past, about 1.3 s of processor time each. `make test` plays four chains, of about 30 s of processor time each. The two new kinds of schedule add about 40 s, and their planted bugs three builds.

@@ -163,6 +163,10 @@ var doctorings = []doctoring{
 	{"an overtaken run prices again", func(s *story) { s.overlap(); s.report("2", 21.2, "price", 25, true) }, nil},
 	{"a fault delays a decision", func(s *story) { s.hurry(time.Second / 2); s.fault(span(20.4, 22), "c") }, nil},
 
+	{"an overtaken what-if prices again", func(s *story) {
+		s.run(record.Request{Key: "3", Deadline: record.Patient, FromPeriod: 1, WhatIf: true}, 21, record.Decision{Outcome: record.Evaluated, Latest: 2})
+		s.report("3", 22.8, "price", 25, false)
+	}, []string{"resumes"}},
 	{"a stale read", func(s *story) { s.read(record.ReadSchedule, "n", span(30, 31), 0, 1) }, []string{"linearizable", "monotonic"}},
 	{"a stale plan", func(s *story) { s.read(record.ReadPlan, "s", span(30, 31), 0, 1) }, []string{"linearizable", "monotonic"}},
 	{"one area lags behind another's reader", func(s *story) {

@@ -168,7 +168,7 @@ func resumes(h *history, complain complain) {
 	for _, r := range h.runs {
 		// A run with a past has another problem to solve once its base has moved, but it counts on.
 		// In a study with times every run has one: the units' state before period 0.
-		// So has one whose files have been revised.
+		// So has one whose files have been revised. A what-if stays with its base.
 		hasPast := r.request.FromPeriod > 0 || !r.Start.IsZero()
 		var furthest record.Call
 		for _, call := range r.calls {
@@ -178,7 +178,7 @@ func resumes(h *history, complain complain) {
 			before, after := furthest.Run.Progress, call.Run.Progress
 			countsBack := after.Round < before.Round || after.Solves < before.Solves
 			lostWork := startedOver(before, after) && !h.mayHaveHeld(r, call.End) &&
-				!(h.overtaken(r, call.End) && (hasPast || h.revised(record.Span{Start: r.known.Start, End: call.End})))
+				(r.request.WhatIf || !(h.overtaken(r, call.End) && (hasPast || h.revised(record.Span{Start: r.known.Start, End: call.End}))))
 			if call.Start.After(furthest.End) && (countsBack || lostWork) {
 				complain("%s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
 				break
