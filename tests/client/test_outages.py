@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 from tieline.client import BadRequestError
-from tieline.client.outages import Change, Periods
+from tieline.client.outages import Change, Periods, _change_in_file
 from tieline.client.unit_outages import BOOKED as MARK
 from tieline.client.unit_outages import carried_over, in_force
 from tieline.study.area_file import AreaFile, parse_area
@@ -150,3 +150,13 @@ def test_over_ends_a_trip_that_has_an_end_whatever_the_date(
 def test_over_ends_a_trip_that_is_dated_by_the_next_period() -> None:
     trip = Change(datetime.now(UTC) + timedelta(minutes=70)).applied("g", [], _today())
     assert Change(over=True).applied("g", trip, _today()) == []
+
+
+@pytest.mark.parametrize(("days_ago", "stays"), [(1, True), (13, True), (15, False)])
+def test_an_outage_stays_while_a_queued_what_if_may_plan_it(days_ago: int, stays: bool) -> None:
+    now, hour = datetime.now(UTC).replace(microsecond=0), timedelta(hours=1)
+    then = now - timedelta(days=days_ago)
+    file: dict[str, Any] = {"thermal_generators": {"g": {}}}
+    for start in then, now:  # The horizon rolls between the two commands.
+        _change_in_file(file, "g", Change(start + hour, start + 2 * hour), Periods(start, 60, 24))
+    assert len(in_force(file)["g"]) == 1 + stays

@@ -22,6 +22,9 @@ Moment = int | datetime
 
 _GRID_PATIENCE_S = 10.0
 _GLANCE_PATIENCE_S = 5.0
+# A what-if stays on its own horizon, but takes an area's files only when its turn comes. Its
+# deadline may be a week away, and its horizon may have begun long before it was submitted.
+_KEPT_FOR = timedelta(days=14)
 
 
 @dataclass(frozen=True)
@@ -234,8 +237,8 @@ def _change_in_file(file: Document, unit: str, change: Change, periods: Periods)
     if change.over:
         stated[unit] = [outage for outage in after if unmarked(outage) in own]
     recorded[unit] = [outage for outage in after if unmarked(outage) not in own]
-    if periods.start:  # What was over before the horizon began is of no more use.
-        by = min(periods.start, datetime.now(UTC))
+    if periods.start:
+        by = min(periods.start, datetime.now(UTC)) - _KEPT_FOR
         for name, each in recorded.items():
             recorded[name] = [outage for outage in each if not unit_outages.is_over(outage, by)]
     unit_outages.store(file, STATED, stated)
