@@ -17,7 +17,7 @@ with fewer faults than their targets ask for.
 | `make faults-archive` | The first versions are lost (L1) | Kept |
 | `make faults-copies` | Outages vanish (L2) | Kept, once the checker knew of B14 |
 | `make faults-held-bids` | A run is refused after a panic (H5) | Kept |
-| `make faults-chains`, which has ramped ties that trip | Seeds 1000 and 1001 fail, with a broken ramp and a false bound | CHAINS |
+| `make faults-chains`, which has ramped ties that trip | Seeds 1000 and 1001 fail, with a broken ramp and a false bound | Seeds 1000 to 1003 pass at 370d71f: 46 runs, with 10 forced trips of units or ties |
 | `make faults-restores` | `restore-after-commit` loses a version that a client was told of (L13) | Kept at 370d71f: 5 restores, 36 faults, 63 versions |
 | `make faults-hostile` | `lying-replica` and `revoked-replica` crash gateways and install false versions (S4, S11). `revoked-workers` stops all runs (S3). `forged-name` crashes the coordinator (H2) | Kept at 370d71f: 29 faults, 90 versions |
 | `TestSchedulesWithALyingReplica`, in the simulator | A gateway serves invented flows (S4) | 500 schedules pass. It catches two planted bugs |
@@ -53,7 +53,8 @@ The kept records of `make faults-events` at f210859 and of late copies at 8ca28e
 
 **The first full day with events found two more bugs** in the fix of B14: see [the run](promise-checks.md#the-day-with-events).
 
-**The day with events was then run again,** at 26765f4. It failed after 365 faults, with no commit for two minutes: that was [B25](bug-b25-stop-in-an-election.md). EVENTS
+**The day with events was then run again,** at 26765f4. It failed after 365 faults, with no commit for two minutes: that was [B25](bug-b25-stop-in-an-election.md). At 370d71f it ran to its end, with 366 faults and 247 versions.
+It kept the stricter checks, but broke *outages* for one what-if: that was [B26](bug-b26-outages-for-a-queued-what-if.md). After that fix only `make faults-copies` was run, which kept every promise.
 
 ***Resumes* is stricter too.** It let an overtaken what-if with a past return to pricing, which hid [B17](bug-b17-what-ifs-began-again.md). It no longer does, and eleven kept records pass it.
 
