@@ -33,3 +33,8 @@ and the version has the signature of its origin (`publish/signature.go`). A gate
 has the areas prepare again. A lone witness can be checked only for a version that this build proposed, and by a gateway of this build. An area can still invent an origin for a version of protocol 3, which never had one.
 
 Afterwards the input that `make fuzz` had found passed, and a minute of each of the eight Go targets found nothing.
+
+**A fourth reader** found that the wait [blamed the wrong area](bug-l18-wrong-area-blamed.md), and ran mixed builds with real processes. Clusters of three replicas were upgraded from 5489f1a and from e861da4 one replica at a time,
+during runs and reads of the latest version, with restores of a gateway and of the coordinator in between. No read went backwards, every run committed, and the keys that were given again found their versions.
+A coordinator of either build was also made to exit between storing a proposal and deciding. This build then committed that run, and recovered it and its key in a restore. So did e861da4 with a proposal of this build.
+The changed tests are as strict as before. The study files' fuzzer found nothing in 6,000 examples for each test.

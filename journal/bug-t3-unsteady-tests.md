@@ -22,3 +22,7 @@ about a day of which the present one is less than half over. Its assertions are 
 
 **One more** failed once on a busy machine. `test_a_dispatcher_can_narrow_a_tie_but_not_widen_it` compares the calls that an area has answered with those that the run has used, and found 34 and 33.
 The run had been ended by its 3 s for improvement, which can leave an answer on its way. It now takes its first agreement, and the comparison is as exact as before. On one core both counts were then 22 in each of 12 runs.
+
+A second reader repeated that what-if nine times. The area's count was never below the run's, and never more than one above it. In the test's area the two differed only in runs that the clock had ended, so the
+test was wrong, and its replacement is as exact. In the other area they also differed in runs that ended by themselves. The area counts every answer, even one that took no optimisation, as it should
+for an operator who looks for abuse. Its documents had called them all solver calls, and now say what is counted.

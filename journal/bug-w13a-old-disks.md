@@ -40,4 +40,8 @@ took a change, and refused a run with exit status 3. Each named the latest versi
 - A copy from before the first start was taken for a new founding. The two are the same, so a new coordinator of one now asks the areas too
   (`TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart`). One that has seen no run is enough, unless another knows better.
 
-**Cost.** A new coordinator of one that has admitted an area lists no runs until a gateway is up. Until the first version, its gateways need it to say that there is none.
+**Cost.** A new coordinator of one that has admitted an area lists no runs until a gateway is up.
+
+**A fourth reader** ran a coordinator of one with real processes. Its refusals named the version in force while one of two areas was paused, also after a restart. But its first question had cost every gateway
+the right to say alone that there is no version yet, which an area that has joined the first run had before. An area that has seen no run and no epoch after the first now keeps that right
+(`TestAFounderAnswersAloneThoughANewCoordinatorOfOneHasAskedIt`). A refusal's `latest_version` is still null while no area has confirmed the disk, since a good disk and an old one then look the same.

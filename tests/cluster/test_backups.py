@@ -168,3 +168,33 @@ def test_the_backup_of_a_trial_with_the_same_authorities_is_refused(
     file = founded_again.folder.with_name(backup)
     command = [str(processes.program("tielined")), "restore", str(replica.config), str(file)]
     assert subprocess.run(command, check=False).returncode
+
+
+@pytest.mark.parametrize("way_out", ["restore", "expel"])
+def test_a_person_can_settle_a_contradiction_that_holds_up_a_restore(
+    way_out: str, tmp_path: Path
+) -> None:
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        cluster = Cluster.open(rig.folder)
+        coordinator, gateway = cluster.replicas(None)[0], cluster.replicas(BASIN)[0]
+        nodes.back_up(coordinator, backup := tmp_path / "backup")
+        rig.commit()
+        schedule = rig.schedule()
+
+        nodes.stop(coordinator)
+        nodes.stop(gateway)
+        shutil.rmtree(gateway.data_dir)
+        subprocess.run([processes.program("tielined"), "init", gateway.config], check=True)
+        processes.start(gateway)
+        nodes.restore(coordinator, backup)
+        eventually(lambda: f"only {NORTH} knows of version 1" in coordinator.log.read_text())
+
+        if way_out == "restore":
+            nodes.back_up(gateway, backup := tmp_path / "new-store")
+            nodes.restore(gateway, backup)
+        else:
+            keys = rig.folder / "credentials/coordination"
+            expelled = tieline("party", "expel", keys, "--area", BASIN)
+            assert expelled.status == 0, expelled.stderr
+        eventually(lambda: rig("schedule").status == 0)
+        assert rig.schedule()["flows"] == schedule["flows"]

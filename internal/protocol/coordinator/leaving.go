@@ -27,17 +27,34 @@ func (d Frontend) Inquire(ctx context.Context, area string, inquiry *pb.Inquiry)
 			return nil, err
 		}
 	}
-	var grid *pb.Grid
-	if inquiry.Forgetful {
-		if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid)); err != nil {
-			return nil, err
-		}
+	leaving, err := d.mustNotAnswerAlone(ctx, area, inquiry)
+	if err != nil {
+		return nil, err
 	}
 	decisions, err := d.Ledger.Decisions(ctx, area, inquiry)
 	if err == nil {
-		decisions.Leaving = slices.Contains(grid.GetLeavingAreas(), area) || slices.Contains(grid.GetFormerAreas(), area)
+		decisions.Leaving = leaving
 	}
 	return decisions, err
+}
+
+// mustNotAnswerAlone tells a forgetful area whether its consent to leave still stands. The new store of an area that has
+// gone becomes a member only by a vote. Unless a run from before is still open, that takes a grid which withdraws the consent.
+func (d Frontend) mustNotAnswerAlone(ctx context.Context, area string, inquiry *pb.Inquiry) (bool, error) {
+	if !inquiry.Forgetful {
+		return false, nil
+	}
+	var grid *pb.Grid
+	if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid)); err != nil {
+		return false, err
+	}
+	gone := slices.Contains(grid.GetFormerAreas(), area)
+	if !gone || !inquiry.Newcomer {
+		return gone || slices.Contains(grid.GetLeavingAreas(), area), nil
+	}
+	var open []*pb.Grid
+	err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid), store.All(store.Under(publish.OpenPrefix), &open))
+	return slices.Contains(grid.GetFormerAreas(), area) && slices.ContainsFunc(open, func(run *pb.Grid) bool { return slices.Contains(run.Areas, area) }), err
 }
 
 // letLeave completes a new grid with the areas that have left, or says which of `members` it must keep.

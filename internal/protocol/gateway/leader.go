@@ -247,9 +247,12 @@ func (l *Leader) advanceAll() {
 
 // recall tells a restored coordinator what this area has that the backup may lack.
 func (l *Leader) recall(instruction *pb.Instruction) {
-	epoch := l.epoch
+	epoch, recall := l.epoch, l.Area.Recall
+	if max(epoch, instruction.Epoch) == 1 {
+		recall = l.Area.RecallInFirstEpoch
+	}
 	l.errand(func(ctx context.Context) func() {
-		recollection, err := l.Area.Recall(ctx, instruction.GetRecall().AfterVersion)
+		recollection, err := recall(ctx, instruction.GetRecall().AfterVersion)
 		if err != nil {
 			return func() { l.warn("cannot recall the versions", err) }
 		}

@@ -1,9 +1,11 @@
 package publish
 
 import (
+	"errors"
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store/storetest"
 )
 
 func TestADoubtLastsUntilTheRunsThatWereOpenAtTheStartAreOver(t *testing.T) {
@@ -48,5 +50,18 @@ func TestAnAreaThatHasSeenNoRunConfirmsAnEmptyLedgerUnlessAnotherKnowsBetter(t *
 	}
 	if (Recollections{"a": blank, "b": {InstalledVersion: 1}}).Confirm(0, members) {
 		t.Error("an area that has just been admitted outweighs one that has a version")
+	}
+}
+
+func TestAFounderAnswersAloneThoughANewCoordinatorOfOneHasAskedIt(t *testing.T) {
+	area := Area{Store: storetest.Memory{}, Inquire: cutOff}
+	_, asked := area.RecallInFirstEpoch(t.Context(), 0)
+	_, joined := area.Store.Write(t.Context(), JoinAs(&pb.Brief{Run: "first"}))
+	if _, err := area.Latest(t.Context()); errors.Join(asked, joined, err) != nil {
+		t.Fatal(asked, joined, err)
+	}
+	_, asked = area.RecallInFirstEpoch(t.Context(), 0) // It is back on a disk from before its first start.
+	if _, err := area.Latest(t.Context()); asked != nil || err == nil {
+		t.Errorf("it answers alone, though the coordinator may have forgotten the first run (%v)", asked)
 	}
 }

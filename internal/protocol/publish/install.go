@@ -60,15 +60,19 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 	if len(s.prepared) == 0 || s.restored { // Otherwise the next version may have a plan to claim.
 		inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_UNREADABLE
 	}
-	forgetful := s.member && (s.restored || a.Doubt.stands())
+	inquiry.Forgetful, inquiry.Newcomer = !s.leaving && (!s.member || s.restored || a.Doubt.stands()), !s.member
 	for {
-		inquiry.Forgetful = forgetful
 		decisions, err := a.Inquire(ctx, inquiry)
 		if err != nil {
 			return nil, err
 		}
 		if decisions.LatestVersion < inquiry.InstalledVersion {
 			return nil, fmt.Errorf("%w: it has version %d, and the coordinator %d", ErrAhead, inquiry.InstalledVersion, decisions.LatestVersion)
+		}
+		if inquiry.Forgetful && decisions.Leaving {
+			if err := a.relearnLeaving(ctx, inquiry); err != nil {
+				return nil, err
+			}
 		}
 		decisions, err = a.corroborate(ctx, inquiry, decisions)
 		if errors.Is(err, errArchivesDiffer) && inquiry.Archived == pb.Inquiry_ARCHIVED_SKIP_UNREADABLE { // Runs must not wait for an archive.
@@ -77,7 +81,6 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		decisions.Leaving = decisions.Leaving && forgetful
 		installed, err := a.Apply(ctx, decisions)
 		if err != nil {
 			return decisions, err

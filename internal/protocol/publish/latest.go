@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/store"
 )
 
 // One of the coordinator's replicas can prove that a version has committed, but not that none has. That takes a majority.
@@ -52,11 +51,6 @@ func (a Area) confirmPresent(ctx context.Context, decisions *pb.Decisions) (*pb.
 		}
 		a.Inquire = a.inquireOfMajority
 		if decisions, err = a.catchUp(ctx, s); err != nil {
-			return nil, err
-		}
-	}
-	if decisions.Leaving {
-		if _, err := a.Store.Write(ctx, store.Change{Put: []store.Entry{store.Counter(leavingKey, 1)}}); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"fmt"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
@@ -10,7 +11,7 @@ import (
 
 // leavingKey says that versions may commit without the area, so that it must not answer reads alone. It is
 // never deleted, because the area cannot know that the coordinator will not yet act on an old inquiry. A store that
-// has gone back learns it again from the coordinator: see confirmPresent.
+// is new or has gone back learns it again from the coordinator: see relearnLeaving.
 const leavingKey = "leaving"
 
 // Leave lets the coordinator take the area out of the grid. It returns nil once the coordinator knows.
@@ -20,6 +21,18 @@ func (a Area) Leave(ctx context.Context) error {
 		return err
 	}
 	_, err := a.Latest(ctx)
+	return err
+}
+
+// relearnLeaving follows a reply which says that the area has agreed to leave. That stays for good, so it needs a majority.
+func (a Area) relearnLeaving(ctx context.Context, asked *pb.Inquiry) error {
+	if a.Poll != nil {
+		again := &pb.Inquiry{InstalledVersion: asked.InstalledVersion, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL, Forgetful: true, Newcomer: asked.Newcomer}
+		if err := a.Poll(ctx, again, (*pb.Decisions).GetLeaving); err != nil {
+			return fmt.Errorf("the area may have agreed to leave: %w", err)
+		}
+	}
+	_, err := a.Store.Write(ctx, store.Change{Put: []store.Entry{store.Counter(leavingKey, 1)}})
 	return err
 }
 

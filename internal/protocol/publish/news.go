@@ -49,9 +49,7 @@ func (a Area) corroborate(ctx context.Context, inquiry *pb.Inquiry, reply *pb.De
 			continue
 		}
 		if i > 0 { // The area's own vote needs no majority, and the rest comes with the next inquiry.
-			return &pb.Decisions{
-				LatestVersion: max(reply.LatestVersion, version.Number), Versions: reply.Versions[:i], OpenRuns: reply.OpenRuns, Leaving: reply.Leaving,
-			}, nil
+			return &pb.Decisions{LatestVersion: max(reply.LatestVersion, version.Number), Versions: reply.Versions[:i], OpenRuns: reply.OpenRuns}, nil
 		}
 		if err := a.confirmVersions(ctx, inquiry, reply); err != nil {
 			return nil, fmt.Errorf("the area has not voted for version %d: %w", version.Number, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,7 +60,7 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 	witness := areas[first]
 	claim := heading(installed(t[witness], number).Version)
 	var parts []*pb.Holding
-	var present []string
+	var holders, present []string
 	unaware := 0
 	unsure := 0 // areas that may have had a part, and cannot describe it
 	for _, area := range areas {
@@ -76,7 +77,7 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 		case !agrees:
 			return Base{}, fmt.Errorf("%w: %s and %s differ on version %d", ErrContradiction, witness, area, number)
 		case part != nil:
-			parts = append(parts, part)
+			parts, holders = append(parts, part), append(holders, area)
 		}
 		if member || part != nil {
 			present = append(present, area)
@@ -86,7 +87,8 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 		}
 	}
 	if (len(members) == 0 || number == 1) && byVote(claim) && unaware > 0 && unaware == len(areas)-1 {
-		return Base{}, fmt.Errorf("%w: only %s knows of version %d", ErrContradiction, witness, number)
+		return Base{}, fmt.Errorf("%w: only %s knows of version %d. If it is true, and another area has a new store, back that store up and restore it",
+			ErrContradiction, witness, number)
 	}
 	if claim.Void {
 		return void(number), nil
@@ -94,9 +96,13 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 	if repeats(claim, known.Version) { // It took no vote, so some areas may have no part of it.
 		return repeat(known, number), nil
 	}
-	proof, proven := t.proof(number, parts)
-	if !proven {
-		return Base{}, fmt.Errorf("%w: %s cannot prove that version %d was committed, and by which run", ErrContradiction, witness, number)
+	proof, provers, err := t.proof(number)
+	if err != nil {
+		return Base{}, err
+	}
+	if i := slices.IndexFunc(parts, func(part *pb.Holding) bool { return !opens(proof, part) }); i >= 0 {
+		return Base{}, fmt.Errorf("%w: %s cannot prove to %s that version %d was committed, and by which run",
+			ErrContradiction, strings.Join(provers, " and "), holders[i], number)
 	}
 	base, whole, err := assemble(claim, parts, present)
 	switch {

@@ -2,11 +2,13 @@ package publish
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store/storetest"
 )
 
 // Package hostile has the lies. These are the odd things that honest areas may say.
@@ -63,4 +65,42 @@ func TestAnAreaThatHadNoPartInAVersionCanProveIt(t *testing.T) {
 	if err != nil || !proto.Equal(got.Version, &pb.Version{Number: 2, Key: key, Flows: flows, Secret: secret}) {
 		t.Errorf("got %v, %v", got.Version, err)
 	}
+}
+
+// A person must know whom to ask, and could otherwise expel the honest area and leave the other as the only witness.
+func TestAContradictionOverAProofNamesTheAreaThatIsAtFault(t *testing.T) {
+	key, secret := &pb.PlanKey{Run: "second", Digest: Digest(nil), BaseVersion: 1}, &pb.Token{Low: 7}
+	told := func(secret *pb.Token, decided int64) *pb.Recollection {
+		version := &pb.Version{Number: 2, Key: key, Secret: secret, Origin: &pb.Origin{DecidedUnixMs: decided}}
+		return &pb.Recollection{InstalledVersion: 2, Installed: []*pb.Holding{{Version: version}}}
+	}
+	for name, lie := range map[string]*pb.Recollection{
+		"another secret": told(&pb.Token{}, 1),
+		"another origin": told(secret, 2),
+		"another seal":   {InstalledVersion: 1, Prepared: []*pb.Holding{{Version: &pb.Version{Key: key}, Seal: &pb.Token{}}}},
+	} {
+		_, err := Recollections{"honest": told(secret, 1), "rogue": lie}.version(2, Base{Version: &pb.Version{Number: 1}}, []string{"honest", "rogue"})
+		if !errors.Is(err, ErrContradiction) || !strings.Contains(err.Error(), "rogue") || !strings.Contains(err.Error(), "honest") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// The coordinator is told the same as by an area that has invented version 1, beside one that has yet to see a run.
+func TestTheFirstVersionIsRecoveredThoughItsOtherAreaHasANewStore(t *testing.T) {
+	ties, flows := []*pb.Tie{{Name: "tie", FromArea: "kept", ToArea: "new"}}, []*pb.Flow{{Tie: "tie", Mw: []float64{7}}}
+	first := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest(flows)}, Flows: flows}
+	kept := &pb.Recollection{InstalledVersion: 1, Installed: []*pb.Holding{{Version: first, Ties: ties}}}
+	empty, err := Area{Store: storetest.Memory{}}.Recall(t.Context(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	none, founders := Base{Version: &pb.Version{}}, []string{"kept", "new"}
+	if got, err := (Recollections{"kept": kept, "new": {Restored: true}}).version(1, none, founders); err != nil || !proto.Equal(got.Version, first) {
+		t.Fatalf("once the new store has been restored: got %v, %v", got.Version, err)
+	}
+	if _, err := (Recollections{"kept": kept, "new": empty}).version(1, none, founders); !errors.Is(err, ErrContradiction) {
+		t.Fatalf("known issue L19 is gone: %v", err)
+	}
+	t.Skip("known issue L19: a restore from before version 1 waits for a person if every area but one has a new store")
 }

@@ -50,15 +50,26 @@ func blank(run string) store.Entry { return store.Entry{Key: preparedKey(&pb.Pla
 
 // Recall returns the public side of what the area holds after a version.
 func (a Area) Recall(ctx context.Context, after uint64) (*pb.Recollection, error) {
+	return a.recall(ctx, after, false)
+}
+
+// RecallInFirstEpoch is Recall for an area that has heard of no later epoch. A new coordinator of one asks then. If the
+// area has seen no run, there is none that this coordinator could have forgotten, so the area can still become a founder.
+func (a Area) RecallInFirstEpoch(ctx context.Context, after uint64) (*pb.Recollection, error) {
+	return a.recall(ctx, after, true)
+}
+
+func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Recollection, error) {
+	var founder bool
 	recollection := &pb.Recollection{}
 	var prepared []*records.Prepared
 	err := store.Read(ctx, a.Store, store.Count(installedKey, &recollection.InstalledVersion),
 		store.Has(store.RestoredKey, &recollection.Restored), store.Has(leavingKey, &recollection.Leaving),
-		store.All(store.Under(preparedPrefix), &prepared))
+		store.All(store.Under(preparedPrefix), &prepared), store.Has(founderKey, &founder))
 	if err == nil && !recollection.Leaving && !recollection.Restored && len(prepared) == 0 {
 		recollection.Leaving, err = a.isNewcomer(ctx, recollection.InstalledVersion)
 	}
-	if err == nil && recollection.InstalledVersion == 0 {
+	if err == nil && recollection.InstalledVersion == 0 && (founder || !firstEpoch) {
 		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: founderInDoubtKey}}})
 	}
 	if err != nil {

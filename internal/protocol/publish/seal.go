@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,21 +41,29 @@ func opens(version *pb.Version, plan *pb.Holding) bool {
 	return (plan.GetSeal() == nil || proto.Equal(plan.Seal, SealOf(version.Secret))) && fitsOriginKey(version, plan.GetOriginKey())
 }
 
-// proof returns the secret and the origin of a version, as the areas that have installed it show them. An area may lack
-// either, after an earlier restore. What they show must agree, and must open each plan among the parts.
-func (t Recollections) proof(number uint64, parts []*pb.Holding) (proof *pb.Version, proven bool) {
+// proof returns the secret and the origin of a version, and the areas that have installed it. An area may lack
+// either, after an earlier restore. What they show must agree.
+func (t Recollections) proof(number uint64) (proof *pb.Version, provers []string, err error) {
 	proof = &pb.Version{}
 	for _, area := range t.areas() {
 		shown := installed(t[area], number).GetVersion()
-		proof.Secret, proof.Origin = cmp.Or(proof.Secret, shown.GetSecret()), cmp.Or(proof.Origin, shown.GetOrigin())
+		if shown == nil {
+			continue
+		}
+		if !hasValidTimes(shown.Origin) {
+			return nil, nil, fmt.Errorf("%w: %s gives version %d an impossible time", ErrContradiction, area, number)
+		}
+		proof.Secret, proof.Origin = cmp.Or(proof.Secret, shown.Secret), cmp.Or(proof.Origin, shown.Origin)
 		if len(proof.OriginSignature) == 0 {
-			proof.OriginSignature = shown.GetOriginSignature()
+			proof.OriginSignature = shown.OriginSignature
 		}
-		if shown.GetSecret() != nil && !proto.Equal(shown.Secret, proof.Secret) ||
-			shown.GetOrigin() != nil && !proto.Equal(shown.Origin, proof.Origin) ||
-			len(shown.GetOriginSignature()) > 0 && !slices.Equal(shown.OriginSignature, proof.OriginSignature) {
-			return nil, false
+		if shown.Secret != nil && !proto.Equal(shown.Secret, proof.Secret) ||
+			shown.Origin != nil && !proto.Equal(shown.Origin, proof.Origin) ||
+			len(shown.OriginSignature) > 0 && !slices.Equal(shown.OriginSignature, proof.OriginSignature) {
+			return nil, nil, fmt.Errorf("%w: %s differs from %s on the secret or the origin of version %d",
+				ErrContradiction, area, strings.Join(provers, " and "), number)
 		}
+		provers = append(provers, area)
 	}
-	return proof, hasValidTimes(proof.Origin) && !slices.ContainsFunc(parts, func(part *pb.Holding) bool { return !opens(proof, part) })
+	return proof, provers, nil
 }

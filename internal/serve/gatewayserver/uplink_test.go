@@ -318,3 +318,14 @@ func TestOneReplicaCannotForgeTheFlowsOfAVersionThatIsInstalledUnread(t *testing
 		}
 	}
 }
+
+func TestOneReplicaCannotTellANewStoreThatItHasAgreedToLeave(t *testing.T) {
+	for _, second := range []*pb.Decisions{{}, {Leaving: true}} {
+		area := hearingFirst(groupOf(t, []*pb.Decisions{{Leaving: true}, second, {}}))
+		_, _ = area.Latest(t.Context())
+		var leaving bool
+		if err := store.Read(t.Context(), area.Store, store.Has("leaving", &leaving)); err != nil || leaving != second.Leaving {
+			t.Errorf("with a second reply of %v, it is leaving: %v (%v)", second, leaving, err)
+		}
+	}
+}

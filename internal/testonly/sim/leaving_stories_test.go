@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline/internal/host/store"
 	"tieline/internal/testonly/toy"
 )
 
@@ -146,4 +147,45 @@ func TestAnAreaThatIsRestoredFromBeforeItAgreedToLeaveDoesNotAnswerAlone(t *test
 	s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
 	s.wantNoAnswer(s.west)
 	s.runFor(25 * time.Second)
+}
+
+func TestANewcomerThatHasForgottenThatItAgreedToLeaveDoesNotAnswerAlone(t *testing.T) {
+	for _, restored := range []bool{true, false} {
+		s := newStory(t, 1)
+		s.commit(1, 1)
+		yonder := s.admit("yonder")
+		s.runFor(3 * time.Second)
+		s.grow()
+		restore := s.backUp(yonder)
+		s.must(func() error { return s.gateway(yonder).Leave(ctx) })
+		s.promises.left[yonder.area] = true
+		if restored {
+			restore()
+		} else { // as a new store would be
+			yonder.write(store.Change{Delete: []store.Span{store.Key("leaving"), store.Key("installed"), store.Under("version/")}})
+		}
+		s.runFor(restoreTakes + 5*time.Second)
+		s.awaitOperators()
+		s.commit(2, 2)
+
+		s.must(func() error { return s.frontend(&process{}).LoadGrid(ctx, toy.Grid("north", "south", "west")) })
+		s.cutOff(yonder, 20*time.Second, 20*time.Second)
+		s.wantCommitted(s.submit(dayAhead(time.Minute)), 3)
+		s.wantNoAnswer(yonder)
+		s.runFor(25 * time.Second)
+	}
+}
+
+func TestTheNewStoreOfAnAreaThatHasReturnedAnswersAloneAgain(t *testing.T) {
+	s := newStory(t, 1)
+	s.commit(1, 1)
+	s.leave()
+	s.commit(2, 2)
+	s.west.write(store.Change{Delete: []store.Span{store.Key("leaving")}}) // As a new store would lack it.
+	s.wantLatest(2, s.west)
+	s.grow()
+	s.commit(3, 3)
+	s.cutOff(s.west, time.Second, time.Second)
+	s.wantLatest(3, s.west)
+	s.runFor(2 * time.Second)
 }

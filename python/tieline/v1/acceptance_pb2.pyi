@@ -177,7 +177,7 @@ class AnsweredRun(_message.Message):
     what_if: _builtins.bool
     from_period: _builtins.int
     calls: _builtins.int
-    """The solver calls whose answers were ready to leave the area."""
+    """The answers that were ready to leave the area, including any that took no solver call."""
     no_schedule: _builtins.bool
     """Whether one said that the area has no schedule at any flows."""
     declined: _builtins.str

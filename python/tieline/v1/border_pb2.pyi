@@ -1619,12 +1619,15 @@ class Inquiry(_message.Message):
     LEAVING_FIELD_NUMBER: _builtins.int
     ARCHIVED_FIELD_NUMBER: _builtins.int
     FORGETFUL_FIELD_NUMBER: _builtins.int
+    NEWCOMER_FIELD_NUMBER: _builtins.int
     installed_version: _builtins.int
     leaving: _builtins.bool
     """The area no longer answers reads alone, so it may be taken out of the grid."""
     archived: Global___Inquiry.Archived.ValueType
     forgetful: _builtins.bool
-    """The area's store has been restored, or may be an older copy. It asks whether it has agreed to leave."""
+    """The area's store has been restored, is new, or may be an older copy. It asks whether it has agreed to leave."""
+    newcomer: _builtins.bool
+    """The store had no part in its last version, so it may be that of an area which has left and is about to return."""
     @_builtins.property
     def runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
@@ -1635,10 +1638,11 @@ class Inquiry(_message.Message):
         leaving: _builtins.bool = ...,
         archived: Global___Inquiry.Archived.ValueType = ...,
         forgetful: _builtins.bool = ...,
+        newcomer: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "forgetful", b"forgetful", "installed_version", b"installed_version", "leaving", b"leaving", "runs", b"runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "forgetful", b"forgetful", "installed_version", b"installed_version", "leaving", b"leaving", "newcomer", b"newcomer", "runs", b"runs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1682,7 +1686,7 @@ class Decisions(_message.Message):
     LEAVING_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
     leaving: _builtins.bool
-    """For a forgetful Inquiry: the grid has the area as leaving or gone."""
+    """For a forgetful Inquiry: the area's consent to leave still stands."""
     @_builtins.property
     def versions(self) -> _containers.RepeatedCompositeFieldContainer[Global___Version]:
         """Consecutive versions, with the area's own ties only. A long gap takes several inquiries."""

@@ -218,7 +218,7 @@ type AnsweredRun struct {
 	FromPeriod uint32                 `protobuf:"varint,6,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
 	// The widest limits that the area agreed to answer for. Unset if it declined from the start.
 	Limits *TieLimits `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
-	// The solver calls whose answers were ready to leave the area.
+	// The answers that were ready to leave the area, including any that took no solver call.
 	Calls uint32 `protobuf:"varint,8,opt,name=calls,proto3" json:"calls,omitempty"`
 	// The periods in which any of those answers said that the area was short, in order.
 	ShortPeriods []uint32 `protobuf:"varint,9,rep,packed,name=short_periods,json=shortPeriods,proto3" json:"short_periods,omitempty"`

@@ -3322,8 +3322,10 @@ type Inquiry struct {
 	// The area no longer answers reads alone, so it may be taken out of the grid.
 	Leaving  bool             `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Archived Inquiry_Archived `protobuf:"varint,21,opt,name=archived,proto3,enum=tieline.v1.Inquiry_Archived" json:"archived,omitempty"`
-	// The area's store has been restored, or may be an older copy. It asks whether it has agreed to leave.
-	Forgetful     bool `protobuf:"varint,22,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
+	// The area's store has been restored, is new, or may be an older copy. It asks whether it has agreed to leave.
+	Forgetful bool `protobuf:"varint,22,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
+	// The store had no part in its last version, so it may be that of an area which has left and is about to return.
+	Newcomer      bool `protobuf:"varint,23,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3393,6 +3395,13 @@ func (x *Inquiry) GetForgetful() bool {
 	return false
 }
 
+func (x *Inquiry) GetNewcomer() bool {
+	if x != nil {
+		return x.Newcomer
+	}
+	return false
+}
+
 // Decisions are facts: once true they stay true, whoever sent them and whenever they arrive.
 type Decisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3402,7 +3411,7 @@ type Decisions struct {
 	Endings  []*Decisions_Ending `protobuf:"bytes,3,rep,name=endings,proto3" json:"endings,omitempty"`
 	// The runs that were undecided when an Inquiry was answered.
 	OpenRuns []string `protobuf:"bytes,4,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
-	// For a forgetful Inquiry: the grid has the area as leaving or gone.
+	// For a forgetful Inquiry: the area's consent to leave still stands.
 	Leaving       bool `protobuf:"varint,21,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4295,13 +4304,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
 	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\x12\x1f\n" +
 	"\vcard_serial\x18\x04 \x01(\x04R\n" +
-	"cardSerial\"\x97\x02\n" +
+	"cardSerial\"\xb3\x02\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +
 	"\aleaving\x18\x03 \x01(\bR\aleaving\x128\n" +
 	"\barchived\x18\x15 \x01(\x0e2\x1c.tieline.v1.Inquiry.ArchivedR\barchived\x12\x1c\n" +
-	"\tforgetful\x18\x16 \x01(\bR\tforgetful\"Y\n" +
+	"\tforgetful\x18\x16 \x01(\bR\tforgetful\x12\x1a\n" +
+	"\bnewcomer\x18\x17 \x01(\bR\bnewcomer\"Y\n" +
 	"\bArchived\x12\x18\n" +
 	"\x14ARCHIVED_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ARCHIVED_SKIP_UNREADABLE\x10\x01\x12\x15\n" +
