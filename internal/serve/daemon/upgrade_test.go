@@ -24,6 +24,7 @@ func TestTheStoresOfProtocolOneOpen(t *testing.T) {
 	c := serveCluster(t, coordinator.ADMM, 1, grid.Areas, func(member replicatest.Member) {
 		must(0, os.RemoveAll(member.DataDir))(t)
 		must(0, os.CopyFS(member.DataDir, must(fs.Sub(stores, cmp.Or(member.Area, "coordinator")))(t)))(t)
+		must(0, os.WriteFile(member.TLS.Trust+".group", nil, 0o600))(t) // The keys of its authorities were not kept, so all are new.
 	})
 	run := func(key string, fromPeriod uint32) *pb.Run {
 		return c.outcome(c.submit(&pb.SubmitRunRequest{Key: key, Deadline: fiveMinutes, FromPeriod: fromPeriod}))
