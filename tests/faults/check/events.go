@@ -50,7 +50,8 @@ func showsAPast(call record.Call) bool { return call.Op != record.Command && cal
 // time. No other version is a cause to choose again: a run keeps its first open period even through a roll.
 func (h *history) givenAPast(r *run, by time.Time) bool {
 	first := h.byVersion[1]
-	return first != nil && first != r && !h.seenBefore(1, r.known.Start) && first.Decided.Add(-skew).Before(by)
+	submitted := slices.MaxFunc([]time.Time{r.known.Start, r.Submitted.Add(-skew)}, time.Time.Compare) // A first attempt may fail.
+	return first != nil && first != r && !h.seenBefore(1, submitted) && first.Decided.Add(-skew).Before(by)
 }
 
 // broughtForward reports whether a reply rightly has a later deadline than its run had in the end: it has

@@ -126,6 +126,14 @@ func TestAnOvertakenRunIsExcusedOnlyForChoosingItsPastAgain(t *testing.T) {
 		{"its deadline changes without its past", func(s *story) {
 			s.again(0, span(13, 13.1)).Run.Deadline = at(12).Add(record.Patient)
 		}, []string{"one outcome"}},
+		{"it was accepted after version 1, though an attempt had failed before", func(s *story) {
+			failed := *s.acceptance()
+			failed.Run, failed.Code = record.Run{}, "unavailable"
+			accepted := s.acceptance()
+			accepted.Span, accepted.Run.Deadline = span(15, 15.1), at(15).Add(record.Patient)
+			s.add(failed)
+			s.alter("2", func(r *record.Run) { r.Submitted = at(15) })
+		}, []string{"one outcome"}},
 		{"it had a past before its deadline changed", func(s *story) { s.acceptance().Run.FromPeriod = 1 }, []string{"one outcome"}},
 		{"it keeps a period that had not begun when it chose", func(s *story) {
 			accepted := *s.acceptance()

@@ -82,12 +82,15 @@ func (s restore) mendRun(calls []*record.Call) {
 	if was.ID == "" {
 		return
 	}
-	forgotten := false
+	if slices.ContainsFunc(calls[split:], func(c *record.Call) bool { return c.Run.ID == was.ID }) {
+		inBackup = true // Whatever else a reply says, it has not been forgotten.
+	}
+	forgotten, mayBeInBackup := false, slices.ContainsFunc(calls, func(c *record.Call) bool { return c.Start.Before(s.backup.End) })
 	for _, call := range calls[split:] {
 		now, unknown := &call.Run, call.Code == record.NotFound && strings.Contains(call.Error, was.ID)
 		switch mayBeLost := was.Outcome != record.Committed; {
 		case mayBeLost && unknown && call.Op == record.ReadWhatIf,
-			mayBeLost && was.Outcome != "" && now.ID == was.ID && now.Refusal == "coordinator failed":
+			mayBeLost && mayBeInBackup && was.Outcome != "" && now.ID == was.ID && now.Refusal == "coordinator failed":
 			*call = record.Call{}
 		case mayBeLost && !inBackup && unknown:
 			*call, forgotten = record.Call{}, true
@@ -102,7 +105,8 @@ func (s restore) mendRun(calls []*record.Call) {
 	}
 }
 
-// setAside frees the key of a forgotten run for another. The run is still judged if it had an outcome.
+// setAside frees the key of a forgotten run for another. The run is still judged if it had an outcome, and each
+// call in any case.
 func setAside(calls []*record.Call, split int, was record.Run) {
 	next := slices.IndexFunc(calls[split:], func(c *record.Call) bool { return c.Run.ID != "" && c.Run.ID != was.ID })
 	for i, call := range calls {
@@ -110,7 +114,7 @@ func setAside(calls []*record.Call, split int, was record.Run) {
 		if next >= 0 && (i >= split+next || i >= split && mayHaveSubmitted) {
 			continue
 		} else if was.Outcome == "" {
-			*call = record.Call{}
+			call.Request.Key = ""
 		} else {
 			call.Request.Key += "-forgotten"
 		}

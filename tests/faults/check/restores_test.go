@@ -56,6 +56,22 @@ func TestARestoreIsExcusedOnlyForWhatItMayLose(t *testing.T) {
 			s.run(other, 12, record.Decision{})
 			s.forget(other)
 		}, []string{"durable", "one outcome"}},
+		{"a forgotten run comes back", func(s *story) {
+			s.run(patient, 45, refused("files unconfirmed", 2))
+			s.alter(patient.Key, func(r *record.Run) { r.Submitted, r.Deadline = at(30), at(30).Add(patient.Deadline) })
+		}, []string{"durable", "one outcome", "resumes"}},
+		{"a call about a forgotten run is rejected", func(s *story) {
+			s.add(record.Call{Span: span(44, 45), Op: record.Follow, Node: "c", Request: patient, Code: "failed_precondition"})
+		}, []string{"honest errors"}},
+		{"a call about a forgotten run hangs", func(s *story) {
+			s.add(record.Call{Span: span(44, 64), Op: record.Follow, Node: "c", Request: patient, Code: "unavailable"})
+		}, []string{"prompt"}},
+		{"a run that began after the backup is refused as open in it", func(s *story) {
+			s.run(other, 33, refused("cancelled", 2))
+			s.add(record.Call{Span: span(33.2, 33.3), Op: record.Cancel, Node: "c", Request: other})
+			again := s.add(s.Calls[len(s.Calls)-2])
+			again.Span, again.Run.Refusal = span(44, 45), "coordinator failed"
+		}, []string{"one outcome"}},
 		{"a number that a client saw is void", func(s *story) {
 			s.giveUp(2, "flows 1")
 		}, []string{"atomic", "durable", "linearizable", "numbered", "whole"}},
