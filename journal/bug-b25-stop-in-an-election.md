@@ -16,3 +16,8 @@ its entries are accounted for as before. The loop no longer hands over once the 
 of witnesses, no committed entry replaced and no term with two leaders. The change to the loop has no test of its own, since the first change makes that hand-over harmless.
 
 **Cost.** One more field in the record and in a report. In a group of five the rule needs the witnesses to have been upgraded, and in a group of three only the replica that stops.
+
+**A second reader** found no history that loses a write. The rule needs the votes to be real, and the only vote that a member ever makes up, when it rejoins, is for itself. That never names another member as the winner. Nothing had tested
+the half of the rule that refuses, so two tests now do. In `TestAVoteForAWitnessThatLostAccountsForNothing` a member of five has voted for the loser. The rule holds there, and to trust the member's own vote is caught.
+`TestStopsInElectionsKeepRaftSafeAndLive` stops members in the middle of rival elections: 15,000 schedules had 405,218 commits, 55,939 bad disks and 18,394 restarts on the word of witnesses, and no loss.
+The path of a vote from etcd's log to the record and the report was read, and not run.

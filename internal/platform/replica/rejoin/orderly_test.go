@@ -21,6 +21,7 @@ const (
 	anyWitness    shortcut = "accepting any member that noted the stop"
 	anyLeader     shortcut = "accounting for entries of a leader that is no witness"
 	tooFewWitness shortcut = "making do with one witness"
+	ownVote       shortcut = "taking its own vote for the winner"
 	recordUnnoted shortcut = "recording a stop before it has been noted"
 )
 
@@ -284,6 +285,8 @@ func (w *world) bend(e rejoin.Evidence) rejoin.Evidence {
 		stop.Witnesses = vouching
 	case anyLeader:
 		stop.Leader = stop.Witnesses[0]
+	case ownVote:
+		stop.Leader = stop.Vote
 	case tooFewWitness:
 		stop.Witnesses = slices.Repeat(stop.Witnesses[:1], len(stop.Witnesses))
 	}
@@ -337,5 +340,75 @@ func TestASurvivorRestartsInOrderThoughItStoppedInAnElection(t *testing.T) {
 		if err := tell(story, seed, noShortcut); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
+	}
+}
+
+// In a group of five, b and its witness c vote for c, and yet a wins. So the later entries of d, the other witness,
+// are not c's. Here a has let b rejoin and has committed with it, before b gets the disk of its stop.
+func TestAVoteForAWitnessThatLostAccountsForNothing(t *testing.T) {
+	story := func(w *world) {
+		a, b, c, d, e := w.members[0], w.members[1], w.members[2], w.members[3], w.members[4]
+		w.connect(w.members).write(e)
+		w.connect(links{b, c}).write(c)
+		w.connect(links{a, d, e}).write(a)
+		w.connect(links{b, c, d}).stopInOrder(b)
+		if stop := b.disk.stop; stop.Vote != c.name() || stop.Term != a.disk.term || !a.leads() {
+			t.Fatalf("the story has gone astray: %+v", stop)
+		}
+		w.connect(links{a, b}, links{a, d, e}).tryToRejoin(b)
+		w.connect(links{a, b, e}).write(a)
+		w.putBack(b, b.stops[0])
+		w.connect(links{b, c, d}).tryToRejoin(b)
+		w.write(d)
+	}
+	if err := tell(story, 1, noShortcut); err != nil {
+		t.Error(err)
+	}
+	if tell(story, 1, ownVote) == nil {
+		t.Errorf("%s was not caught", ownVote)
+	}
+}
+
+// runElections is runMoves with elections that are cut short, and with stops in the middle of them.
+func runElections(seed uint64, cut shortcut) (_ tally, err error) {
+	defer catch(&err)
+	w := newOrderlyWorld(seed, cut)
+	must(w.heal())
+	stopInAnElection := func(m *member) {
+		w.campaign(w.anyone())
+		w.campaign(w.anyone())
+		for range w.IntN(6 * len(w.members)) {
+			w.deliver(w.anyone())
+		}
+		w.stopInOrder(m)
+		w.flush()
+	}
+	moves := []func(*member){stopInAnElection, stopInAnElection, w.swapForAStop, w.swapForAStop, w.noteLate, w.write, w.write, w.tryToRejoin}
+	for range 100 {
+		if w.IntN(2) == 0 {
+			w.cutLinks()
+		}
+		m := w.anyone()
+		if moves[w.IntN(len(moves))](m); w.IntN(2) == 0 {
+			w.cutLinks()
+		}
+		w.tryToRejoin(m)
+	}
+	err = w.heal()
+	return w.tally, err
+}
+
+func TestStopsInElectionsKeepRaftSafeAndLive(t *testing.T) {
+	t.Parallel()
+	var total tally
+	for seed := range *schedules / 4 {
+		counted, err := runElections(uint64(seed), noShortcut)
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		total.add(counted)
+	}
+	if t.Logf("%+v", total); total.viaWitnesses == 0 {
+		t.Error("no witness ever vouched")
 	}
 }
