@@ -45,3 +45,6 @@ archived files no longer frees their space unless the spares go too.
 - **A damaged file replaced its good spare** after the next start, as it would after a copy into the mounted folder that was cut short. The spare now stays, and any other is replaced in one step (`TestADamagedFileNeverReplacesItsSpare`).
 
 The spares could also make up for files that a restore had failed to put back, so the tests of restores now remove them first. The test that replaced the expected failure asks for something else, that nothing is lost, and is strict about that.
+
+**A fifth reader** read those two repairs, and found no fault. But the files of a restore, or of an earlier release, got their spares only at the next move, and a mount before that hid them. They now get them as soon as the group is
+reconciled and the folder is known to be its own (`TestARestoresFilesGetTheirSparesAtOnce`, which failed first, and `TestAnotherGroupsFolderNeverReplacesTheSpares`). Until then they get none, since a wrong backup's must not replace good ones, and the backup still has them.

@@ -58,7 +58,7 @@ note scans the database once more. A restore leaves one more record. Reports hav
 A replica of an earlier release does not look in `restoring`.
 
 **Limits.** Areas of an earlier release send no versions to compare, and its replicas no landmarks. A restore by such a release left no record, so an earlier founding's disk without an identity then looks like the group's
-own from before that restore, and is replaced as that must be. A backup of an earlier founding *under the same authorities* is accepted if it contradicts no version, and
+own from before that restore, and is replaced as that must be, though its files are kept. A backup of an earlier founding *under the same authorities* is accepted if it contradicts no version, and
 [must be](limits-without-a-fix.md#a-backup-of-an-earlier-founding). The simulator has no authorities, so its two expected failures were of that kind. They are now
 `TestABackupOfAnEarlierFoundingWithoutVersionsRecoversThem` and `TestABackupIsServedAfterEveryGroupHasBeenFoundedAgain`.
 
@@ -73,3 +73,12 @@ and retired, after both of a gateway's had, or after the coordinator had been fo
   a trial's backup passes in the same way. The argument that nothing can tell the two apart holds, and what is left is a known issue again: `test_the_backup_of_a_trial_with_the_same_authorities_is_refused`.
 - `TestAnotherSystemsBackupLeavesAnEmptyArchiveEmpty` now has the right backup restored before it expects archiving to go on. If the old disk is put back instead, the wrong files stay in `restoring`, and nothing is archived until
   that folder is removed, as `status` says. That is on purpose, since they may be those of another group that is being restored. The other changed tests are as strict as before.
+
+**A fifth reader** took up that repair, and what had been left. The first two tests failed first.
+
+- **A second restore still deleted the first one's files in a system that had been upgraded.** Its oldest files name no group, so they were matched by the newest archived run, which they lack if the later store is more than eight versions ahead.
+  They are now known by their first run, from which the identity is made (`TestASecondRestoreKeepsTheFilesOfAnEarlierRelease`).
+- **A trial's disk was destroyed by a group that an earlier release had restored.** It still cannot be told from the group's own, so the replica rejoins. But if its oldest records differ, its files are first linked into a folder `replaced-…` in `data_dir`,
+  which is a data directory itself (`TestADiskThatMayBeAnotherGroupsOutlivesItsReplacement`, with a restore made as those releases made it). That costs the old state's space until somebody removes the folder.
+- **That a wrong backup's files stop the archiving when the old disk is put back is no bug.** Every version stays in the store and is served, `status` names the folder, and archiving resumes once that is removed
+  (`TestAWrongBackupsFilesCostADiskThatIsPutBackNothing`). The documents have always said the same of any file that is in the way. To go on would be wrong whenever the disk is the mistake, and the files are right.

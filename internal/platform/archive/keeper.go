@@ -150,26 +150,41 @@ func (k *Keeper) moveOne(ctx context.Context, term store.Store) (bool, error) {
 			return false, err
 		}
 	}
-	return archive.MoveOne(ctx, k.node.Archive.Kept(), k.readBack)
+	moved, err := archive.MoveOne(ctx, k.node.Archive.Kept(), k.readBack)
+	// The next move may be days away. Only the group's own files may replace a spare.
+	if !moved && err == nil && k.alone && !k.spared.Load() && sparesOf(k.node).needed() &&
+		archive.CheckOldest(ctx) == nil && archive.Check(ctx) == nil {
+		err = k.spare(nil)
+	}
+	return moved, err
 }
 
 // readBackAlone is the part of a group of one. It reads the files again, since a mount may have come meanwhile.
 func (k *Keeper) readBackAlone(keys []string, fingerprint string) error {
-	if s := sparesOf(k.node); s.needed() {
-		err := s.keep(keys)
-		if err == nil && !k.spared.Load() {
-			// Those have left the store already, so it would not help them to keep others in it.
-			if err = s.keepAll(); errors.Is(err, errNoRoom) {
-				k.log.Warn("the files that were archived earlier get no spares", "folder", s.folder, "cause", err)
-				err = nil
-			}
+	if sparesOf(k.node).needed() {
+		if err := k.spare(keys); err != nil {
+			return err
 		}
-		if err != nil {
-			return fmt.Errorf("%s may be a mount point, and its files cannot be given spares: %w. Make %s a folder with room, or a link to one", s.archive, err, s.folder)
-		}
-		k.spared.Store(true)
 	}
 	return confirm(withoutSpares(k.group, k.node), keys, fingerprint)
+}
+
+// spare gives these files their spares, and the first time all the others too.
+func (k *Keeper) spare(keys []string) error {
+	s := sparesOf(k.node)
+	err := s.keep(keys)
+	if err == nil && !k.spared.Load() {
+		// Those have left the store already, so it would not help them to keep others in it.
+		if err = s.keepAll(); errors.Is(err, errNoRoom) {
+			k.log.Warn("the files that were archived earlier get no spares", "folder", s.folder, "cause", err)
+			err = nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s may be a mount point, and its files cannot be given spares: %w. Make %s a folder with room, or a link to one", s.archive, err, s.folder)
+	}
+	k.spared.Store(true)
+	return nil
 }
 
 func confirm(a publish.Archive, keys []string, fingerprint string) error {

@@ -3,12 +3,17 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"os"
+	"reflect"
+	"strings"
 	"testing"
 
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
+	"tieline/internal/protocol/publish"
 )
 
 // restore does to a keeper's archive what the command does with the backup of a system, and returns its store.
@@ -78,5 +83,72 @@ func TestABackupsFilesEnterAnEmptyArchiveOnceTheGroupIsReconciled(t *testing.T) 
 		if moving != nil || plan == nil || err != nil || (waiting != nil) != reconciled {
 			t.Errorf("reconciled: %v, and then %v, %v, %v", reconciled, moving, err, waiting)
 		}
+	}
+}
+
+// The oldest files of a system that has been upgraded name no group, and the later store is many versions ahead of them.
+func TestASecondRestoreKeepsTheFilesOfAnEarlierRelease(t *testing.T) {
+	for _, whose := range [][2]string{{"live", "north"}, {"trial", "north"}, {"live", "south"}} {
+		k := keeperOfOne(t, "north")
+		folder := Folder(k.node.Archive.Dir)
+		if err := os.Mkdir(string(folder.restoring()), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		archiveTwo(t, gateway(t, whose[0], whose[1], folder.restoring()), true)
+		later := archiveTwo(t, gateway(t, "live", "north", Folder(t.TempDir())), true)
+		moving := moveAll(t, later, 1)
+		_, writing := later.Store.Write(t.Context(), store.Change{Put: []store.Entry{store.Counter("archived", 100)}})
+		if err := errors.Join(moving, writing, k.discard(t, later.Store)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := folder.Get("plan/000000000001"); (err == nil) != (whose == [2]string{"live", "north"}) {
+			t.Errorf("the files of %v: %v", whose, err)
+		}
+	}
+}
+
+// The restored store has nothing to archive yet when the share is mounted.
+func TestARestoresFilesGetTheirSparesAtOnce(t *testing.T) {
+	k := keeperOfOne(t, "north")
+	k.node.Archive.Keep = 5
+	live, point := k.restore(t, "live"), k.node.Archive.Dir
+	delete(live, store.RestoredKey)
+	if err := errors.Join(k.moveAll(t, live), os.RemoveAll(point), os.Mkdir(point, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if plan, err := read(t, Behind(live, k.node), "plan/000000000001"); plan == nil || err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnotherGroupsFolderNeverReplacesTheSpares(t *testing.T) {
+	k := keeperOfOne(t, "north")
+	live, point := gateway(t, "live", "north", "").Store, k.node.Archive.Dir
+	if err := errors.Join(k.moveAll(t, live), os.RemoveAll(point), os.Mkdir(point, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	archiveTwo(t, gateway(t, "a trial with a long name", "north", Folder(point)), false)
+	for _, s := range []store.Store{live, storetest.Memory{}} {
+		_ = (&Keeper{node: k.node, log: k.log, alone: true}).moveAll(t, s)
+	}
+	if plan, err := read(t, publish.Archive{Store: live, Shelf: sparesOf(k.node).folder, Area: "north"}, "plan/000000000001"); plan == nil || err != nil {
+		t.Error(err)
+	}
+}
+
+// Nothing shows whether those files are a mistake, or the disk that was put back is. So neither is touched.
+func TestAWrongBackupsFilesCostADiskThatIsPutBackNothing(t *testing.T) {
+	k := keeperOfOne(t, "north")
+	k.restore(t, "trial")
+	live, waiting := gateway(t, "live", "north", "").Store.(storetest.Memory), string(Folder(k.node.Archive.Dir).restoring())
+	before := maps.Clone(live)
+	if err := k.moveAll(t, live); !strings.Contains(fmt.Sprint(err), waiting) || !reflect.DeepEqual(live, before) {
+		t.Fatal("the store has changed, or nobody is told: ", err)
+	}
+	if plan, err := read(t, Behind(live, k.node), "plan/000000000001"); err != nil || !bytes.Equal(plan, before["plan/000000000001"].Value) {
+		t.Error("version 1 is not the group's own: ", err)
+	}
+	if err := errors.Join(os.RemoveAll(waiting), k.moveAll(t, live)); err != nil || live["plan/000000000004"].Value != nil {
+		t.Error("the advice does not help: ", err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -151,6 +152,46 @@ func TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone(t *testing.T) 
 	if err := decide(older); err != nil {
 		t.Errorf("it does not replace its own, which has writes that the backup lacked: %v", err)
 	}
+}
+
+// To a group that an earlier release restored, a disk with writes that the backup lacked looks just like a trial's.
+func TestADiskThatMayBeAnotherGroupsOutlivesItsReplacement(t *testing.T) {
+	g := startGroup(t, 3)
+	putInEveryDatabase := func(value string) {
+		g.put("version", value)
+		g.expect("version", value, g.members...)
+		for _, m := range g.members {
+			m.Commit()
+		}
+	}
+	putInEveryDatabase("in the backup")
+	backup, swapped := g.backup(), g.members[2]
+	putInEveryDatabase("on this disk alone")
+	g.stop(g.members...)
+	rollBack := copyDisk(t, swapped.DataDir)
+	for _, m := range g.members {
+		wipe(t, m.DataDir)
+	}
+	must(t, replica.RestoreAsBefore(g.members[0].Node, bytes.NewReader(backup)))
+	g.start(g.members...)
+	putInEveryDatabase("after the restore")
+
+	g.stop(swapped)
+	rollBack()
+	g.start(swapped)
+	g.expect("version", "after the restore", swapped)
+	kept, _ := filepath.Glob(filepath.Join(swapped.DataDir, "replaced-*"))
+	if len(kept) != 1 {
+		t.Fatalf("the disk was kept in %q", kept)
+	}
+	g.stop(g.members...)
+	for _, m := range g.members[:2] {
+		wipe(t, m.DataDir)
+		must(t, os.CopyFS(m.DataDir, os.DirFS(kept[0])))
+	}
+	wipe(t, swapped.DataDir)
+	g.start(g.members...)
+	g.expect("version", "on this disk alone", g.members...)
 }
 
 func TestAnotherGroupsBackupWithoutVersionsIsRefused(t *testing.T) {

@@ -68,6 +68,11 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 		r.peers.complain(ctx, plan.Source, err)
 		return nil, r.wait(fmt.Errorf("copying from %s: %w", plan.Source, err))
 	}
+	if kept, err := r.dir.KeepIfInDoubt(own, image); err != nil {
+		return nil, r.wait(fmt.Errorf("setting aside a state that may be another group's: %w", err))
+	} else if kept != "" {
+		r.log.Warn("this disk is from before a restore, or is another group's, so its state is set aside", "folder", kept)
+	}
 	r.log.Info("joining the group", "state_from", plan.Source,
 		"had_entry", own.Log.Last().Index, "has_entry", image.Log.Last().Index, "override", evidence.Override)
 	return r.installAndStart(ctx, plan.Source, image)

@@ -163,6 +163,8 @@ func (a Archive) CheckOldest(ctx context.Context) error {
 	switch {
 	case err != nil || gone.owns(file):
 		return err
+	case gone.owner != nil && a.firstIdentity(&pb.Version{}, gone) == string(gone.owner): // An earlier release wrote it.
+		return a.checkParty(1, gone)
 	case gone.versions > 0:
 		return a.checkHistory(ctx, gone)
 	case first == nil:

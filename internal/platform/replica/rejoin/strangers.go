@@ -17,6 +17,16 @@ const Unnamed = "none"
 // apply the same changes in the same order, so they have the same record wherever both still have one.
 type Landmarks map[int64]uint32
 
+// Contradict reports whether two databases have different records at some revision.
+func (l Landmarks) Contradict(other Landmarks) bool {
+	for revision, sum := range l {
+		if theirs, ok := other[revision]; ok && theirs != sum {
+			return true
+		}
+	}
+	return false
+}
+
 // ErrForeign means that a member must not join, and that its disk must be left as it is.
 var ErrForeign = errors.New("this replica's disk belongs to another group: give it its own data_dir back, or an empty one")
 
@@ -70,12 +80,7 @@ func (r Report) hasOtherRecords(other Report) bool {
 	if !alike || r.named() && other.named() {
 		return false
 	}
-	for revision, sum := range r.Landmarks {
-		if theirs, ok := other.Landmarks[revision]; ok && theirs != sum {
-			return true
-		}
-	}
-	return false
+	return r.Landmarks.Contradict(other.Landmarks)
 }
 
 // checkOneGroup keeps one of two groups' disks from replacing the other, when neither is known to be at home.
