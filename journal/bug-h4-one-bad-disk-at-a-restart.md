@@ -38,3 +38,6 @@ an inspection lasts, so it meets the same hang, and the replica reports itself a
 **A fourth reader** made a disk hang after its replica had chosen a state, while etcd opened that. The replica then gave no report at all, so its two peers, once restarted,
 waited for ever. It now reports itself as blank after 30 s, and 30 s more for every 256 MiB, and starts again if the disk then answers.
 `TestRestartedMembersGoOnWithoutOneWhoseDiskHangsAsEtcdStarts` fails without this. A disk that is so slow at every start now counts as a bad one.
+
+**A fifth reader** found that this kept a replica down for ever if its disk was merely that slow, even in a group of one: it opened its database, started again, and was as slow again. It now goes on unless another
+member has really been told that its disk is lost. If one has, the next start gets twice the time. `TestAMemberThatIsSlowToOpenItsDatabaseGoesOnIfNobodyWaitsForIt` fails without the first, and the test above now checks the second.

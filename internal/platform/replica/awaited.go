@@ -60,7 +60,8 @@ func (r *Replica) inspectTimed(dir *disk.Dir) (disk.Image, error) {
 
 // watchOpening covers the time from a member's choice of a state until it votes, in which it can give no report or copy.
 // etcd's work then cannot be timed in steps, so it gets time in proportion to the database. The function that this returns
-// must be called before the member votes. If the disk has been reported as lost, the choice is out of date, and the replica starts again.
+// must be called before the member votes. If another member has been told that the disk is lost, the choice is out of date,
+// and the replica starts again.
 func (r *Replica) watchOpening(databaseBytes int64) (opened func()) {
 	const bytesAtWorst = 256 << 20 // that are opened in that time
 	patience := r.settings.openedWithin * time.Duration(1+databaseBytes/bytesAtWorst)
@@ -73,15 +74,33 @@ func (r *Replica) watchOpening(databaseBytes int64) (opened func()) {
 				return
 			}
 		}
-		r.unopened.Store(true)
+		r.opening.Store(overdue)
 		verdict <- r.wait(errHung("the opening of its database"))
 	}()
 	return func() {
 		cancel()
-		if err := <-verdict; err != nil {
-			r.fail(err)
+		if err := <-verdict; err != nil && !r.opening.CompareAndSwap(overdue, timely) {
+			r.fail(slowOpening{err, r.settings.openedWithin})
 		}
 	}
+}
+
+// How the opening of the database stands.
+const (
+	timely int32 = iota
+	overdue
+	disowned // another member has been told that the disk is lost
+)
+
+// disownIfOverdue says whether the disk is to be reported as lost.
+func (r *Replica) disownIfOverdue() bool {
+	return r.opening.CompareAndSwap(overdue, disowned) || r.opening.Load() == disowned
+}
+
+// slowOpening gives the process's successor twice the time, or a disk that is merely slow might never be opened.
+type slowOpening struct {
+	error
+	allowed time.Duration
 }
 
 // reportLost has a life of its own, since a waiting member's report stays the same for a life, and the disk may come back.

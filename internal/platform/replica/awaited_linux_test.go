@@ -101,7 +101,7 @@ func TestRestartedMembersGoOnWithoutOneThatCannotEvenRead(t *testing.T) {
 
 // etcd begins by writing a file to see whether it can.
 func TestRestartedMembersGoOnWithoutOneWhoseDiskHangsAsEtcdStarts(t *testing.T) {
-	var restarted atomic.Bool
+	var restarted atomic.Pointer[error]
 	g := startGroup(t, 3)
 	g.put("version", "1")
 	hung, rest := g.members[0], g.members[1:]
@@ -112,7 +112,7 @@ func TestRestartedMembersGoOnWithoutOneWhoseDiskHangsAsEtcdStarts(t *testing.T) 
 	release := hangReadsOf(t, pipe)
 	defer release()
 	wipe(t, filepath.Join(hung.DataDir, "member"))
-	g.options = []replica.Option{replica.OpenedWithin(2 * time.Second), replica.AbortWith(func(error) { restarted.Store(true) })}
+	g.options = []replica.Option{replica.OpenedWithin(2 * time.Second), replica.AbortWith(func(cause error) { restarted.CompareAndSwap(nil, &cause) })}
 	g.start(hung)
 	g.options = nil
 	eventually(t, func() error {
@@ -125,9 +125,33 @@ func TestRestartedMembersGoOnWithoutOneWhoseDiskHangsAsEtcdStarts(t *testing.T) 
 	g.awaitHung(hung)
 	release()
 	eventually(t, func() error {
-		if !restarted.Load() {
+		if restarted.Load() == nil {
 			return errors.New("it goes on with a state that it has disowned")
 		}
 		return nil
 	})
+	if patience := replica.NextOpening(*restarted.Load()); patience != "4s" {
+		t.Errorf("a disk that is merely slow gets %q at the next start", patience)
+	}
+}
+
+// Nobody has been told that its disk is lost, and it would be as slow at its next start.
+func TestAMemberThatIsSlowToOpenItsDatabaseGoesOnIfNobodyWaitsForIt(t *testing.T) {
+	var restarted atomic.Bool
+	g := startGroup(t, 1)
+	g.put("version", "1")
+	slow := g.members[0]
+	g.crash(slow)
+	pipe := filepath.Join(slow.DataDir, ".touch")
+	must(t, os.WriteFile(pipe, nil, 0o600))
+	release := hangReadsOf(t, pipe)
+	defer release()
+	g.options = []replica.Option{replica.OpenedWithin(time.Millisecond), replica.AbortWith(func(error) { restarted.Store(true) })}
+	g.start(slow)
+	g.awaitHung(slow)
+	release()
+	g.expect("version", "1", slow)
+	if restarted.Load() {
+		t.Error("it starts again")
+	}
 }

@@ -72,3 +72,6 @@ func (r *Replica) Unapplied() uint64 {
 
 // Defragment replaces the database's file.
 func (r *Replica) Defragment() error { return r.etcd.Load().server.Defragment() }
+
+// NextOpening is how long the process that follows a failure is told that it may take to open a small database.
+var NextOpening = nextOpening

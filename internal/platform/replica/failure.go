@@ -16,11 +16,17 @@ import (
 // failedVariable tells a process that it is the successor of one that failed.
 const failedVariable = "TIELINED_RESTARTED"
 
+// openingVariable tells it how long it may take to open its database, if the other took too long.
+const openingVariable = "TIELINED_OPENING"
+
 // RestartInPlace has the process run itself again, under the same process ID,
 // where etcd would have ended it: on a full or failing disk, say. Without this
 // option the replica panics.
 func RestartInPlace(s *settings) {
 	_, s.failedBefore = os.LookupEnv(failedVariable)
+	if patience, err := time.ParseDuration(os.Getenv(openingVariable)); err == nil {
+		s.openedWithin = patience
+	}
 	s.abort = Restart
 }
 
@@ -42,12 +48,19 @@ func ExitOnceStopping(ctx context.Context) Option {
 func Restart(cause error) {
 	program, err := os.Executable()
 	if err == nil {
-		err = os.Setenv(failedVariable, "1")
+		err = errors.Join(os.Setenv(failedVariable, "1"), os.Setenv(openingVariable, nextOpening(cause)))
 	}
 	if err == nil {
 		err = syscall.Exec(program, os.Args, os.Environ())
 	}
 	panic(errors.Join(cause, err))
+}
+
+func nextOpening(cause error) string {
+	if slow := (slowOpening{}); errors.As(cause, &slow) {
+		return (2 * slow.allowed).String()
+	}
+	return ""
 }
 
 // fail does not return.

@@ -121,7 +121,7 @@ func (r *Replica) serveOverride(http.ResponseWriter, *http.Request) error {
 }
 
 func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) error {
-	if r.unopened.Load() || r.isUnreadable() {
+	if r.unopened.Load() || r.disownIfOverdue() || r.isUnreadable() {
 		return json.NewEncoder(w).Encode(r.reportLost())
 	}
 	if held := r.held.Load(); held != nil {

@@ -50,9 +50,10 @@ type Replica struct {
 	forked       atomic.Bool // see rejoin.Report
 	usage        atomic.Pointer[store.Usage]
 	damage       atomic.Pointer[error]
-	suspected    atomic.Bool // another member has had trouble with a copy of the database
-	unopened     atomic.Bool // the data directory cannot be opened, through a fault of the disk
-	retired      atomic.Bool // see retire
+	suspected    atomic.Bool  // another member has had trouble with a copy of the database
+	unopened     atomic.Bool  // the data directory cannot be opened, through a fault of the disk
+	opening      atomic.Int32 // see watchOpening
+	retired      atomic.Bool  // see retire
 	delays       delays
 	abandoned    atomic.Int64 // the calls that have been given up, and still wait for the disk
 	adoptedTrust atomic.Int64 // the revision of the stored trust file that a read last took up
