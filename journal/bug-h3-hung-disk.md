@@ -45,3 +45,9 @@ the restart of a hung replica: see [H4](bug-h4-one-bad-disk-at-a-restart.md). Th
 received 64 MiB since its oldest unapplied entry was committed (`replica/backlog.go`). It catches up afterwards by the log or by a snapshot, and
 `TestAFollowerWhoseDatabaseHangsKeepsNoBacklogInMemory`, which fails without the fix, has a case for each. The cost is one more private field of etcd, and that from then on the
 member no longer counts towards a majority.
+
+**A fourth reader** found that nothing but `ulimit -l` bounded the locking. Root is exempt from that, and the systemd unit allows 1 GiB. So many replicas on one machine, or one under a small memory limit, could lock all the memory that there was.
+A replica now locks 1 MiB at a time, and stops once all locked memory reaches a quarter of the machine's, or of a control group's limit. That also locks what `ulimit -l` allows of a larger database, of which the kernel used to refuse the whole.
+`TestNoDatabaseIsLockedInMemoryThatIsScarce` checks this against made-up accounts of the kernel. No replica was run under a real limit.
+The backlog's limit has one more cost: if the databases of a majority each stall for 64 MiB of writes, as two large defragmentations might, the group waits for one of them.
+With that limit cut to 64 KiB, 16 writers and 13 stalls of up to 3 s in random members' databases, every member had all 6,944 acknowledged writes, and none restarted. The replaced test of the backlog is stricter than the one that showed the bug.
