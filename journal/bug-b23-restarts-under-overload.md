@@ -1,6 +1,6 @@
 # B23: on an overloaded machine, workers kept restarting their solvers
 
-**State:** fixed.
+**State:** fixed. Two late runs are still unexplained, and are P65 among the known issues.
 
 **How it showed.** In [a short fault run](promise-checks.md#runs-by-others) at 0a19a87, on seven overloaded cores, no new run committed within two minutes.
 Three older runs did, so nothing hung. The machine was very slow: the median read of a schedule took 1.1 s. But for about 80 s of the 120, one of the three areas had no solver.
@@ -24,3 +24,10 @@ Their records show no time that the system lost through a defect. Neither check 
 - **Two what-ifs in [run 15](promise-checks.md#one-worker-that-is-mostly-down).** A worker needs 3 to 4 s after its launch, so all three areas could solve at once for under 8 s of those 150,
   and never for more than 3.4 s on end. With every worker up, two such what-ifs made 27 rounds in 5 to 7 s. No round was lost, in 18 terms of the coordinator. Loading the background solver at
   a worker's launch would have gained about 2 s, which would not have been enough.
+
+**A second reader** found that the grace had no end for a solver that never gets a processor, such as an engine that lowers its own priority on a busy machine. It now ends after 60 s by the clock.
+And a what-if's solver that was paused for its [ration](bug-b20-what-ifs-on-a-saturated-machine.md) still lost its grace, and had to load again on that ration. That pause no longer counts.
+`test_an_unwanted_call_that_never_gets_a_processor_is_stopped_in_the_end` and `test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_its_ration` fail without these.
+
+The reader put P65 back among the known issues, for two of its three runs. In run 15 the logs show that the promise's condition seldom held, so that run is explained. The overloaded run had no witness, and it is not
+shown that this fix would have saved it. The late refusal had a witness, which saw no stall then: its only two were 46 s before and 18 s after. So why storing that run took 1.83 s is not known.

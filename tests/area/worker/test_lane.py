@@ -1,15 +1,16 @@
 """A solver that is slow to load, hangs there, or dies and leaves a child."""
 
 import math
+import os
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
 import pytest
-from tieline.area.worker import lane
+from tieline.area.worker import lane, ration
 from tieline.area.worker.priority import Priority
-from tieline.area.worker.solver_process import CrashedError
+from tieline.area.worker.solver_process import CrashedError, SolverProcess
 from tieline.operations.cluster.processes import is_alive
 from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2 import GetInputsResponse, Job
@@ -79,7 +80,8 @@ def test_an_engine_that_hangs_with_the_interpreters_lock_is_killed(tmp_path: Pat
     eventually((tmp_path / "once").exists)
 
     def is_solved() -> bool:
-        hanging.look_after(math.inf)
+        if not hanging.loading():  # Looks this frequent would leave its successor only 33 s.
+            hanging.look_after(math.inf)
         return call.solved.done()
 
     try:
@@ -90,8 +92,11 @@ def test_an_engine_that_hangs_with_the_interpreters_lock_is_killed(tmp_path: Pat
 
 
 @pytest.mark.usefixtures("named_engines", "one_processor", "rival")
-def test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_a_processor(tmp_path: Path) -> None:
+def test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_a_processor(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     """It needs less than its grace. A new solver would need far more, and be kept waiting too."""
+    monkeypatch.setattr(lane, "LONGEST_GRACE_S", PATIENCE_S)
     solver = "tests.area.worker.scripted:Scripted"
     slowed = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = slowed.start(
@@ -100,3 +105,54 @@ def test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_a_processor(tmp_
     eventually((tmp_path / "begun").exists)
     slowed.abandon()
     assert call.solved.result(PATIENCE_S).result.answer.status == Answer.STATUS_SOLVED
+
+
+@pytest.mark.usefixtures("named_engines")
+def test_an_unwanted_call_that_never_gets_a_processor_is_stopped_in_the_end(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """An engine may have lowered its own priority, and a more urgent run is waiting."""
+    monkeypatch.setattr(lane, "LONGEST_GRACE_S", 0.5)
+    monkeypatch.setattr(SolverProcess, "used_s", lambda _: 0.0)
+    solver = "tests.area.worker.scripted:Scripted"
+    starved = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    call = starved.start(Job(id=f"compute 20 {tmp_path / 'begun'}", state=b"any"), [])
+    eventually((tmp_path / "begun").exists)
+    starved.abandon()
+    assert call.solved.result(PATIENCE_S).result.answer.status == Answer.STATUS_SOLVER_FAILED
+
+
+@pytest.mark.usefixtures("named_engines")
+def test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_its_ration(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A new solver would have to load on that ration."""
+    solver, room = "tests.area.worker.scripted:Scripted", list(os.sched_getaffinity(0))
+    rationed = lane.Lane(solver, Priority.RATIONED, lambda _: GetInputsResponse())
+    call = rationed.start(Job(id=f"compute 0.5 {tmp_path / 'begun'}", state=b"any"), [])
+    eventually((tmp_path / "begun").exists)
+    with monkeypatch.context() as patch:
+        patch.setattr(ration.Ration, "is_spent", lambda _: True)
+        rationed.share(room, ration.Demand(1, True, 1))
+        rationed.abandon()
+        time.sleep(2.5 * lane.GRACE_S)
+    rationed.share(room, ration.Demand(1, False, 1))
+    assert call.solved.result(PATIENCE_S).result.answer.status == Answer.STATUS_SOLVED
+
+
+@pytest.mark.usefixtures("named_engines")
+def test_a_solver_that_is_dismissed_while_it_loads_is_forgotten(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Or it would seem to hang there, and whoever has its process id by then would be killed."""
+    monkeypatch.setenv("SLOW_TO_LOAD", str(tmp_path))
+    monkeypatch.setattr(ration.Ration, "count", lambda self, *_: setattr(self, "starves", True))
+    (tmp_path / "loading").touch()
+    solver = "tests.area.worker.slow_to_load:SlowToLoad"
+    starved = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    call = starved.start(Job(id="unwanted"), [])
+    eventually((tmp_path / "begun").exists)
+    starved.abandon()
+    starved.share([], ration.Demand(1, True, 1))
+    call.solved.result(PATIENCE_S)
+    assert not starved.loading()

@@ -41,3 +41,11 @@ def test_a_solver_starves_only_if_it_is_kept_from_its_due(
     demand: Demand, share: float, call_s: float, starves: bool
 ) -> None:
     assert account(demand, share, call_s, rationed=False)[1] == starves
+
+
+def test_a_program_that_is_counted_twice_does_not_cost_minutes_of_pause() -> None:
+    """One that ends during a look is missed, and then shows up again in its parent's time."""
+    ration, demand = Ration(), Demand(3, True, 6)
+    for step, used_s in enumerate([60, 0, *[60] * round(15 / STEP_S)]):
+        ration.count(Use(step * STEP_S, used_s, None), demand)
+    assert not ration.is_spent()

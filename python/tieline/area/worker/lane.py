@@ -28,8 +28,8 @@ log = logging.getLogger(__name__)
 # How long an unwanted call may go on before it is interrupted, which costs all the warm state, and
 # then again before it is killed.
 GRACE_S = 1.0
-# The first of those is counted in so many steps.
-_GRACE_STEPS = 10
+# The first of those is counted in so many steps, and is never stretched beyond this by the clock.
+_GRACE_STEPS, LONGEST_GRACE_S = 10, 60.0
 # A solver that is still loading is left alone for this long, since the next call needs it too.
 # Then it is killed outright: NumPy's import would report an interrupt as a broken installation.
 LOADING_GRACE_S = 60.0
@@ -147,17 +147,18 @@ class Lane:
             wait([call.solved], GRACE_S)
 
     def _allow_grace(self, call: Call) -> None:
-        """Time in which the solver waits for a processor does not count.
+        """Time in which the solver waits for a processor, or for its ration, does not count.
 
         On an overloaded machine each short call would otherwise cost a new solver, which takes
         far longer there than the call, and adds to the load.
         """
         left_s, step_s = GRACE_S, GRACE_S / _GRACE_STEPS
-        while left_s > 0 and not call.solved.done():
+        give_up = time.monotonic() + LONGEST_GRACE_S
+        while left_s > 0 and not call.solved.done() and time.monotonic() < give_up:
             process = self._process
             before_s = process.used_s() if process else 0.0
             wait([call.solved], step_s)
-            if process and process.ready and process.is_runnable():
+            if process and process.ready and (process.awaits_ration() or process.is_runnable()):
                 left_s -= min(step_s, max(0.0, process.used_s() - before_s))
             else:
                 left_s -= step_s
@@ -183,7 +184,7 @@ class Lane:
             self._process = SolverProcess(self._solver, self._next_priority)
             try:
                 self._process.wait_until_ready()
-            except CrashedError:
+            except (CrashedError, DismissedError):
                 self._process = None
                 raise
         return self._process

@@ -16,6 +16,9 @@ _MOST_DUE = 1 / 2
 STARVED_AFTER_S = 5.0
 # So many seconds' ration can be saved up, which lets a short call run without a pause.
 _SAVED_S = 2.0
+# Far more than a solver can overdraw between two looks. A program that ends during a look is
+# counted twice, which would otherwise cost minutes of pause.
+_MOST_OWED_S = 0.5
 
 
 class Demand(NamedTuple):
@@ -53,7 +56,7 @@ class Ration:
         last, self._last = self._last or use, use
         passed_s, used_s = use.at_s - last.at_s, max(0.0, use.used_s - last.used_s)
         due = demand.due()
-        credit_s = self._credit_s + due * passed_s - used_s
+        credit_s = max(self._credit_s + due * passed_s - used_s, -_MOST_OWED_S)
         self._credit_s = min(credit_s, due * _SAVED_S) if demand.publishing else due * _SAVED_S
 
         self._shortfall_s -= used_s

@@ -126,6 +126,9 @@ class SolverProcess:
         """Whether it has or wants a processor."""
         return any(thread.state == "R" for thread in threads_of(self._process.pid))
 
+    def awaits_ration(self) -> bool:
+        return self.priority == Priority.RATIONED and self._processors == []
+
     def count_use(self, call: object, demand: Demand) -> None:
         use = Use(time.monotonic(), self.used_s(), call if self.is_runnable() else None)
         self.ration.count(use, demand)
