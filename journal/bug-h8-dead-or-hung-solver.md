@@ -22,5 +22,9 @@ By reading, an engine whose `__init__`, or any other call, hung in compiled code
 
 **That remainder** was real: the thread that counts an engine's time needs that lock. The solver's process now tells its worker of each call's limit, and the worker
 kills it once that has passed, not counting its own pauses. `test_an_engine_that_hangs_with_the_interpreters_lock_is_killed` fails without this. It costs two
-small messages for each call to an engine. A call that holds the lock for 30 s more than twice its `time_limit_s` used to be let off, and no longer is. A command such as
-`tieline conform` has no worker, and still waits for such an engine until it is ended by hand.
+small messages for each call to an engine. A call that holds the lock for 30 s more than twice its `time_limit_s` used to be let off, and no longer is.
+
+**A fourth reader** found that a command has no worker, and so waited for ever for such an engine, and for one that hung in its import or `warm_up`. Yet `tieline conform` promises to find a hang.
+A command now arms the timer of Python's `faulthandler`, which needs no lock. `test_conform_ends_though_an_engine_hangs_with_the_interpreters_lock` fails without this in all three places.
+The command ends with a traceback and status 1, and without its usual report. The timer goes by the clock, so it also ends a command that is suspended in a call for longer than the limit.
+A program of your own that uses Tieline as a library is never ended in this way. The reader also kept the test of the remainder from counting looks while the next solver loads, which on an overloaded machine could have failed it by chance.

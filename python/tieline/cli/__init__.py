@@ -17,7 +17,9 @@ def main() -> None:
     logging.basicConfig(format="tieline: %(message)s")
     from tieline.cli import exits
     from tieline.cli.app import app
+    from tieline.common import time_limit
 
+    time_limit.watchers.append(time_limit.exit_unless_heard_within)
     try:
         app()
     except Exception as error:

@@ -1,5 +1,6 @@
 """Interrupting an operator's engine that hangs."""
 
+import faulthandler
 import math
 import os
 import signal
@@ -13,11 +14,15 @@ from tieline.common.engine_error import EngineError
 # An engine must also start, build its model and write its answer, and may overrun a little.
 _HUNG_IN_TIME_LIMITS = 2
 _TICK_S = 0.1
+_STDERR = 2
 # Compiled code does not see an interrupt. After so long more, the process exits with this status.
 _GRACE_S, HUNG_STATUS = 30.0, 124
 
-# Compiled code that holds the interpreter's lock also stops the thread that counts, so only another
-# process can end it. These are told within how many seconds this one must be heard from again.
+# A command waits so long for an engine's import or `warm_up`, as a worker does by default.
+LOADING_LIMIT_S = 660.0
+
+# Compiled code that holds the interpreter's lock also stops the thread that counts, so no Python
+# here can end it. These are told within how many seconds this process must be heard from again.
 watchers: list[Callable[[float], None]] = []
 
 
@@ -29,8 +34,7 @@ def interrupted_if_hung(time_limit_s: float) -> Iterator[None]:
     urgent work. Only the main thread can be interrupted, which is where workers solve. Within
     another such block, the outer one counts.
     """
-    on_main_thread = threading.current_thread() is threading.main_thread()
-    if not on_main_thread or callable(signal.getsignal(signal.SIGUSR2)):
+    if not _can_count():
         yield
         return
     done, hung_s = threading.Event(), _HUNG_IN_TIME_LIMITS * time_limit_s
@@ -61,6 +65,35 @@ def interrupted_if_hung(time_limit_s: float) -> Iterator[None]:
         counter.join()
         signal.signal(signal.SIGUSR2, earlier)
         _tell_watchers(math.inf)
+
+
+@contextmanager
+def watched_while_loading() -> Iterator[None]:
+    """An import is never interrupted, since it would be left half done."""
+    if not _can_count():
+        yield
+        return
+    _tell_watchers(LOADING_LIMIT_S)
+    try:
+        yield
+    finally:
+        _tell_watchers(math.inf)
+
+
+def exit_unless_heard_within(limit_s: float) -> None:
+    """The watcher of a process that has no worker. It prints where the engine hangs.
+
+    It goes by the clock, and so leaves the slower count in ticks some time to act first.
+    """
+    if limit_s < threading.TIMEOUT_MAX / 2:
+        faulthandler.dump_traceback_later(1.1 * limit_s, exit=True, file=_STDERR)
+    else:
+        faulthandler.cancel_dump_traceback_later()
+
+
+def _can_count() -> bool:
+    on_main_thread = threading.current_thread() is threading.main_thread()
+    return on_main_thread and not callable(signal.getsignal(signal.SIGUSR2))
 
 
 def _tell_watchers(limit_s: float) -> None:

@@ -13,7 +13,7 @@ from pydantic import ValidationError
 from tieline.common.arrays import Floats
 from tieline.common.named_code import allow_solver, is_named
 from tieline.common.solver_interface import Area, Engine
-from tieline.common.time_limit import interrupted_if_hung
+from tieline.common.time_limit import interrupted_if_hung, watched_while_loading
 from tieline.external.engine import ProgramEngine
 from tieline.external.program import SOLVER, ExternalProgram
 from tieline.study.errors import FieldError
@@ -144,7 +144,8 @@ def find_solver(name: str) -> type[Engine]:
             "solver",
         )
     try:
-        found = resolve_name(SHIPPED.get(name, name))
+        with watched_while_loading():
+            found = resolve_name(SHIPPED.get(name, name))
     except (ImportError, AttributeError, ValueError) as error:
         raise FieldError(f"{name!r} cannot be loaded: {error}", "solver") from None
     if not (isinstance(found, type) and issubclass(found, Engine)):

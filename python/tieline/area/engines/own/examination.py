@@ -20,6 +20,7 @@ from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
+from tieline.common.time_limit import watched_while_loading
 from tieline.study import InputError
 
 # Prices for exports, in typical prices: one that no area refuses, and one that none accepts.
@@ -123,7 +124,9 @@ class Examination(ABC):
     def _start(self) -> Iterator[str]:
         """A worker warms its engine up before any call."""
         if self._inputs.own:
-            self._inputs.own_solver().warm_up()
+            engine = self._inputs.own_solver()
+            with watched_while_loading():
+                engine.warm_up()
         yield from self._answers()
 
     def _prices(self) -> Iterator[str]:
