@@ -49,3 +49,6 @@ changes was undone, and no copy of one was rejected. That run and a reading foun
 The same run then refused no honest request in 3,328. Late copies were also tried after a restore of each kind of group, on a
 full store, and 9,900 answers after their mark. The planted bug `deleted-scenario-runs`, which was rewritten for this fix,
 plants the same fault as before, and the harness caught it.
+
+**A third reader** held back each request of `load`, `revise` and `outage` in turn, ran the command that undoes it, and then delivered the request. That found [L20](bug-l20-late-scenario.md).
+If the second command is itself rejected, as `--over` is while no outage has arrived, the held request still takes effect afterwards: nothing was confirmed, and its own outcome was unknown.

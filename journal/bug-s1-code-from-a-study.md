@@ -31,3 +31,6 @@ folders, since they run in folders of their own. All three have tests that faile
 The changed cases of `test_own_file.py` are as strict as before.
 
 **A third reader** validated a study from within its folder, with modules planted under eight names and eight solvers named, with and without the folder above on `PYTHONPATH`. Nothing ran.
+
+**A fourth reader** ran `up`, `run`, `revise`, `check` and `central` from within a study that had 17 planted modules, a `.pth` file and seven planted programs, with solvers named in a scenario and in a file that was
+loaded past the client's checks. Nothing ran. A grant could name a file, though: see [S17](bug-s17-role-in-a-grant.md).

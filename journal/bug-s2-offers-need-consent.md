@@ -55,3 +55,5 @@ No leak was found. `Version.secret`, `Holding.seal` and both fields of `Token` c
 
 **A third reader** recorded the border of a real cluster of four small areas, two of which consented. Consent was then moved by a scenario and by revisions, and one area was in turn integer-only, slow, and served by a worker of 5489f1a.
 No area without consent sent either field, and no segment of its cost curves reached anybody, although such areas were asked for offers in four of the runs. In those runs the segments of the consenting areas did arrive, so the search can find them.
+
+**A fourth reader** sent all thirteen kinds of task to a real area without consent, in the coordinator's place, and got neither field. Four values of `share_offers` that are not booleans were rejected.

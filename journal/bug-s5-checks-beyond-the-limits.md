@@ -25,3 +25,6 @@ MW. A transit now stops where a tie is full, before the lines are tried
 upgraded.
 
 **A third reader** read the check and the transit again and reran the review's script, and found nothing but the stale model described under [S14](bug-s14-open-runs-and-blame.md).
+
+**A fourth reader** narrowed a brief from 210 MW to 10 at a real gateway and worker, and sent each kind of task with targets beyond that, from no state and from two of the wider brief. Every check was declined and every solution
+kept 10 MW. Two kinds of answer that were no solutions had larger figures: a keep task's own targets, and for a transit the 210 MW that the area had already answered.

@@ -23,3 +23,6 @@ The way out by a rotation works even though the card in between cannot be admitt
 `test_a_card_that_has_grown_too_large_can_be_admitted_again` covers both.
 
 **A third reader** read which revocations a card drops, for each role and through a rotation, and reran the tests and the review's script. Nothing was found.
+
+**A fourth reader** revoked two certificates of one name, with open connections and one replica paused, at a coordinator and a gateway of three replicas each, and then 40 more of an area. None was served afterwards:
+not by the woken replica, nor by the coordinator once it had admitted the card, nor by a replica that started alone after all six were killed, nor when all were back.
