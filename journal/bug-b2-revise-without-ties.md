@@ -22,3 +22,5 @@ drop an old one when they like, but meanwhile `revise` refused every file withou
 file does not fit them all. And `revise` could no longer withdraw `share_market_flows`. It now can, with an explicit `false`, whereas a file
 that merely forgets the field is still refused. See `test_a_revision_needs_only_the_accepted_ties_that_the_grid_has` and
 `test_a_revision_can_withdraw_the_consent_to_market_flows`.
+
+**A fourth reader** read those two changes, and found no fault.

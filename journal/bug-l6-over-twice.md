@@ -38,3 +38,9 @@ An outage without the mark means what it meant. See `test_over_spares_a_closure_
 **Its cost.** `TieOutage.booked` is new. In an area's file the field is `x-booked`, because workers of earlier releases reject
 any other. An earlier client drops a unit's marks when it changes that unit's outages. It cannot remove a tie's marked outage until the
 coordinator is upgraded. A closure that is given by date, more than two periods ahead, now needs `--from` to be cancelled even within the horizon.
+
+**A fourth reader** ran the new tests on e861da4. All failed there, but for `test_over_ends_a_trip_that_is_dated_by_the_next_period`, which guards against a false refusal.
+A closure that came from a file, the page or the API had no mark, so a bare `--over` still deleted it many hours ahead. A revision that stated it again also lost the mark of an earlier `--over`.
+While the horizon is in force, an unmarked closure is now booked until it is two periods away, and it is the trips that the command marks (`test_over_spares_a_closure_that_a_file_or_a_program_has_booked`).
+The cost is that a trip which an earlier client recorded that far ahead needs `--from`. The two changed tests are as strict: they compare the same outages, and the mark as well.
+On a cluster, marks of both kinds lasted through `revise`, `load`, a run and a restart. They reached neither the study nor the result, and a client of 5489f1a listed the outages.

@@ -160,3 +160,11 @@ def test_an_outage_stays_while_a_queued_what_if_may_plan_it(days_ago: int, stays
     for start in then, now:  # The horizon rolls between the two commands.
         _change_in_file(file, "g", Change(start + hour, start + 2 * hour), Periods(start, 60, 24))
     assert len(in_force(file)["g"]) == 1 + stays
+
+
+@pytest.mark.parametrize("periods", [_today(), Periods(None, 0)])
+def test_over_spares_a_closure_that_a_file_or_a_program_has_booked(periods: Periods) -> None:
+    closure = [{"from": _today().moment(20)}]
+    with pytest.raises(BadRequestError, match="give its --from"):
+        Change(over=True).applied("g", closure, periods)
+    assert Change(over=True).applied("g", Change(20).applied("g", [], _today()), periods) == []

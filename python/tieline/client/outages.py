@@ -48,6 +48,11 @@ class Periods:
         length = self.count * timedelta(minutes=self.minutes)
         return bool(self.start and length and self.start + length <= time)
 
+    def is_well_ahead(self, time: datetime, now: datetime) -> bool:
+        """A trip may be dated by the first period that a run can change. Before the horizon has
+        begun, the clock does not say which that is."""
+        return (self.start or now) <= now and time > now + 2 * timedelta(minutes=self.minutes)
+
 
 @dataclass(frozen=True)
 class Change:
@@ -101,14 +106,10 @@ class Change:
             return new
         if "until" in new:
             return new | {BOOKED: False} if self.since in (None, 0) else new
-        # A trip may be dated by the first period that a run can change. Before the horizon has
-        # begun, the clock does not say which that is.
-        is_dated_ahead = (
-            isinstance(self.since, datetime)
-            and (periods.start or now) <= now
-            and begins > now + 2 * timedelta(minutes=periods.minutes)
-        )
-        return new | {BOOKED: True} if is_dated_ahead or periods.ends_by(begins) else new
+        is_well_ahead = periods.is_well_ahead(begins, now)
+        if periods.ends_by(begins) or (is_well_ahead and isinstance(self.since, datetime)):
+            return new | {BOOKED: True}
+        return new | {BOOKED: False} if is_well_ahead else new
 
 
 def _to_end(
@@ -141,7 +142,9 @@ def _is_open_or_under_way(outage: Outage, periods: Periods) -> bool:
         return since == 0 or not (until is not None if booked is None else booked)
     now, begins = datetime.now(UTC), read_time(since)
     if until is None:
-        return begins <= now or not (periods.ends_by(begins) if booked is None else booked)
+        if booked is None:  # A file, the page or a program may have booked it.
+            booked = periods.ends_by(begins) or periods.is_well_ahead(begins, now)
+        return begins <= now or not booked
     # A study of past days is at its period 0.
     presents = [now, periods.start] if periods.start and periods.ends_by(now) else [now]
     return any((begins <= at or booked is False) and at < read_time(until) for at in presents)
