@@ -1,6 +1,6 @@
 # W1: The state at the start of a run had several sources
 
-**State:** fixed, but for one refusal after an upgrade while the archive is out of reach.
+**State:** fixed, but for one refusal while the archive has been out of reach ever since an upgrade.
 
 **How it showed.** In fourteen ways, none of which needed a fault. After a roll, a version under a scenario, an outage, a hold,
 a restore or an upgrade, the next run could break a ramp or a minimum time, claim a false gap bound, give a false proof, or price
@@ -58,3 +58,9 @@ can lack it. While that archive cannot be read, the ends keep their ramps from t
 starting flow. `TestARunFromPeriod0DoesNotNeedTheArchive` replaces the test that expected the refusal. One refusal is kept for such a store, since
 a guess could drop a tie needlessly: a run from period 0 that does not roll, with an outage of a tie that has a ramp limit.
 The expected failure is `TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive`.
+
+**A further reader** narrowed that refusal in two ways. The leader now stores the record as soon as it can read the archive, without waiting for a version to be committed or archived
+(`TestAnEarlierReleasesArchiveIsNeededOnlyOnce`, which calls `KeepCarried` as the keeper does). And a run goes on if the tie can ramp down in time from any flow that it may have had
+(`TestAnOutageThatAnyFlowCanRampDownForDoesNotNeedTheArchive`). In what remains, whether the tie must trip depends on a flow that the coordinator has never been able to read. The areas' own
+records are within 0.25 MW of it, but asking for them would need a new message, and was not tried. The replaced test is as strict: it still checks the record once the archive is back, and
+the refusal that it expected broke a promise.

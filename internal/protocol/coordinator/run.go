@@ -185,7 +185,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 func (l *Leader) negotiate(r *run, warmStart []byte) {
 	from, past := int(r.Request.FromPeriod), l.pastOf(r)
 	unknownStart := past.LacksFlowsBefore(r.horizon(), from)
-	if unknownStart && mayTrip(r.submittedGrid) {
+	if unknownStart && mayTrip(r.submittedGrid, past) {
 		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, publish.ErrCarriedArchived.Error()+": keep a period, or roll the horizon")
 		return
 	}

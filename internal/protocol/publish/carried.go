@@ -144,6 +144,22 @@ func (a Archive) keptCarried(ctx context.Context, leaving, latest uint64) (entri
 	return entries
 }
 
+// KeepCarried completes the latest version's record while the archive can be read, since an earlier release may have
+// archived the versions that have it. It reports whether there is nothing left to do.
+func (a Archive) KeepCarried(ctx context.Context) bool {
+	var archived, latest uint64
+	var restored bool
+	err := store.Read(ctx, a.Store, store.Count(archivedKey, &archived), store.Count(latestKey, &latest), store.Has(store.RestoredKey, &restored))
+	if err != nil || restored || a.Area != "" || archived == 0 {
+		return err == nil && !restored
+	}
+	if entries := a.keptCarried(ctx, latest-1, latest); len(entries) > 0 {
+		_, _ = a.Store.Write(ctx, store.Change{If: []store.Condition{store.CounterAt(archivedKey, archived)}, Put: entries})
+	}
+	base, err := Ledger{Store: a}.LatestBase(ctx)
+	return err == nil && !base.LacksCarried()
+}
+
 func (l Ledger) findCarried(ctx context.Context, base Base) (*records.Carried, error) {
 	h := HorizonOf(base.Basis.GetGrid(), StartOf(base.Version.Key))
 	for {

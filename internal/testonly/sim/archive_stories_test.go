@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
@@ -158,7 +159,9 @@ func TestARunFromPeriod0DoesNotNeedTheArchive(t *testing.T) {
 	}
 }
 
-func TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive(t *testing.T) {
+// runAfterAnUpgrade has a tie go out in a period, and runs from period 0 without the archive, to which an earlier
+// release has moved the start of the horizon.
+func runAfterAnUpgrade(t *testing.T, outFrom int, hasSeenTheArchive bool) *pb.Run {
 	s := newStory(t, 1)
 	s.coordinator.shelf = shelf{}
 	s.elect(s.coordinator, 0)
@@ -174,15 +177,35 @@ func TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive(t *testing.T) {
 		}
 		latest.Basis.Carried = nil // As an earlier release left it.
 		grid, tie := latest.Basis.Grid, latest.Basis.Grid.Ties[0]
-		tie.RampMw, grid.Outages = tie.LimitMw, []*pb.TieOutage{{Tie: tie.Name, From: grid.Start}}
+		from := timestamppb.New(dawn.Add(time.Duration(outFrom) * publish.HorizonOf(grid, grid.Start).Period))
+		tie.RampMw, grid.Outages = tie.LimitMw, []*pb.TieOutage{{Tie: tie.Name, From: from}}
 		_, err = s.ledger().Store.Write(ctx, store.Change{Put: []store.Entry{store.Record("basis/000000000002", latest.Basis), store.Record("grid/", grid)}})
 		return err
 	})
+	for kept := !hasSeenTheArchive; !kept; {
+		s.do(func() { kept = s.anyReplica(s.coordinator).(publish.Archive).KeepCarried(ctx) })
+	}
 	unmounted := maps.Clone(s.coordinator.shelf)
 	clear(s.coordinator.shelf)
 	s.kill(s.coordinator.leader())
-	run := s.await(s.submit(startingAt(dawn)))
-	maps.Copy(s.coordinator.shelf, unmounted)
+	defer maps.Copy(s.coordinator.shelf, unmounted)
+	return s.await(s.submit(startingAt(dawn)))
+}
+
+func TestAnEarlierReleasesArchiveIsNeededOnlyOnce(t *testing.T) {
+	if run := runAfterAnUpgrade(t, 0, true); run.Version != 3 {
+		t.Error(run)
+	}
+}
+
+func TestAnOutageThatAnyFlowCanRampDownForDoesNotNeedTheArchive(t *testing.T) {
+	if run := runAfterAnUpgrade(t, 2, false); run.Version != 3 {
+		t.Error(run)
+	}
+}
+
+func TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive(t *testing.T) {
+	run := runAfterAnUpgrade(t, 0, false)
 	if strings.Contains(run.Reason, "archive") {
 		t.Skip("known issue W1: ", run.Reason)
 	}
