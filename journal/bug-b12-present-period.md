@@ -1,6 +1,6 @@
 # B12: The timetable rolled the horizon before midnight
 
-**State:** partly fixed: a lone gate that moves past midnight UTC leaves a gap once a year.
+**State:** fixed.
 
 A slot's horizon began at the midnight before its first open period, or before its gate. For the last slots of a day without a gate,
 and for a gate at or just after midnight, that midnight was still ahead. The latest version then lacked the present period.
@@ -28,5 +28,9 @@ A restore of the coordinator forgets the mark until the next slot.
 For a lone gate just after midnight it now relies on the coordinator's holding the run until midnight, which `TestADayAheadRunAcrossMidnightKeepsItsHorizonAndWaitsForIt` checks.
 
 **A fourth reader** compared the rules with the bug. Each of the three that are new follows from the demand that the latest version has the present period, and none was changed.
-One gap remains. A lone gate at 02:00 in Berlin is at midnight UTC in summer, and an hour later in winter. The last summer run's 48 hours end 45 minutes before the first winter slot
-opens: `TestALoneGateThatMovesPastMidnightUTCLeavesNoGap`. That run could begin its horizon with the present period, as a horizon of one day does. This was not tried.
+One gap remained. A lone gate at 02:00 in Berlin is at midnight UTC in summer, and an hour later in winter. The last summer run's 48 hours end 45 minutes before the first winter slot
+opens: `TestALoneGateThatMovesPastMidnightUTCLeavesNoGap`.
+
+**That gap** is closed by one more day-ahead slot, on the UTC day that would have had none (`gateBetween`). The test is now an ordinary one. It plays a year of 171 timetables in three zones,
+with every run committing at its gate. We did not move the horizon off midnight instead, since an own solver without a `start` could not plan all of it.
+The cost is one more run a year, for which the forecasts must reach as far as they would have without the change of clocks.

@@ -22,10 +22,29 @@ func zoneNamed(name string) (*time.Location, error) {
 func (t Timetable) gatesAround(by time.Time) (last, next time.Time) {
 	// No zone is as much as a day from UTC, so the gate of this date has passed.
 	for date := floor(by, t.day).Add(-2 * t.day); ; date = date.Add(t.day) {
-		if last, next = next, whenClocksShow(date.Add(t.dayAheadCloses), t.zone); next.Add(-t.dayAheadTakes).After(by) {
+		last, next = next, whenClocksShow(date.Add(t.dayAheadCloses), t.zone)
+		if extra, needed := t.gateBetween(last, next); needed {
+			if extra.Add(-t.dayAheadTakes).After(by) {
+				return last, extra
+			}
+			last = extra
+		}
+		if next.Add(-t.dayAheadTakes).After(by) {
 			return last, next
 		}
 	}
+}
+
+// gateBetween adds a gate where the clocks go back and move it past midnight UTC. No other run would then roll the
+// horizon on that UTC day, unless there are intraday slots, and the last horizon would end before the next began.
+func (t Timetable) gateBetween(last, next time.Time) (gate time.Time, needed bool) {
+	if t.intradayEvery != 0 || last.IsZero() || floor(next.Add(-1), t.day).Sub(floor(last.Add(-1), t.day)) <= t.day {
+		return gate, false
+	}
+	if gate = last.Add(t.day); gate.After(next.Add(-t.dayAheadTakes)) { // Slots never overlap.
+		gate = next.Add(-t.dayAheadTakes)
+	}
+	return gate, true
 }
 
 // whenClocksShow returns when a zone's clocks show the date and time that `reading` has in UTC. It follows

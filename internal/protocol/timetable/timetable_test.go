@@ -148,20 +148,27 @@ func TestTheAuditLogHasEveryOptionOfATimetable(t *testing.T) {
 	}
 }
 
+// Each run commits as late as it can.
 func TestALoneGateThatMovesPastMidnightUTCLeavesNoGap(t *testing.T) {
-	berlin, err := zoneNamed("Europe/Berlin")
-	if err != nil {
-		t.Fatal(err)
-	}
-	lone := Timetable{day: 24 * time.Hour, dayAheadCloses: 2 * time.Hour, dayAheadTakes: 15 * time.Minute, zone: berlin}
-	now := time.Date(2030, 10, 24, 12, 0, 0, 0, time.UTC) // The clocks go back on the 27th.
-	h := publish.Horizon{Start: floor(now, lone.day), Period: time.Hour, Periods: 48}
-	for range 7 {
-		slot := lone.Next(now)
-		if now = slot.Opens.AsTime(); now.After(h.Start.Add(2 * lone.day)) {
-			t.Skip("known issue B12: the latest version has ended before the slot that opens at ", now)
+	for zone, nearMidnightUTC := range map[string]time.Duration{"Europe/Berlin": 0, "Australia/Sydney": 9 * time.Hour, "America/New_York": 18 * time.Hour} {
+		for closes := nearMidnightUTC; closes <= nearMidnightUTC+3*time.Hour; closes += 10 * time.Minute {
+			for _, takes := range []time.Duration{15 * time.Minute, 2 * time.Hour, 12 * time.Hour} {
+				lone, h := inZone(zone, closes), publish.Horizon{Period: time.Hour, Periods: 48}
+				lone.dayAheadTakes, lone.intradayEvery = takes, 0
+				var closed time.Time
+				slots := 0
+				for s := lone.Next(monday); s.Opens.AsTime().Before(monday.AddDate(1, 0, 0)); s = lone.Next(s.Opens.AsTime()) {
+					start, from := lone.Plan(s, h)
+					gap := h.Timed() && s.Closes.AsTime().After(h.Start.Add(48*time.Hour))
+					if slots++; gap || s.Opens.AsTime().Before(closed) || start.Hour() != 0 || start.After(s.Closes.AsTime()) || from >= 48 {
+						t.Fatalf("%s at %v: after a horizon from %v, %v plans from period %d of %v", zone, closes, h.Start, s, from, start)
+					}
+					h.Start, closed = start, s.Closes.AsTime()
+				}
+				if slots < 364 || slots > 367 {
+					t.Errorf("%s at %v: a year has %d slots", zone, closes, slots)
+				}
+			}
 		}
-		h.Start, _ = lone.Plan(slot, h)
 	}
-	t.Fatal("known issue B12 is gone: make this an ordinary test")
 }
