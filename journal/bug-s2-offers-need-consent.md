@@ -28,6 +28,8 @@ A second reader, who did not write `border.proto`, went through every field that
 | `Answer.residual_change` | A finer difference of costs than the residual. **It needs `share_offers`.** |
 | `Answer.thevenin` | Numbers from the network. **It needs `share_market_flows`.** The gateway used to pass it on in a run without reactances if a worker sent it, and now removes it. |
 | `Answer.status`, `bounded`, `unproven`, `plans_only` | Control: how the call ended, and which tasks the engine can do. |
+| `Answer.no_prices` | Control, added with W5: the area has its own solver, and this answer does not show its price on a held tie. It carries no number. |
+| `Answer.multipliers` for a `BoundTask` | Multipliers, one for each tie and period, as a built-in solver sends in every round. The steps that measure them stay in the area. `BoundTask.terms` and `KeepTask.hurried` only enter it: the terms are its own targets, multipliers and weights, as in a `PriceTask`, and derive from no offer. |
 | `Answer.no_solver_call` | Control. In reply to an offer task it used to tell whether the area had 100 units. Without consent it is now always set. |
 | `Answer.state` | Control: a random name that the gateway draws. |
 | `Report.epoch`, `sequence`, `Receipt.orders_in_hand`, `Recollection.highest_epoch` | Control: the coordinator's own numbers. |

@@ -41,3 +41,18 @@ a ramping or a closed tie, and a built-in, relaxable or bidding solver at either
 **Their cost.** Where a tie is held, each stopping test takes three to six more relaxed solves of an own solver, or two more calls of a quick engine without prices.
 The income of an area whose price is unknown is unknown too. `BoundTask.terms` and `Answer.no_prices` cross the border. All this holds once the coordinator,
 the gateway and its workers are upgraded.
+
+**A fourth reader** charged the rehearsal's clock for each solve, where its floors count a whole call as one, and found three faults. Each has a test that failed before.
+
+- With one slow own solver, 12 was published for 30, and then 11 for 255. Both ends answered at the limit, but pricing ended with the market's flow just inside it, so the tie counted as free.
+  It is now full if both ends' answers are, or the flows that are kept (`test_a_full_tie_to_a_slow_own_solver_is_priced_halfway`).
+- With two solvers of 40 s, the further solves had a run refused at deadlines of 350 and 400 s that e861da4 met. They are now made only if they fit in a third of the spare time, or half of it when flows are kept,
+  and otherwise the price is unknown (`test_finding_a_price_does_not_cost_a_run_its_deadline`). So is that of an own solver that is only asked to confirm. Over 51 combinations of pace and deadline, no run is now refused that e861da4 committed.
+- An engine of whole MW kept its old price, 29 for 255. That is now unknown (`test_an_engine_of_whole_mw_is_not_given_a_price_that_it_has_not_shown`).
+
+The costs are three more solves of a slow own solver where there is time, 289 s for 169 s, and an unknown price where there is not. `KeepTask.hurried` enters an area.
+An intraday run's first round is asked before the run knows its deadline, so areas that are all equally slow always make those solves there, as at e861da4.
+
+The same reader followed an unknown price through a real cluster. Result files have no prices, and `tieline check` passed. The export has `nan`, as documented, and reports have `null` or "unknown".
+Two intraday runs followed, one after a restart. The warm start holds only the prices of the bound, which are always known. The page, restores and peers of protocol 3 were only read: they already meet such prices in a kept past.
+The former expected failure is as strict as before, with three more cases.

@@ -176,6 +176,14 @@ func (b *budget) slowestCall() time.Duration {
 	return slices.MaxFunc(b.Paces, func(p, q pace) int { return cmp.Compare(p.usual(), q.usual()) }).usual()
 }
 
+// affordsRents reports whether the solves that find an own solver's price on a full tie would take no more than a
+// share of the spare time. A schedule without that price is better than none.
+func (b *budget) affordsRents(area int, share float64) bool {
+	p := b.Paces[area]
+	solve := max(p.usual(), p.Last/2) // A slow area's plan takes two solves at least.
+	return b.Span == 0 || float64(time.Duration(b.settings.Time.RentSolves)*solve) <= share*float64(b.spare())
+}
+
 // late reports whether the run must now do without what it can, because much of its time has gone.
 func (b *budget) late() bool { return b.Left < b.part(b.settings.Time.LateShare) }
 

@@ -128,8 +128,12 @@ func (k *keeping) ask(b *branch, chosen func(*area) bool) {
 		k.Asked[a.Index] = true
 		task := &pb.KeepTask{TargetsMw: b.run.Coupling.Exports(a.Index, b.run.Base.FlowsMW).Flatten(), Multipliers: a.BoundMultipliers.Flatten()}
 		// So this is also the first round of pricing. A slow area is spared that, unless its price is its own.
-		if !pricesHaveConverged(b) && (b.StageRounds == 0 || b.Market.hasFullTie(a)) {
-			task.Terms = a.terms()
+		hurried, isFull := !b.run.Budget.affordsRents(a.Index, b.run.Settings.Time.RentShareOfKeeping), b.baseIsFull
+		if hurried { // Only an own solver leaves the market short of a full tie, and it would not show its price.
+			isFull = func(k, t int) bool { return !b.Market.isFree(k, t) }
+		}
+		if !pricesHaveConverged(b) && (b.StageRounds == 0 || b.Market.hasFullTie(a, isFull)) {
+			task.Terms, task.Hurried = a.terms(), hurried
 		}
 		return &pb.Task{Kind: &pb.Task_Keep{Keep: task}}
 	})
@@ -146,12 +150,9 @@ func (k *keeping) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if terms != nil {
 		m.record(a, &pb.Answer{ExportsMw: answer.GetRelaxedExportsMw(), Multipliers: answer.GetMultipliers()})
 		a.Curve = m.asked(a, terms).toward(a.Latest, m.settings.Price.Step)
-		b.run.Equilibrium.noteQuote(a, a.Latest.Multipliers.Map(func(i, t int) float64 {
-			if answer.GetNoPrices() && !b.run.Equilibrium.Market.isFree(a.Ends[i].Tie, t) {
-				return math.NaN()
-			}
-			return a.Latest.Multipliers[i][t]
-		}))
+		b.noteQuote(a, answer, a.Latest.Multipliers)
+	} else if answer.GetNoPrices() {
+		b.notePlansPrices(a, answer)
 	}
 }
 

@@ -115,7 +115,8 @@ func askForBounds(b *branch, failedTests int, earlier *stoppingTest) *stoppingTe
 		a.BoundMultipliers = m.coupling.Rows(a.Index, test.Prices)
 		task := &pb.BoundTask{Multipliers: a.BoundMultipliers.Flatten()}
 		// An engine that reports no prices needs two more calls, which a slow one is spared.
-		if m.hasFullTie(a) && !(a.IntegerOnly && (b.run.Budget.dearToCall(a.Index) || b.run.Budget.hurried())) {
+		spared := a.IntegerOnly && (b.run.Budget.dearToCall(a.Index) || b.run.Budget.hurried())
+		if m.hasFullTie(a, m.isFull) && !spared && b.run.Budget.affordsRents(a.Index, m.settings.Time.RentShareOfPricing) {
 			task.Terms = a.terms()
 		}
 		return &pb.Task{Kind: &pb.Task_Bound{Bound: task}}

@@ -3,8 +3,10 @@
 import json
 import math
 from pathlib import Path
+from typing import Any
 
 import pytest
+from tieline.area.engines.own.model import OwnModel
 from tieline.study import Study, load_study
 
 from bench.rehearsal import Rehearsal, Setting, rehearse
@@ -111,3 +113,55 @@ def test_a_full_tie_to_a_slow_engine_without_prices_has_no_price(
     run = rehearse(engines(tmp_path, 10, 500, 100), setting)
     assert run.result and run.prices
     assert run.prices["t0"] == pytest.approx([math.nan] * 3, nan_ok=True)
+
+
+def test_an_engine_of_whole_mw_is_not_given_a_price_that_it_has_not_shown(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    engines(tmp_path, 10, 500, 100)
+    patch_file(tmp_path / "areas/b.json", {"whole_mw": True})
+    run = play(load_study(tmp_path), negotiator)
+    assert run.prices
+    assert run.prices["t0"] == pytest.approx([math.nan] * 3, nan_ok=True)
+
+
+def let_each_solve_take(monkeypatch: pytest.MonkeyPatch, **seconds: float) -> None:
+    """On the rehearsal's clock, whose floors count a call of many solves as one."""
+    spent, solve = [], OwnModel.solve
+
+    def timed(model: OwnModel, *arguments: Any, **options: Any) -> Any:
+        spent.append(seconds[model.inputs.name])
+        return solve(model, *arguments, **options)
+
+    monkeypatch.setattr(OwnModel, "solve", timed)
+    monkeypatch.setattr("bench.rehearsal._processor_s", lambda: sum(spent))
+
+
+@pytest.mark.parametrize(("a", "b"), [(0.3, 40), (40, 0.3)])
+def test_a_full_tie_to_a_slow_own_solver_is_priced_halfway(
+    a: float, b: float, negotiator: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    let_each_solve_take(monkeypatch, a=a, b=b)
+    run = None
+    for importer in (50, 500):
+        study = valleys(tmp_path / str(importer), 1, 10, importer)
+        run = rehearse(study, Setting(negotiator, base=run, improve_for_s=0))
+        assert run.prices
+        assert run.prices["t0"] == pytest.approx([(10 + importer) / 2] * 3, rel=0.05)
+
+
+@pytest.mark.parametrize(("b", "deadlines_s"), [(40, [350]), (0.3, [250, 100])])
+def test_finding_a_price_does_not_cost_a_run_its_deadline(
+    b: float,
+    deadlines_s: list[float],
+    negotiator: Path,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    let_each_solve_take(monkeypatch, a=40, b=b)
+    run = None
+    for importer, deadline_s in zip((50, 500), deadlines_s, strict=False):
+        study = valleys(tmp_path / str(importer), 1, 10, importer)
+        run = rehearse(study, Setting(negotiator, base=run, deadline_s=deadline_s, improve_for_s=0))
+        assert run.prices, run.reason
+        assert run.prices["t0"] == pytest.approx([math.nan] * 3, nan_ok=True)

@@ -748,6 +748,9 @@ class KeepTask(_message.Message):
     TARGETS_MW_FIELD_NUMBER: _builtins.int
     MULTIPLIERS_FIELD_NUMBER: _builtins.int
     TERMS_FIELD_NUMBER: _builtins.int
+    HURRIED_FIELD_NUMBER: _builtins.int
+    hurried: _builtins.bool
+    """Time is short. An area that needs further solves to find its price on a held tie answers `no_prices` instead."""
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the base version's flows, and the multipliers for the bound."""
@@ -767,10 +770,11 @@ class KeepTask(_message.Message):
         targets_mw: _abc.Iterable[_builtins.float] | None = ...,
         multipliers: _abc.Iterable[_builtins.float] | None = ...,
         terms: Global___Terms | None = ...,
+        hurried: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers", "targets_mw", b"targets_mw", "terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["hurried", b"hurried", "multipliers", b"multipliers", "targets_mw", b"targets_mw", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -973,7 +977,7 @@ class Answer(_message.Message):
     no_solver_call: _builtins.bool
     """The answer took no optimisation, so it says nothing of the area's pace."""
     no_prices: _builtins.bool
-    """For a BoundTask or a KeepTask: the area's solver reports no prices. On a tie that a limit or a ramp
+    """For a BoundTask, a KeepTask or a ConfirmTask: the area's solver reports no prices. On a tie that a limit or a ramp
     holds, its price is then unknown, unless a BoundTask's answer has `multipliers`.
     """
     residual_change: _builtins.float

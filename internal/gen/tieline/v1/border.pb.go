@@ -1781,7 +1781,9 @@ type KeepTask struct {
 	// If given, the area also answers these as it would a PriceTask, in relaxed_exports_mw and multipliers.
 	// It may then also reject a valid plan that has become needlessly dear. Where its plan no longer
 	// stands, the residual is that answer's.
-	Terms         *Terms `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms *Terms `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
+	// Time is short. An area that needs further solves to find its price on a held tie answers `no_prices` instead.
+	Hurried       bool `protobuf:"varint,4,opt,name=hurried,proto3" json:"hurried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1835,6 +1837,13 @@ func (x *KeepTask) GetTerms() *Terms {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *KeepTask) GetHurried() bool {
+	if x != nil {
+		return x.Hurried
+	}
+	return false
 }
 
 // PlanTask is the one task of a slow area: a whole mixed-integer solve, whose plan the validator checks.
@@ -2080,7 +2089,7 @@ type Answer struct {
 	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The answer took no optimisation, so it says nothing of the area's pace.
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
-	// For a BoundTask or a KeepTask: the area's solver reports no prices. On a tie that a limit or a ramp
+	// For a BoundTask, a KeepTask or a ConfirmTask: the area's solver reports no prices. On a tie that a limit or a ramp
 	// holds, its price is then unknown, unless a BoundTask's answer has `multipliers`.
 	NoPrices bool `protobuf:"varint,24,opt,name=no_prices,json=noPrices,proto3" json:"no_prices,omitempty"`
 	// For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
@@ -4152,12 +4161,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05exact\x18\a \x01(\bR\x05exact\x12\x1b\n" +
 	"\tfrom_base\x18( \x01(\bR\bfromBase\x12+\n" +
 	"\x11bound_multipliers\x18) \x03(\x01R\x10boundMultipliers\x12%\n" +
-	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\"t\n" +
+	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\"\x8e\x01\n" +
 	"\bKeepTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
 	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\x12'\n" +
-	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\x8c\x01\n" +
+	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x18\n" +
+	"\ahurried\x18\x04 \x01(\bR\ahurried\"\x8c\x01\n" +
 	"\bPlanTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
 	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\x12\x1c\n" +

@@ -23,7 +23,8 @@ def probed_prices(
     guess: Floats,
     typical_price: float,
 ) -> Floats:
-    """[tie, period]. The guess stands where the second call does not bear out the first."""
+    """[tie, period]. The guess stands where the engine does not move at any price. Where it does,
+    but the second call does not bear out the first, as with whole MW only, the price is NaN."""
     least_mw, most_mw = limits_mw
     low_mw = exports_mw - _WIDTH_MW / 2
     inside_mw = low_mw.clip(least_mw, most_mw - _WIDTH_MW)
@@ -31,12 +32,12 @@ def probed_prices(
     edges_mw = np.linspace(low_mw, low_mw + _WIDTH_MW, _STEPS + 1, axis=-1)
     base_mw = exports_mw.clip(low_mw, low_mw + _WIDTH_MW)
     unit = _UNIT * (typical_price + np.abs(guess))
-    level, reach, borne_out = np.zeros_like(guess), _MOST_LEVEL, np.ones(guess.shape, bool)
+    level, reach, inside = np.zeros_like(guess), _MOST_LEVEL, []
     for _ in range(2):
         levels = level[..., None] + np.linspace(reach, -reach, _STEPS)
         found = plan(Bids(edges_mw, guess[..., None] + unit[..., None] * np.sinh(levels), base_mw))
         taken = np.round((found.exports_mw - low_mw) / _WIDTH_MW * _STEPS)
-        borne_out &= (taken > 0) & (taken < _STEPS)
+        inside.append((taken > 0) & (taken < _STEPS))
         apart = 2 * reach / (_STEPS - 1)
         level, reach = level + reach - apart * (taken - 0.5), 0.6 * apart
-    return np.where(borne_out, guess + unit * np.sinh(level), guess)
+    return np.where(inside[0], np.where(inside[1], guess + unit * np.sinh(level), np.nan), guess)

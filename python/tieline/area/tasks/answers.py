@@ -85,6 +85,7 @@ class Tasks:
         bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
         state = self._with_bound(task, multipliers, state, bounds.integral)
         answer = Answer(residual=round_up(state.value() - bounds.relaxed))
+        answer.no_prices = bool(self._inputs.own)
         if self._inputs.own and task.bound.HasField("terms"):
             terms = self._terms.quadratic(task, task.bound.terms)
             own = self._own_multipliers(terms, state)
@@ -144,7 +145,9 @@ class Tasks:
             state = self._from_base(task, task.confirm.bound_multipliers, state)
         terms, search_s = self._terms.exact(task), task.search_seconds or np.inf
         optimum = self._engine.nearest_plan(terms, state.on, task.confirm, search_s)
-        return self._validated(state, optimum, remember=state.plan.size > 0)
+        reply = self._validated(state, optimum, remember=state.plan.size > 0)
+        reply.answer.no_prices = bool(self._inputs.own)
+        return reply
 
     def _plan(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.plan.terms)
@@ -205,17 +208,18 @@ class Tasks:
         if task.keep.HasField("terms"):
             terms = self._terms.quadratic(task, task.keep.terms)
             relaxed = self._engine.solve(terms, _nothing_fixed(state))
-            own = self._own_multipliers(terms, state, relaxed)
+            if not (self._inputs.own and task.keep.hurried):
+                own = self._own_multipliers(terms, state, relaxed)
             state = _after(state, relaxed)
         state = self._from_base(task, task.keep.multipliers, state)
         standing = standing_plan(self._inputs, self._terms.table(task.keep.targets_mw))
         if relaxed and standing and self._is_outdated(task, state, *standing):
             standing = None
         reply = kept(self._inputs, standing, self._base_plan_json, task.keep, state)
+        reply.answer.no_prices = bool(self._inputs.own) and own is None
         if relaxed:
             reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
             reply.answer.multipliers[:] = _flat(relaxed.multipliers if own is None else own)
-            reply.answer.no_prices = own is None
             if not reply.plan_json:
                 reply.answer.residual = round_up(state.residual())
         return reply

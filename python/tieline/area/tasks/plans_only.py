@@ -8,6 +8,7 @@ import numpy as np
 from tieline.area.engines.bidding import Bidding, limits_mw, without_ramps
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.own.model import NoSolutionError
+from tieline.area.engines.own.rents import held_by_ramp
 from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.probing import probed_prices
 from tieline.area.engines.search_settings import SearchSettings
@@ -22,6 +23,8 @@ from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import Terms
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
+
+_WHOLE_MW = 1.0  # An engine that trades whole MW stops that far short of a limit.
 
 
 @dataclass(frozen=True)
@@ -121,13 +124,22 @@ class PlansOnlyTasks:
         return solved(state, answer)
 
     def _probed_prices(self, task: Task, state: PlanState) -> Floats:
-        return probed_prices(
+        """There are none if a price on a held tie is not known."""
+        ties, mw = self._planner.ties, state.exports_mw
+        limits = limits_mw(ties, self._reader.shape[1])
+        guess = -self._reader.table(task.bound.terms.multipliers)
+        prices = probed_prices(
             lambda bids: self._planner.plan(bids, task.search_seconds or np.inf),
-            state.exports_mw,
-            limits_mw(self._planner.ties, self._reader.shape[1]),
-            -self._reader.table(task.bound.terms.multipliers),
+            mw,
+            limits,
+            guess,
             task.typical_price,
         )
+        held = (mw < limits[0] + _WHOLE_MW) | (mw > limits[1] - _WHOLE_MW)
+        for row, tie in enumerate(ties):
+            held[row] |= held_by_ramp(tie, mw[row])
+        unknown = np.isnan(prices)
+        return np.empty(0) if (unknown & held).any() else np.where(unknown, guess, prices)
 
     def _certify(self, task: Task, state: PlanState) -> FinishJobRequest:
         """The engine proves nothing of what it can export. The relaxation of a pglib-uc file does,

@@ -24,7 +24,7 @@ def rents_at_limits(model: OwnModel, terms: Terms, exports_mw: Floats) -> Floats
     signs, least = np.zeros_like(exports_mw), np.full_like(exports_mw, _LEAST_LEVEL)
     for row, (tie, mw) in enumerate(zip(model.ties, exports_mw, strict=False)):
         high, low = mw > tie.maximum_mw - NOISE_MW, mw < tie.minimum_mw + NOISE_MW
-        either_way = _held_by_ramp(tie, mw) | (high & low)
+        either_way = held_by_ramp(tie, mw) | (high & low)
         signs[row] = np.where(low & ~high, -1, high | either_way)
         least[row, either_way] = -_MOST_LEVEL
     most = np.full_like(exports_mw, _MOST_LEVEL)
@@ -57,7 +57,7 @@ def rents_at_limits(model: OwnModel, terms: Terms, exports_mw: Floats) -> Floats
     return np.asarray(signs * unit * np.sinh((least + most) / 2))
 
 
-def _held_by_ramp(tie: TieEnd, mw: Floats) -> Bools:
+def held_by_ramp(tie: TieEnd, mw: Floats) -> Bools:
     """The periods into which, or out of which, the flow changes as fast as it may."""
     if tie.ramp_mw is None:
         return np.zeros(len(mw), bool)
