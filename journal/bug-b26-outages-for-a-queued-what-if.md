@@ -7,8 +7,17 @@
 **Cause.** A what-if stays on its own horizon ([B14](bug-b14-horizon-moved.md)), but takes an area's file only when its turn comes. By then `tieline outage` had dropped every outage that was over before the
 latest horizon began. One roll and one such command are enough. Ties were not affected, since a run's grid is stored when it is submitted.
 
-**Fix.** The command keeps a unit's outage until two weeks before that. A deadline is at most a week away, so this covers any horizon that began up to a week before the what-if was submitted.
+**The first fix** kept a unit's outage for two weeks longer, since a deadline is at most a week away.
 
-**Test.** `test_an_outage_stays_while_a_queued_what_if_may_plan_it`, which failed first.
+**A second reader** found that to treat a symptom. The cause is the belief that no run plans hours before the latest horizon. A run with `--back-to` does, at any age, and a horizon
+can roll by more than two weeks while a what-if waits. Such a run also takes today's grid, so ties were affected after all. On a real cluster, a what-if with `--back-to 1` had
+a unit running through its outage, after a roll of 20 days and one more `tieline outage`. The first fix also put two weeks of past outages into every list.
 
-**Cost.** An area's file, and the list of its outages, have up to two weeks more of those that are over. A command of an earlier release still drops them.
+**Fix.** Age alone drops nothing. An area's file keeps its last 1,000 past outages, and the grid its last 200, or fewer if the room is needed for others. The command and the page leave
+past ones out of what they show. A what-if still takes an area's file when its turn comes, so it sees later forecasts and repairs, as any run does that starts then.
+
+**Tests.** `tests/cluster/test_past_outages.py`, of which the run failed first. `test_an_outage_stays_while_a_queued_what_if_may_plan_it` wanted an outage gone after 15 days, and now wants it kept.
+`test_a_file_forgets_only_the_oldest_of_its_past_outages` and `TestOnlyTheOldestPastOutagesAreForgotten` show the limits. No test queues a what-if on a real cluster, except `make faults-events`.
+
+**Cost.** An area's file grows by up to about 100 kB, and the API's lists include the past outages. To list a file that has one, the command also reads the latest version, for at most 5 s.
+A run that goes back past more than those numbers of outages does not know the oldest. A command or a coordinator of an earlier release still drops them all.

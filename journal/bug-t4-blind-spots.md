@@ -61,7 +61,11 @@ It kept the stricter checks, but broke *outages* for one what-if: that was [B26]
 **The new runs' own mistakes.** The first run with restores was judged to have three runs without an outcome. Those were forgotten runs, as a restore allows, whose unanswered calls the checker had kept.
 One revoked worker with 32 connections did no harm at 5489f1a, which shares an area's places out by holder, so the story has 16 workers. In the first schedules with transits the last run, which has a
 minute, missed its deadline beside an area whose calls took 4 s. Now a run with an hour must cope with that area, which is quick again for the last.
-The simulator's liar can end a what-if early, and its area then has no plan for it. That is excused there: the coordinator is trusted to decide, and one of its replicas can spoil any run.
+The simulator's liar can end a what-if early, and its area then has no plan for it. That was excused at first.
+
+**A second reader** judged those changes. The excuse hid a bug, [B33](bug-b33-what-if-plan-on-one-word.md), and is gone. The story with 16 revoked workers is the harder one, since it harms 5489f1a and the first did not.
+The first form of the schedules with transits was indeed wrong. In seed 45 its last run was converging, had waited for 14 calls of 4 s, and needed more, which no promise forbids.
+But the replacement was less strict: the run with an hour could be refused for other reasons than its deadline. Now it must commit, unless a group was restored.
 
 **Limits.** Under load only the coordinator is restored, and not in a day of operation. The liar speaks only at the border, and takes no part in its group's log. The ties of `make faults-events` still have no ramps.
 

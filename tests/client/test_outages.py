@@ -11,6 +11,7 @@ from tieline.client.outages import Change, Periods, _change_in_file
 from tieline.client.unit_outages import BOOKED as MARK
 from tieline.client.unit_outages import carried_over, in_force
 from tieline.study.area_file import AreaFile, parse_area
+from tieline.study.times import time_text
 from tieline.v1.border_pb2 import Brief
 
 UNTIMED = Periods(None, 60)
@@ -152,14 +153,27 @@ def test_over_ends_a_trip_that_is_dated_by_the_next_period() -> None:
     assert Change(over=True).applied("g", trip, _today()) == []
 
 
-@pytest.mark.parametrize(("days_ago", "stays"), [(1, True), (13, True), (15, False)])
-def test_an_outage_stays_while_a_queued_what_if_may_plan_it(days_ago: int, stays: bool) -> None:
+@pytest.mark.parametrize("days_ago", [1, 13, 15, 400])
+def test_an_outage_stays_while_a_queued_what_if_may_plan_it(days_ago: int) -> None:
     now, hour = datetime.now(UTC).replace(microsecond=0), timedelta(hours=1)
     then = now - timedelta(days=days_ago)
     file: dict[str, Any] = {"thermal_generators": {"g": {}}}
     for start in then, now:  # The horizon rolls between the two commands.
         _change_in_file(file, "g", Change(start + hour, start + 2 * hour), Periods(start, 60, 24))
-    assert len(in_force(file)["g"]) == 1 + stays
+    assert len(in_force(file)["g"]) == 2
+
+
+def test_a_file_forgets_only_the_oldest_of_its_past_outages() -> None:
+    now, hour = datetime.now(UTC).replace(microsecond=0), timedelta(hours=1)
+    ends = [now - back * hour for back in range(1002)]
+    past = [{"from": time_text(end - hour), "until": time_text(end)} for end in ends]
+    file: dict[str, Any] = {"recorded_outages": {"g": past[::2], "h": past[1::2]}}
+    _change_in_file(file, "i", Change(), Periods(now, 60, 24))
+    assert in_force(file) == {
+        "g": past[:1000:2],
+        "h": past[1:1000:2],
+        "i": [{"from": time_text(now)}],
+    }
 
 
 @pytest.mark.parametrize("periods", [_today(), Periods(None, 0)])

@@ -287,6 +287,20 @@ def test_a_wide_gap_and_physical_flows_are_shown(room: Room, page: Page) -> None
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_an_outage_that_was_over_before_the_horizon_is_not_shown(room: Room, page: Page) -> None:
+    def with_a_past(route: Route) -> None:
+        ends = {"past-tie": "2020-01-02T00:00:00Z", "present-tie": "2020-01-04T00:00:00Z"}
+        outages = [{"tie": t, "from": "2020-01-01T00:00:00Z", "until": e} for t, e in ends.items()]
+        listed = {"start": "2020-01-03T00:00:00Z", "outages": outages}
+        route.fulfill(json=route.fetch().json() | listed)
+
+    page.route("**/ListTieOutages", with_a_past)
+    page.goto(room.links()[0])
+    expect(region(page, "Tie outages")).to_contain_text("present-tie")
+    expect(page.get_by_text("past-tie")).to_have_count(0)
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_an_outage_that_a_restore_lost_leaves_the_page(room: Room, page: Page) -> None:
     def before_the_restore(route: Route) -> None:
         lost = {"gridRevision": "1000000", "outages": [{"tie": "lost-tie"}]}

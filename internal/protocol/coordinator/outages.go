@@ -24,8 +24,12 @@ import (
 // maxTieOutages bounds the grid's record, of which every run has a copy.
 const maxTieOutages = 1000
 
+// pastOutagesKept is how many of those stay that were over before the latest version's horizon began.
+// A run may go back to any earlier horizon, so their age does not say that they are of no more use.
+const pastOutagesKept = 200
+
 // ChangeTieOutages removes some outages and adds others, as one revision of the grid. It also forgets
-// those that were over before the latest version's horizon began.
+// the oldest of the past ones.
 func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOutagesRequest) error {
 	latest, err := d.Ledger.LatestBase(ctx)
 	if err != nil {
@@ -43,10 +47,7 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 		if grid == nil {
 			return nil, machine.InputErrorf("grid.json: has not been loaded")
 		}
-		grid.Outages = slices.DeleteFunc(grid.Outages, func(o *pb.TieOutage) bool {
-			over := o.Until != nil && start != nil && o.Until.AsTime().Before(start.AsTime()) && o.Until.AsTime().Before(now.Earliest)
-			return over || hasOutage(request.Remove, o)
-		})
+		grid.Outages = slices.DeleteFunc(grid.Outages, func(o *pb.TieOutage) bool { return hasOutage(request.Remove, o) })
 		for _, outage := range request.Add {
 			if err := checkOutage(outage, grid, cmp.Or(start, grid.Start) != nil); err != nil {
 				return nil, machine.InputErrorf("the outage of tie %.200q: %w", outage.Tie, err)
@@ -55,11 +56,23 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 				grid.Outages = append(grid.Outages, outage)
 			}
 		}
+		grid.Outages = withoutOldest(grid.Outages, func(o *pb.TieOutage) bool {
+			return o.Until != nil && start != nil && o.Until.AsTime().Before(start.AsTime()) && o.Until.AsTime().Before(now.Earliest)
+		})
 		if len(grid.Outages) > maxTieOutages {
 			return nil, machine.InputErrorf("outages: the ties can have at most %d", maxTieOutages)
 		}
 		return grid, nil
 	})
+}
+
+// withoutOldest forgets the past outages beyond those that are kept. None of them takes the room of another kind.
+func withoutOldest(outages []*pb.TieOutage, isPast func(*pb.TieOutage) bool) []*pb.TieOutage {
+	past := slices.DeleteFunc(slices.Clone(outages), func(o *pb.TieOutage) bool { return !isPast(o) })
+	slices.SortStableFunc(past, func(a, b *pb.TieOutage) int { return a.Until.AsTime().Compare(b.Until.AsTime()) })
+	excess := max(0, len(past)-pastOutagesKept, len(outages)-maxTieOutages)
+	oldest := past[:min(excess, len(past))]
+	return slices.DeleteFunc(outages, func(o *pb.TieOutage) bool { return slices.Contains(oldest, o) })
 }
 
 // outagesNote describes what has changed. A request may ask for more, and so could put any words in the log.

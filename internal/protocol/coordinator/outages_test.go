@@ -106,3 +106,16 @@ func TestAnOutageIsTheSameWithOrWithoutItsMark(t *testing.T) {
 		t.Error("a client that does not know of the mark cannot name the outage")
 	}
 }
+
+func TestOnlyTheOldestPastOutagesAreForgotten(t *testing.T) {
+	for _, c := range []struct{ past, ahead, kept int }{{200, 5, 200}, {203, 5, 200}, {200, 900, 100}, {2, 1001, 0}} {
+		var outages []*pb.TieOutage
+		for i := range c.ahead + c.past { // The oldest come last.
+			outages = append(outages, &pb.TieOutage{Until: hour(float64(c.ahead - i))})
+		}
+		got := withoutOldest(slices.Clone(outages), func(o *pb.TieOutage) bool { return !o.Until.AsTime().After(midnight) })
+		if !slices.Equal(got, outages[:c.ahead+c.kept]) {
+			t.Errorf("%+v: %d outages remain", c, len(got))
+		}
+	}
+}

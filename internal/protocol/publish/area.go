@@ -198,15 +198,20 @@ func (a Area) reach(ctx context.Context, number uint64) error {
 // WhatIfPlan reads the area's plan for an evaluated what-if.
 func (a Area) WhatIfPlan(ctx context.Context, run string) ([]byte, error) {
 	s, err := a.standing(ctx)
+	var decisions *pb.Decisions
 	if err == nil && slices.Contains(s.joined, run) {
-		_, err = a.catchUp(ctx, s)
+		decisions, err = a.catchUp(ctx, s)
 	}
 	if err != nil {
 		return nil, err
 	}
 	var plan []byte
-	if err = store.Read(ctx, a.Store, store.Bytes(whatIfPrefix+run, &plan)); err == nil && plan == nil {
-		return nil, fmt.Errorf("a what-if plan for run %q: %w", run, ErrNotFound)
+	var joined bool
+	if err = store.Read(ctx, a.Store, store.Bytes(whatIfPrefix+run, &plan), store.Has(joinedPrefix+run, &joined)); err != nil || plan != nil {
+		return plan, err
 	}
-	return plan, err
+	if joined && slices.ContainsFunc(decisions.GetEndings(), func(ending *pb.Decisions_Ending) bool { return ending.Run == run }) {
+		return nil, fmt.Errorf("no majority of the coordinator's replicas has confirmed how run %q ended", run)
+	}
+	return nil, fmt.Errorf("a what-if plan for run %q: %w", run, ErrNotFound)
 }

@@ -182,22 +182,27 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 }
 
 // leave drops all that the area holds for a run that is over, except an evaluated what-if's plan. Unless the ending
-// has been confirmed, it does nothing to a run that has a prepared plan, or that gets one meanwhile.
+// has been confirmed, it does nothing to a run that has a prepared plan, or that gets one meanwhile. Nor does it drop
+// a plan for which the area has voted in a what-if, unless a majority bears the ending out.
 func (a Area) leave(ctx context.Context, ending *pb.Decisions_Ending, confirmed bool) error {
 	run := ending.Run
 	var joined bool
-	var left, whatIfs, sourced, prepared []string
+	var left, whatIfs, sourced, prepared, candidates []string
 	var lastVote []byte
 	var made sources
 	var plan *records.Prepared
 	queries := []store.Query{store.Has(joinedPrefix+run, &joined), store.Names(leftPrefix, &left)}
 	queries = append(queries, store.Names(preparedPrefix+run+"/", &prepared), store.Bytes(lastVoteKey(run), &lastVote))
+	queries = append(queries, store.Names(Scratch(run)+preparedPrefix, &candidates))
 	if ending.Evaluated != nil {
 		queries = append(queries, store.One(candidateKey(ending.Evaluated), &plan), store.Names(whatIfPrefix, &whatIfs))
 		queries = append(queries, made.briefOf(ending.Evaluated), store.Names(whatIfSourcesPrefix, &sourced))
 	}
 	if err := store.Read(ctx, a.Store, queries...); err != nil || !joined || len(prepared) > 0 && !confirmed {
 		return err
+	}
+	if dropsAPlan := len(candidates) > 1 || len(candidates) == 1 && plan == nil; dropsAPlan && !a.confirmsWhatIf(ctx, ending) {
+		return nil
 	}
 	if err := made.readInputs(ctx, a.Store); err != nil {
 		return err

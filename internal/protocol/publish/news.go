@@ -113,6 +113,20 @@ func (a Area) confirmEndings(ctx context.Context, endings []*pb.Decisions_Ending
 	return runs
 }
 
+// confirmsWhatIf reports whether a majority says that a what-if has ended in the same way.
+func (a Area) confirmsWhatIf(ctx context.Context, ending *pb.Decisions_Ending) bool {
+	if a.Poll == nil {
+		return true
+	}
+	installed, err := a.Installed(ctx)
+	ctx, cancel := context.WithTimeout(ctx, doubtfulPatience)
+	defer cancel()
+	inquiry := &pb.Inquiry{InstalledVersion: installed, Runs: []string{ending.Run}, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL}
+	return err == nil && a.Poll(ctx, inquiry, func(other *pb.Decisions) bool {
+		return len(other.Endings) == 1 && proto.Equal(other.Endings[0], ending)
+	}) == nil
+}
+
 // isSafeToApply reports whether the area has voted for a version, or already has one of its number.
 func (a Area) isSafeToApply(ctx context.Context, version *pb.Version) (bool, error) {
 	var plan *records.Prepared

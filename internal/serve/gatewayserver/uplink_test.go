@@ -329,3 +329,40 @@ func TestOneReplicaCannotTellANewStoreThatItHasAgreedToLeave(t *testing.T) {
 		}
 	}
 }
+
+func TestOneReplicasWordDropsNoPlanOfAWhatIf(t *testing.T) {
+	earlier, last := &pb.PlanKey{Run: "r", Epoch: 1}, &pb.PlanKey{Run: "r", Epoch: 2}
+	ended := func(evaluated *pb.PlanKey) *pb.Decisions {
+		return &pb.Decisions{Endings: []*pb.Decisions_Ending{{Run: "r", Evaluated: evaluated}}}
+	}
+	one, two, truth := []*pb.PlanKey{last}, []*pb.PlanKey{earlier, last}, ended(last)
+	for name, c := range map[string]struct {
+		votes   []*pb.PlanKey
+		replies []*pb.Decisions
+		// served is set if the first replica's reply is enough to read the plan.
+		served bool
+	}{
+		"refused":                {one, []*pb.Decisions{ended(nil), truth, truth}, false},
+		"refused, while open":    {one, []*pb.Decisions{ended(nil), {OpenRuns: []string{"r"}}, nil}, false},
+		"with an unknown plan":   {one, []*pb.Decisions{ended(earlier), truth, truth}, false},
+		"with an earlier plan":   {two, []*pb.Decisions{ended(earlier), truth, truth}, false},
+		"true, of its only plan": {one, []*pb.Decisions{truth, nil, nil}, true},
+		"true, of two plans":     {two, []*pb.Decisions{truth, nil, truth}, true},
+	} {
+		area := hearingFirst(groupOf(t, c.replies))
+		_, err := area.Store.Write(t.Context(), publish.Join("r"))
+		for _, key := range c.votes {
+			err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r", WhatIf: true}, &pb.Prepare{Key: key}, []byte{byte(key.Epoch)}))
+		}
+		if _, applied := area.ApplyNews(t.Context(), c.replies[0]); err != nil || applied != nil {
+			t.Fatal(err, applied)
+		}
+		if _, err := area.WhatIfPlan(t.Context(), "r"); (err == nil) != c.served || errors.Is(err, publish.ErrNotFound) {
+			t.Errorf("%s: the first read gave %v", name, err)
+		}
+		plan, err := publish.Area{Store: area.Store, Inquire: replying{decisions: truth}.Inquire}.WhatIfPlan(t.Context(), "r")
+		if !slices.Equal(plan, []byte{2}) {
+			t.Errorf("%s: the area has the plan %v (%v)", name, plan, err)
+		}
+	}
+}

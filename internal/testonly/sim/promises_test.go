@@ -233,7 +233,7 @@ func (p *promises) audit(submissions []*submission) {
 					continue
 				}
 				of := &pb.GetPlanRequest_WhatIfRun{WhatIfRun: run.Id}
-				p.auditPlan(g, &pb.GetPlanRequest{Of: of}, run.Flows, amnesia(g) || amnesia(w.coordinator) || w.liar != nil) // A liar can end a what-if early.
+				p.auditPlan(g, &pb.GetPlanRequest{Of: of}, run.Flows, amnesia(g) || amnesia(w.coordinator))
 			}
 		}
 	}

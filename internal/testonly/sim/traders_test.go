@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,11 +54,14 @@ func TestSchedulesWithOffersAndTransits(t *testing.T) {
 			}
 		}
 		s.longer = 10 * storm
-		// The last run has only a minute, which is too few calls of a slow area. So this one must cope with it.
+		// The last run has only a minute, which is too few calls of a slow area. So this one must commit beside it.
 		s.sometime(s.longer, func() {
 			patient := s.submit(dayAhead(time.Hour))
 			for s.submissions = append(s.submissions, patient); !patient.done; {
 				s.sleep(pollEvery)
+			}
+			if patient.run.GetOutcome() != pb.Run_OUTCOME_COMMITTED && !slices.ContainsFunc(s.groups(), amnesia) {
+				s.promises.broken("liveness", "a run with an hour ended as %v (%v)", patient.run, patient.err)
 			}
 			for _, k := range s.workers {
 				k.solveTime = min(k.solveTime, 10*ms)

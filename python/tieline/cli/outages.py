@@ -110,32 +110,39 @@ def _change_unit(access: Access, area: str, unit: str, change: Change, *, as_jso
 
     with Gateway(access.endpoint(area)) as gateway:
         change_unit(gateway, unit, change, access.coordinator)
-        held = UnitOutages.read(gateway)
+        held = UnitOutages.read_current(gateway)
     facts = {"revision": held.revision, "outages": held.outages}
     print(json.dumps(facts) if as_json else _text(held.outages, unit))
 
 
 def _change_tie(access: Access, tie: str, change: Change, *, as_json: bool) -> None:
-    from tieline.client.outages import TieOutages, change_tie
+    from tieline.client.outages import change_tie
 
     with Coordinator(access.endpoint()) as coordinator:
         change_tie(coordinator, tie, change)
-        outages = without_marks(TieOutages.read(coordinator).outages)
+        outages = _current_of_ties(coordinator)
     print(json.dumps({"ties": outages}) if as_json else _text(outages, tie))
+
+
+def _current_of_ties(coordinator: Coordinator) -> dict[str, list[Outage]]:
+    from tieline.client.outages import TieOutages
+
+    held = TieOutages.read(coordinator)
+    return without_marks(held.periods.without_past(held.outages))
 
 
 def _list(access: Access, area: str | None, *, as_json: bool) -> None:
     """With --area, that area's units. Otherwise the ties, and every area that the keys reach."""
-    from tieline.client.outages import TieOutages, UnitOutages
+    from tieline.client.outages import UnitOutages
 
     areas = [access.own_area(area)] if area else access.areas
-    held = ask_gateways(access, areas, lambda gateway, _: UnitOutages.read(gateway))
+    held = ask_gateways(access, areas, lambda gateway, _: UnitOutages.read_current(gateway))
     by_area = {a: {"revision": h.revision, "outages": h.outages} for a, h in held.items()}
     facts: dict[str, object] = {**by_area[areas[0]]} if len(areas) == 1 else {"areas": by_area}
     outages = {f"{unit} in {a}": own for a, h in held.items() for unit, own in h.outages.items()}
     if access.coordinator and not area:
         with Coordinator(access.endpoint()) as coordinator:
-            facts["ties"] = ties = without_marks(TieOutages.read(coordinator).outages)
+            facts["ties"] = ties = _current_of_ties(coordinator)
         outages |= {f"Tie {tie}": own for tie, own in ties.items()}
     print(json.dumps(facts) if as_json else _text(outages))
 

@@ -68,10 +68,11 @@ class Gateway(Replicas[GatewayServiceStub]):
         request = coordinator_pb2.ListScenariosRequest()
         return self.call(lambda stub: stub.ListScenarios, request, self._patience_s)
 
-    def schedule(self, version: int = 0) -> coordinator_pb2.Schedule:
+    def schedule(self, version: int = 0, patience_s: float = 0) -> coordinator_pb2.Schedule:
         """One version's flows on the area's own ties, by default the latest."""
         request = coordinator_pb2.GetScheduleRequest(version=version)
-        return self.call(lambda stub: stub.GetSchedule, request, self._patience_s).schedule
+        patience_s = patience_s or self._patience_s
+        return self.call(lambda stub: stub.GetSchedule, request, patience_s).schedule
 
     def plan(self, version: int) -> bytes:
         """The area's plan for a committed version, as JSON."""

@@ -22,9 +22,9 @@ Moment = int | datetime
 
 _GRID_PATIENCE_S = 10.0
 _GLANCE_PATIENCE_S = 5.0
-# A what-if stays on its own horizon, but takes an area's files only when its turn comes. Its
-# deadline may be a week away, and its horizon may have begun long before it was submitted.
-_KEPT_FOR = timedelta(days=14)
+# How many outages stay in a file once they are past. Their age does not say that they are of no
+# more use: a queued what-if stays on its own horizon, and a run may go back to any earlier one.
+_PAST_KEPT = 1000
 
 
 @dataclass(frozen=True)
@@ -42,6 +42,14 @@ class Periods:
         return (
             time_text(self.start + given * timedelta(minutes=self.minutes)) if self.start else given
         )
+
+    def is_past(self, outage: Outage) -> bool:
+        """Whether it is over, and was so before the horizon began."""
+        return bool(self.start and unit_outages.is_over(outage, min(self.start, datetime.now(UTC))))
+
+    def without_past(self, by_name: dict[str, list[Outage]]) -> dict[str, list[Outage]]:
+        kept = {name: [o for o in own if not self.is_past(o)] for name, own in by_name.items()}
+        return {name: own for name, own in kept.items() if own}
 
     def ends_by(self, time: datetime) -> bool:
         """Whether the horizon is known to be over by then."""
@@ -122,6 +130,7 @@ def _to_end(
         chosen = [outage for outage in outages if _is_open_or_under_way(outage, periods)]
     if chosen:
         return chosen
+    outages = [outage for outage in outages if not periods.is_past(outage)]
     if not outages:
         raise BadRequestError(f"{name}: has no outage")
     others = "".join(f"; it is out {unit_outages.describe(outage)}" for outage in outages)
@@ -187,6 +196,17 @@ class UnitOutages:
         outages = unit_outages.without_marks(unit_outages.in_force(file))
         return cls(held.revision, [*file.get("thermal_generators", {}), *outages], outages)
 
+    @classmethod
+    def read_current(cls, gateway: Gateway) -> Self:
+        """Leaves out the past ones, unless the gateway does not know the latest version."""
+        held = cls.read(gateway)
+        if any(unit_outages.is_over(o) for own in held.outages.values() for o in own):
+            with suppress(UnavailableError):
+                latest = gateway.schedule(patience_s=_GLANCE_PATIENCE_S)
+                periods = Periods(start_of(latest), latest.period_minutes)
+                return replace(held, outages=periods.without_past(held.outages))
+        return held
+
 
 def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoint | None) -> None:
     """Changes a unit's outages, or fails if somebody else revises the file meanwhile.
@@ -240,12 +260,16 @@ def _change_in_file(file: Document, unit: str, change: Change, periods: Periods)
     if change.over:
         stated[unit] = [outage for outage in after if unmarked(outage) in own]
     recorded[unit] = [outage for outage in after if unmarked(outage) not in own]
-    if periods.start:
-        by = min(periods.start, datetime.now(UTC)) - _KEPT_FOR
-        for name, each in recorded.items():
-            recorded[name] = [outage for outage in each if not unit_outages.is_over(outage, by)]
+    _forget_oldest(recorded, periods)
     unit_outages.store(file, STATED, stated)
     unit_outages.store(file, RECORDED, recorded)
+
+
+def _forget_oldest(recorded: dict[str, list[Outage]], periods: Periods) -> None:
+    past = [(unit, o) for unit, own in recorded.items() for o in own if periods.is_past(o)]
+    past.sort(key=lambda each: read_time(each[1]["until"]))
+    for unit, outage in past[:-_PAST_KEPT]:
+        recorded[unit].remove(outage)
 
 
 def _latest(gateway: Gateway, change: Change) -> Schedule:

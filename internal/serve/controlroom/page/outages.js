@@ -24,8 +24,11 @@ export async function readOutages() {
 
 const revisionOf = (listed) => Number(listed?.gridRevision ?? 0);
 
+/** The coordinator keeps those that were over before the horizon began, for runs that go back. */
+const isPast = ({ until }) => Date.parse(until) <= Math.min(Date.parse(state.outages.start), now());
+
 export function outages() {
-  const listed = state.outages?.outages ?? [];
+  const listed = (state.outages?.outages ?? []).filter((outage) => !isPast(outage));
   const mayAdd = mayAct() && state.outages?.ties && state.latest;
   if (!listed.length && !mayAdd) return nothing;
   return html`<section class="card outages" aria-label="Tie outages">
