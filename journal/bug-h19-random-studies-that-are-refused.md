@@ -40,7 +40,7 @@ The twelfth has a slow area and an engine, and both refuse it at its deadline.
 | Over-relaxed plans went round in a cycle of two. | After six calls, or a refutation, a period whose price has turned takes the plain step. | The same |
 | After a refutation the first flows were three times too far, and the weights' floor then let them move 4 MW a call. | The strained area's curve is the chord between its answers, and the floor falls with the price. A period that has passed its own test is relieved, and not refuted again. | `test_a_scarce_hour_is_priced_within_twenty_calls` |
 | The weights' cap let a price rise by a tenth a call while a small lack failed the test. | Such a lack may double the price. | The variants of [W17](bug-w17-engines-stop-too-soon.md): without it, three more of 20 hard ones were refused. |
-| A slow area's distance was the only part of the stopping test that did not widen when time was short. | It widens by the same factor of four. | No test of its own |
+| A slow area's distance was the only part of the stopping test that did not widen when time was short. | It widens by the same factor of four. | `TestAShortageOfTimeWidensASlowAreasToleranceFourfoldAndNoMore` |
 | An engine's jumps between whole plans kept the weights stiff, and those threw the price about. | After 20 calls, `swings.go` halves the weights with each jump back to an earlier plan. | `test_an_engine_agrees_although_no_price_balances_its_whole_units` |
 | An area without a network quotes no price for its market flows. On a loop, that kept the test for a loose bound from ever passing. | Those rows are left out. | `TestALooseBoundEndsPricingAlthoughAnAreaOfOneBusQuotesNoPriceForItsMarketFlows` |
 

@@ -60,7 +60,13 @@ while every plan stood still and 20 MW were lacking. Such a turn no longer count
 | At e861da4 | 7 | 1.4% | 14 | 340 s |
 | With these changes and those of H19 | 3 | 0.7% | 7 | 304 s |
 
-**Cost.** An agreement that has lost over 2% of the value traded is published one or two slow calls later, even with `--improve-for 0s`. Relief ends when a fifth of the run's time is left.
+**A fifth reader** found that relief broke the promise of `--improve-for` far more than the fix needs. It had no limit but the last fifth of the run's time: one random study had its agreement at 203 s,
+and published the same one at 720 s. And it was tried on any loss, also that of whole units: of 20 reliefs in random studies, two narrowed the gap by more than a tenth. Now it needs an area that confirmed at over four typical prices from the converged ones,
+is not tried if the run has a better agreement, and outlasts the time for improving only once, by two slow calls and a few rounds. `test_a_relief_that_drags_on_does_not_hold_back_the_agreement` and
+`TestWithNoTimeForImprovingALossFromWholeUnitsDoesNotDelayTheFirstAgreement` both failed first.
 
-**What is left.** An agreement that comes after that is not relieved: `test_a_scarce_hour_is_met_cheaply_across_a_third_area` is 1.3% too dear, and is expected to fail. A slow area that plans again while the others fix their
+**Cost.** An agreement with such a strain is published up to about 100 s later at 40 s a call, even with `--improve-for 0s`. This is the one exception to that option's promise. We tried to do without it,
+by relieving only within the time for improving. Six of eleven scarce studies were then 0.6 to 2.9% too dear, which is this bug, and the review's own script sets `--improve-for 1s`.
+
+**What is left.** An agreement that comes with little more than a fifth of the run's time left is not relieved: `test_a_scarce_hour_is_met_cheaply_across_a_third_area` is 1.3% too dear, and is expected to fail. A slow area that plans again while the others fix their
 units reports no marginal costs, so it refutes nothing: one variant of the tuning set is 4.4% too dear for that reason. The gap bound was true in every case that had one.

@@ -21,6 +21,8 @@ type budget struct {
 	FirstAgreement time.Duration
 	// Allowed is how long the run may take in all for an attempt that needs an engine's calls, or zero.
 	Allowed time.Duration
+	// ReliefEnds is how long it may take in all to relieve an area, or zero: see relief.go.
+	ReliefEnds time.Duration
 	// ManyTies says that the areas are cut from a real network. A supply curve is a poor stand-in for
 	// such an area, and its first call and its searches take far longer than its other calls. So it is
 	// slow only after two other calls in a row that were long.
@@ -224,6 +226,16 @@ func (b *budget) improvingEnds() time.Duration {
 // allowCalls gives the search for a better agreement the time for so many more calls to an area.
 func (b *budget) allowCalls(area, calls int) {
 	b.Allowed = max(b.Allowed, b.elapsed()+time.Duration(calls)*b.Paces[area].Last)
+}
+
+// allowRelief gives the run, once, the time for two calls to its slowest area and for the others' rounds between them.
+func (b *budget) allowRelief() {
+	s := b.settings.SlowAreas
+	call := s.BriefCall
+	for _, p := range b.Paces {
+		call = max(call, p.Last, p.Counted[1]) // A failover makes a call look short.
+	}
+	b.ReliefEnds = cmp.Or(b.ReliefEnds, b.elapsed()+2*call+min(time.Duration(s.HeldRounds)*b.lastRound(), call))
 }
 
 // mayImprove reports whether it may start to look for a better one.

@@ -266,3 +266,19 @@ func TestARunWaitsForEveryAnswerOnlyIfItHasTheTime(t *testing.T) {
 		t.Errorf("it was waited for in %d rounds", east.calls("price"))
 	}
 }
+
+func TestAShortageOfTimeWidensASlowAreasToleranceFourfoldAndNoMore(t *testing.T) {
+	widest := 0.0
+	for seed := range uint64(40) {
+		grid, fleets := slowScarceDay.study(seed)
+		m := slowScarceDay.trial(t, Problem{Grid: grid, Settings: testSettings()}, fleets)
+		m.now = trialDeadline - 5*time.Minute
+		if agreement, _ := m.playUntilDeadline(); agreement != nil {
+			priced := m.run.Equilibrium.Market
+			widest = max(widest, priced.distance()/priced.valueTraded()/m.run.Settings.SlowAreas.MostDistance)
+		}
+	}
+	if widest <= 1 || widest > 4 {
+		t.Errorf("the farthest plan that passed was at %.2f times the tolerance", widest)
+	}
+}

@@ -1,27 +1,42 @@
 package method
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // To save calls, the others follow a slow area's last plan at almost any premium, and an engine soon meets its targets at
 // any premium too. But those flows are only near the optimum, and where an area's supply has a step, the last few MW can
 // cost more than all the rest: it sheds load, or backs down cheap units, to spare a neighbour a small change.
 
-// worthRelieving reports whether an agreement has lost so much in that way that it is tried the other way round.
+// worthRelieving reports whether even the best agreement has lost so much that this one is tried the other way round.
 func worthRelieving(b *branch) bool {
-	r, m := b.run, b.Market
-	return mayRelieve(b) && !goodEnough(b) && !r.within(m.gap(), r.Settings.SlowAreas.RelievingGap) && slices.ContainsFunc(m.Areas, r.bearsTheLoss)
+	r := b.run
+	return mayRelieve(b) && !goodEnough(b) && !r.within(r.LeastGap, r.Settings.SlowAreas.RelievingGap)
 }
 
 // mayRelieve allows it once in the main branch, and once in a side branch that comes to an agreement sooner.
 func mayRelieve(b *branch) bool {
 	done := slices.ContainsFunc(b.run.Branches, func(other *branch) bool { return other.Relieved && (other == b || !b.isMain()) })
-	return !done && b.run.Budget.affordsASlowCall() && !b.Market.every(called) && !b.run.Coupling.Meshed()
+	return !done && b.run.Budget.affordsASlowCall() && !b.Market.every(called) && !b.run.Coupling.Meshed() &&
+		slices.ContainsFunc(b.Market.Areas, b.run.bearsTheLoss)
 }
 
-// bearsTheLoss reports whether the area's residual has grown by half of that gap since pricing ended.
+// bearsTheLoss reports whether the area's residual has grown by half of that gap since pricing ended, and moves at several
+// typical prices from the converged ones can account for that. What whole units lose is left to improving.
 func (r *Run) bearsTheLoss(a *area) bool {
 	e := r.Equilibrium
-	return !r.isHeld(a.Index) && a.Residual-e.Market.Areas[a.Index].Residual > r.Settings.SlowAreas.RelievingGap/2*e.ValueTraded
+	if r.isHeld(a.Index) || a.MarginalCosts == nil || a.Ties == 0 {
+		return false
+	}
+	priced, strain := e.Market.Areas[a.Index], 0.0
+	for t := range r.Coupling.Periods {
+		off := math.Abs(a.MarginalCosts[:a.Ties].Net(t)-priced.Curve.Multipliers[:a.Ties].Net(t)) / float64(a.Ties)
+		if off > r.Settings.Fix.TemperedPrices*e.Market.TypicalPrice {
+			strain += off * a.movedMW(priced.Latest.ExportsMW, t)
+		}
+	}
+	return min(strain, a.Residual-priced.Residual) > r.Settings.SlowAreas.RelievingGap/2*e.ValueTraded
 }
 
 // startRelieving confirms again. Those areas leave any flow that is dear at the converged prices, and the others are asked
@@ -29,6 +44,7 @@ func (r *Run) bearsTheLoss(a *area) bool {
 func startRelieving(b *branch) stage {
 	r := b.run
 	b.Relieved = true
+	r.Budget.allowRelief()
 	for i, a := range b.Market.Areas {
 		if r.bearsTheLoss(a) {
 			a.Confirmed, a.Latest.Multipliers = false, r.Equilibrium.Market.Areas[i].Curve.Multipliers
@@ -40,9 +56,9 @@ func startRelieving(b *branch) stage {
 	return c
 }
 
-// relieving reports whether that is under way. It is part of confirming, so the time for improving does not limit it.
+// relieving reports whether that is under way and still within its own time, which the end of improving does not cut short.
 func (r *Run) relieving() bool {
-	return slices.ContainsFunc(r.Branches, func(b *branch) bool {
+	return r.Budget.elapsed() < r.Budget.ReliefEnds && slices.ContainsFunc(r.Branches, func(b *branch) bool {
 		c, ok := b.Stage.(*confirming)
 		return ok && c.Relieving
 	})

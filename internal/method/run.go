@@ -184,6 +184,7 @@ func (r *Run) startOver() {
 	m.forgetStates()
 	main := &branch{Market: m, Round: r.Round}
 	r.Branches, r.Equilibrium, r.Best, r.Attempts, r.SlowCalls = []*branch{main}, nil, nil, 0, slowCalls{}
+	r.Budget.ReliefEnds = 0
 	r.link()
 	main.follow(stateLost)
 }

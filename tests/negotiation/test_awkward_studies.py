@@ -119,6 +119,21 @@ def test_the_last_mw_of_a_slow_areas_plan_are_not_followed_at_any_price(
     assert excess_cost(scarce, play(scarce, negotiator, "a", engines)) < 5e-3
 
 
+def test_a_relief_that_drags_on_does_not_hold_back_the_agreement(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    scarce = scarce_hours(tmp_path, 10, 300, "ac cb")
+    relieved = play(scarce, negotiator, slow="a")
+    last_call_s = relieved.seconds - 60
+
+    def floor(area: str, seconds: float) -> float:
+        return 2 if area != "a" else 40 if seconds < last_call_s else 1000
+
+    run = rehearse(scarce, Setting(negotiator, floor=floor, improve_for_s=0))
+    assert excess_cost(scarce, run) > excess_cost(scarce, relieved)
+    assert run.seconds < last_call_s + 3 * 40 + 20
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
