@@ -40,7 +40,6 @@ The twelfth has a slow area and an engine, and both refuse it at its deadline.
 | Over-relaxed plans went round in a cycle of two. | After six calls, or a refutation, a period whose price has turned takes the plain step. | The same |
 | After a refutation the first flows were three times too far, and the weights' floor then let them move 4 MW a call. | The strained area's curve is the chord between its answers, and the floor falls with the price. A period that has passed its own test is relieved, and not refuted again. | `test_a_scarce_hour_is_priced_within_twenty_calls` |
 | The weights' cap let a price rise by a tenth a call while a small lack failed the test. | Such a lack may double the price. | The variants of [W17](bug-w17-engines-stop-too-soon.md): without it, three more of 20 hard ones were refused. |
-| A slow area's distance was the only part of the stopping test that did not widen when time was short. | It widens by the same factor of four. | `TestAShortageOfTimeWidensASlowAreasToleranceFourfoldAndNoMore` |
 | An engine's jumps between whole plans kept the weights stiff, and those threw the price about. | After 20 calls, `swings.go` halves the weights with each jump back to an earlier plan. | `test_an_engine_agrees_although_no_price_balances_its_whole_units` |
 | An area without a network quotes no price for its market flows. On a loop, that kept the test for a loose bound from ever passing. | Those rows are left out. | `TestALooseBoundEndsPricingAlthoughAnAreaOfOneBusQuotesNoPriceForItsMarketFlows` |
 
@@ -63,3 +62,18 @@ In that one the weights grow faster with each call, until the flows only creep. 
 | With all of them, all kinds, seeds 43000 to 43023 | 811 | 0 | 3 | 3 |
 
 So on random studies the gain is small. It is larger on the scarce hours for which the changes were made.
+
+**A fifth reader** undid one more change, which had widened the tolerance on a slow area's distance fourfold when time was short. The factor was that of the other tests, but the runs that it let pass were not cheap,
+and were often too late to be relieved. We rehearsed 36 scarce studies with an area at 40 s, each with deadlines of 400, 650 and 900 s:
+
+| 108 runs | Refused | Over 0.5% too dear | The worst, by deadline |
+|---|---|---|---|
+| Widened | 37 | 20 | 4.5%, 5.8%, 5.5% |
+| Not widened | 40 | 19 | 3.0%, 1.9%, 1.0% |
+
+A refusal is better than such a schedule. `TestAShortageOfTimeDoesNotWidenASlowAreasTolerance` fails with the change. One case of `test_a_scarce_hour_is_priced_within_twenty_calls` now agrees too late for relief, and
+is an expected failure of [W17](bug-w17-engines-stop-too-soon.md). To widen only while three more slow calls fit gave nearly the same results as not to widen. The two tables above, and W17's, were measured with the widened tolerance.
+
+The study with a quick engine that had converged before these changes does still commit, after 277 calls and 156 s of its 900. Its first agreement is 25% too dear, with a true bound.
+Thirty-one scarce studies were begun by the method of e861da4, and most were taken over from its checkpoint at some point, with no error. Eleven were restored after every answer, with none either. That makes calls look short, and the shortage with
+every area at 40 s was then refused without a proof. The review's 3,000 runs with odd answers found no hang and no panic. A full-size day with an area at 40 s (`slow-area`, seed 20200) took 77 s, and its intraday run 62 s, as at 5489f1a.

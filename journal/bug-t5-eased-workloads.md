@@ -18,3 +18,6 @@ Three of the four were proved. The fourth was not within 220 rounds, which was a
 **The stiffness** does gain a little, so it stays. The old case's 80 seeds gave -0.0001%, but its three periods leave a move hardly any to keep. With eight, 600 seeds that the test does not use gave 0.035 ± 0.013%.
 With sixteen, 200 seeds gave 0.034 ± 0.022%, and with three, 800 gave 0.010%. The test's own 80 seeds give 0.049%, which is within their noise, so it can fail by chance when the method changes. These are modelled areas. With the real solvers there is only
 [one trial](improving.md#the-options-for-small-areas), of 15 misses in 52 against 18 in 48.
+
+**A second reader** judged the test with eight periods to be as strict as the old one, whose threshold was zero. It uses no clock, and gave the same gain to the last digit in three runs, so load cannot make it fail.
+Without the heuristic its gain is zero, and it fails. After a change to the method, a failure should be checked on more seeds, as above.

@@ -267,7 +267,7 @@ func TestARunWaitsForEveryAnswerOnlyIfItHasTheTime(t *testing.T) {
 	}
 }
 
-func TestAShortageOfTimeWidensASlowAreasToleranceFourfoldAndNoMore(t *testing.T) {
+func TestAShortageOfTimeDoesNotWidenASlowAreasTolerance(t *testing.T) {
 	widest := 0.0
 	for seed := range uint64(40) {
 		grid, fleets := slowScarceDay.study(seed)
@@ -278,7 +278,7 @@ func TestAShortageOfTimeWidensASlowAreasToleranceFourfoldAndNoMore(t *testing.T)
 			widest = max(widest, priced.distance()/priced.valueTraded()/m.run.Settings.SlowAreas.MostDistance)
 		}
 	}
-	if widest <= 1 || widest > 4 {
+	if widest == 0 || widest > 1 {
 		t.Errorf("the farthest plan that passed was at %.2f times the tolerance", widest)
 	}
 }

@@ -117,9 +117,6 @@ func plansAreNear(b *branch) bool {
 	if b.run.SlowCalls.Count == 1 && !b.run.Base.Warm {
 		limit = m.settings.SlowAreas.FirstDistance * m.valueTraded()
 	}
-	if b.run.Budget.hurried() { // Every other part of the test is widened as much.
-		limit *= m.settings.Price.MostLeniency
-	}
 	return m.every(func(a *area) bool { return called(a) || a.Plan != nil }) &&
 		m.distance() <= limit && plansHaveSettled(b) && strainedPricesAgree(b, standIn) &&
 		m.estimatedGap(func(a *area) bool { return a.ByRounds && !a.IntegerOnly }) <= m.settings.IntegerOnly.RoundsShare*limit
