@@ -74,6 +74,6 @@ and were often too late to be relieved. We rehearsed 36 scarce studies with an a
 A refusal is better than such a schedule. `TestAShortageOfTimeDoesNotWidenASlowAreasTolerance` fails with the change. One case of `test_a_scarce_hour_is_priced_within_twenty_calls` now agrees too late for relief, and
 is an expected failure of [W17](bug-w17-engines-stop-too-soon.md). To widen only while three more slow calls fit gave nearly the same results as not to widen. The two tables above, and W17's, were measured with the widened tolerance.
 
-The study with a quick engine that had converged before these changes does still commit, after 277 calls and 156 s of its 900. Its first agreement is 25% too dear, with a true bound.
+The study with a quick engine that had converged before these changes does still commit, after 277 calls and 156 s of its 900. Its first agreement is 25% too dear, with a true bound; at e861da4 it was 2.2% too dear after 50 s. We did not mend that.
 Thirty-one scarce studies were begun by the method of e861da4, and most were taken over from its checkpoint at some point, with no error. Eleven were restored after every answer, with none either. That makes calls look short, and the shortage with
-every area at 40 s was then refused without a proof. The review's 3,000 runs with odd answers found no hang and no panic. A full-size day with an area at 40 s (`slow-area`, seed 20200) took 77 s, and its intraday run 62 s, as at 5489f1a.
+every area at 40 s was then refused without a proof. The review's check with odd answers, on 3,000 seeds before these corrections and 3,000 after them, found no hang and no panic. A full-size day with an area at 40 s (`slow-area`, seed 20200) took 77 s, and its intraday run 62 s, as at 5489f1a.
