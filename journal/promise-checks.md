@@ -55,7 +55,7 @@ These show that the checks can see the known bugs.
 
 Runs 8 and 9 do not cancel runs 5 and 6: they had twice the cores. Beside runs 10 and 11, small tests used one of the six cores. Beside runs 12, 13, 16 and 17, a few builds and small tests used the same cores.
 
-Runs 13 to 18 are of the final code: 77a82a8 and 4b3ee10 differ from b5bd267 only in this file. **`make faults` itself has not been run to its end on the fixes.**
+Runs 13 to 18 are of that check's final code: 77a82a8 and 4b3ee10 differ from b5bd267 only in this file. `make faults` itself was run to its end only in [the second check](#the-second-check).
 
 ### What-ifs on busy cores
 
@@ -70,7 +70,9 @@ The fix of B6 gives a what-if its turn at a worker, but not at a processor.
 
 In run 15 two what-ifs had 18 and 23 rounds when their 150 s were over. Their solver calls mostly took under half a second, so this does not look like B20. The recorder stops an area's only worker
 for 8 to 18 s at a time, and all three workers were running for only 20 s and 24 s of those 150, in which there were also about 100 faults. So the condition of P65 seldom held.
-That does not show that the system made the best of the rest, and the run counts as failed. It was not repeated. Other programs' priorities on the machine were changed by mistake in its first minute or so.
+The workers' logs later showed that it held for even less: a worker needs 3 to 4 s to load its solver, so all three could solve at once for 7.3 s and 7.8 s, and never for more than 3.4 s on end.
+The solver for what-ifs is loaded only at the first such job, which took about 2 s more from each. With every worker up, two such what-ifs made 27 rounds in 5 to 7 s, and needed 34 and 37.
+The run still counts as failed, and was not repeated. Other programs' priorities on the machine were changed by mistake in its first minute or so.
 The same kind of run failed in the same way at 5489f1a, where the workers were all running for 19 s.
 
 ### The day with events
@@ -110,14 +112,63 @@ Five planted bugs had to be planted anew in the changed code, and each was then 
 | `unchecked-comparison`, `plans-the-past`, `rewrites-passed-hours` | Each broke the check that it should, but each run was **interrupted**, two of them on overloaded cores, and broke other checks too. |
 | `archive-drops-plans` | Caught by *archived* in the fourth run, which also broke *prompt* 12 times. That was **not diagnosed**. In the first the new read-back stopped the bug, and the cluster stalled. The second, of a new patch, was interrupted: it broke *durable* and *linearizable*, but not *archived*. The third was interrupted on overloaded cores. |
 
+## The second check
+
+Another reader, who wrote none of the code, repeated the check while the remaining bugs were being fixed. Each run had its target's own arguments, six cores to itself, and the newest
+commit at its start. None was interrupted or repeated, and the witness noted nothing.
+
+| | Commit | Command | Faults | Versions | What-ifs evaluated | Calls | Verdict |
+|---|---|---|---|---|---|---|---|
+| 19 | e861da4 | `make faults` | 591 | 410 | 29 | 113,877 | All kept. |
+| 20 | 881a0bb | `make faults-pool` | 374 | 124 | 277 | 123,019 | All kept. |
+| 21 | 249c162 | `make faults-hold` | 372 | 270 | 15 | 77,917 | All kept. |
+| 22 | d080b63 | `make faults-clocks` | 150 | 275 | 17 | 66,951 | All kept. |
+| 23 | 0568e82 | `make faults-partitions` | 55 | 248 | 17 | 57,835 | All kept. |
+| 24 | 3eed0b0 | `make faults-bids` | 91 | 56 | 5 | 17,582 | All kept. |
+| 25 | c2acf0c | `make faults-loops` | 107 | 26 | 3 | 51,952 | All kept. |
+| 26 | bfe03dc1 | `make faults-archive` | 19 | 81 | 7 | 33,204 | All kept. |
+| 27 | b1eb9c5d | `make faults-disks` | 61 | 245 | 14 | 60,955 | All kept. |
+
+This reader did not run `faults-slow`, `faults-held-bids`, `faults-copies`, `faults-chains`, `faults-day`, `faults-events`, `faults-flips`, `faults-restores` and `faults-hostile`, nor the recorder.
+
+In run 23 the harness's clock gave over 5 s for five of the six hand-overs under loss. It waits for the lossy replica's reply too. By the replicas' logs, each successor's term began 2.2 to 3.6 s after the fault.
+
+These runs were made meanwhile by those who wrote the fixes or the stories, and are not part of the independent check. [T4](bug-t4-blind-spots.md) has the new stories' runs at 5489f1a, which are meant to fail.
+
+| Commit | Command | Cores | Verdict |
+|---|---|---|---|
+| e861da4 | As run 6 | 3 | All kept, in 11 versions. |
+| An unfinished fix of B20 | As run 6, and as run 5 | 3 | All kept, in 26 and 37 versions. |
+| 26765f4 | `make faults-events` | 6 | **Failed:** *available*, by [B25](bug-b25-stop-in-an-election.md), which has since been fixed. That ended the run early, and *atomic*, *one outcome*, *once a slot*, *admission* and *revoked* failed too. |
+| Unfinished stories | The stories of restores, and those of hostile parties, once each | 6 | The first **failed** *one outcome*, by [the checker's own mistake](bug-t4-blind-spots.md). The second kept all. |
+| 370d71f | `make faults-restores`, `make faults-hostile` | 6 | All kept, in 63 and 90 versions. |
+| 87af090 | `faults run --events --faults 60 --versions 30` | 3 | **Interrupted** before its read-back, and so [failed](bug-b20-what-ifs-on-a-saturated-machine.md) five checks. |
+| 370d71f | `make faults-events` | 6 | **Failed:** *outages*, by [B26](bug-b26-outages-for-a-queued-what-if.md), which has since been fixed. |
+| 370d71f, with an edit for B26 made meanwhile | `python -m tests.chains --faults --seeds 1000:1004 --jobs 2` | 4 | All four passed. |
+| With the fix of B26 | `make faults-copies` | 6 | All kept, in 42 versions. |
+
 ## Each promise
 
-*Kept* means that the runs with the fixes put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of
-their commits only. *The final code* is that of runs 13 to 18.
+*Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
+
+### After the second check
 
 | Verdict | Promises |
 |---|---|
-| **Broken** by [an open bug](../README.md#known-issues). No run with the fixes met these cases. | P6, for an area that is expelled while it is cut off, and P6 and P8 for a lone coordinator on an old disk (W13). P117, for a first run's full tie to an own solver (W5). P6, if one replica of the coordinator lies to a gateway (S4). P65, with one replica dead and another crashed (B19). P15 and P157, by a residual at multipliers of zero (S13). P23, at a replica that waits for a page of its database (H3). P11, in some tiny studies (H19). P108, for a small shortage that is refused without its proof (B8). P115, for `outage --over` after a roll (L6). P103, for the workers of a gateway of one whose machine is lost (B15). |
+| **Broken** by [an open bug](../README.md#known-issues). Runs 19 and on did not meet these cases. | P6 and P150, for an area that is expelled while it is cut off (W13). P97 and P162, for an earlier founding's backup (L4). P97, for a wait after a restore from before version 1 (L19). P178, at the first `up` after an upgrade (L8). P153 (W8). P99, for an earlier release's archive (W1). P168, for memory that runs away (H1). P23 and P160, in a page fault (H3). P10 and P11, in a few studies (H19, W17, W10). P15 and P157, by a residual at multipliers of zero (S13). P103, for the workers of a gateway of one (B15). P73, now and then (B16). P65, with one replica dead and another crashed (B19). |
+| **Broken** in others' runs, and since fixed. `make faults-events` had not been repeated in full when this was written. | P65, P70 and P147 at 26765f4 (B25). P51 and P52 at 370d71f (B26). |
+| **Kept** in run 19 (e861da4), and most of them again in the later runs | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P35, P38, P41, P65, P66, P68 to P72, P75, P89, P95, P137, P147, P155, P156, P163 |
+| **Kept** in the run that is made for them | P14 with 40 what-ifs on a small cluster, and P67, in run 20. P45 to P47, in run 21. P74, in run 22. P73, in run 23. P4 and P32 beside an integer-only area, in run 24. P40, in run 25. P57 to P59, P82, P90, P99 and P165, in run 26. P160, in run 27. |
+| **Kept** only in others' runs | P83, P96 to P98, P167, P169 and P172, at 370d71f. P54 and P136, in `make faults-copies`. |
+| **Not checked** again | All others. The next table says which of P1 to P159 were checked before. |
+
+### After the first check
+
+*The final code* is that of runs 13 to 18.
+
+| Verdict | Promises |
+|---|---|
+| **Broken** by bugs that were open then. No run with the fixes met these cases. | P6 and P8 (W13, S4), P11 (H19), P15 and P157 (S13), P23 (H3), P65 (B19), P97 (L4), P99 (L1), P103 (B15), P108 (B8), P115 (L6), P117 (W5) |
 | **Broken** on three and four cores (ea6acef, baad947), and kept on six. Since fixed (B20). | P65 and P81, for [what-ifs on busy cores](#what-ifs-on-busy-cores) |
 | **Broken** once on four cores (baad947), by [a slow submission](bug-b23-restarts-under-overload.md#the-two-other-late-runs) | P75, by a refusal that was 2.09 s late |
 | **Broken** in run 15 (4b3ee10), as the recorder judges it | P65, for what-ifs while an area's only worker is mostly down |
@@ -129,4 +180,4 @@ their commits only. *The final code* is that of runs 13 to 18.
 | **Kept** in the chains, which have no load (8ca28e5, and the failed seeds again at 509f417) | P53, P55 for ties, P63, P97 otherwise, P109 to P111, P115 otherwise |
 | **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P80, P83 to P88, P92 to P94, P96, P98, P100 to P102, P104 to P107, P113, P114, P116, P118 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
 
-Of the `make faults*` targets, these readers ran only `faults-events`, `faults-flips` and `faults-day` in full. They did not run `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.
+Of the `make faults*` targets, the readers of the first check ran only `faults-events`, `faults-flips` and `faults-day` in full. They did not run `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.
