@@ -25,3 +25,7 @@ uses a shared helper, and is as strict as before.
 **A third reader** gave a gateway a new trust file after the later card, and then restarted it with an older card in one
 replica's folder, a wrongly signed one in the second, and a torn one and an empty disk at the third. Each knew the revocation
 once it was ready.
+
+**A race, found by a test that failed once.** `ShareCard` gave up when the replica's own loop stored a card at the same moment, so a later
+card could reach the store a second late. It now tries again, as `ShareTrust` does. `TestAGatewayLogsTheCardThatItFollows` makes
+eight calls at once. It failed ten times in ten before, and passed thirty times in thirty afterwards.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -64,7 +65,14 @@ func TestAGatewayLogsTheCardThatItFollows(t *testing.T) {
 	g.start(only)
 	g.awaitReady(only)
 	only.OfferCard(g.authorities.PublicCard("", identity.Card{Serial: 2, Revoked: []string{"ab"}}))
-	must(t, only.ShareCard(t.Context()))
+	// The calls race each other and the replica's own loop. Each must succeed, and only one may be logged.
+	outcomes := make([]error, 8)
+	var calls sync.WaitGroup
+	for i := range outcomes {
+		calls.Go(func() { outcomes[i] = only.ShareCard(t.Context()) })
+	}
+	calls.Wait()
+	must(t, errors.Join(outcomes...))
 
 	log, err := audit.List(t.Context(), only, &pb.ListAuditRequest{})
 	must(t, err)

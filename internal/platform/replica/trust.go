@@ -138,11 +138,15 @@ func (r *Replica) shareTrust(ctx context.Context, stored []byte) error {
 
 // ShareCard stores the coordination service's later card in the group. If it fails, keepTrust tries again.
 func (r *Replica) ShareCard(ctx context.Context) error {
-	var stored []byte
-	if err := store.Read(ctx, r, store.Bytes(cardKey, &stored)); err != nil {
-		return err
+	for {
+		var stored []byte
+		if err := store.Read(ctx, r, store.Bytes(cardKey, &stored)); err != nil {
+			return err
+		}
+		if err := r.shareCard(ctx, stored); err != errTrustRaced {
+			return err
+		}
 	}
-	return r.shareCard(ctx, stored)
 }
 
 // shareCard leaves the node and the store with the later of their cards. A stored one that the node cannot
