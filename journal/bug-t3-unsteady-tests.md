@@ -26,3 +26,6 @@ The run had been ended by its 3 s for improvement, which can leave an answer on 
 A second reader repeated that what-if nine times. The area's count was never below the run's, and never more than one above it. In the test's area the two differed only in runs that the clock had ended, so the
 test was wrong, and its replacement is as exact. In the other area they also differed in runs that ended by themselves. The area counts every answer, even one that took no optimisation, as it should
 for an operator who looks for abuse. Its documents had called them all solver calls, and now say what is counted.
+
+**`test_a_trace_explains_each_round` depended on the order of the tests.** After a version for its own scenario, its what-if rightly ended in one round. It now has a cluster of its own, with the shared one's
+seed and first version, from which that what-if took 41 rounds. Its assertions are unchanged.

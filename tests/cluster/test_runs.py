@@ -242,7 +242,16 @@ def test_a_scenario_patches_the_grid_in_force_until_it_is_deleted(rig: Rig) -> N
     assert "closed" not in rig("scenarios", "--json").json()["scenarios"]
 
 
-def test_a_trace_explains_each_round(rig: Rig, tmp_path: Path) -> None:
+@pytest.fixture
+def unused_rig(tmp_path: Path) -> Iterator[Rig]:
+    """Like `rig`, before any test has published another version."""
+    with Rig(tmp_path, seed=1).running() as rig:
+        assert rig.commit() == 1
+        yield rig
+
+
+def test_a_trace_explains_each_round(unused_rig: Rig, tmp_path: Path) -> None:
+    rig = unused_rig  # After a version for the same scenario, the what-if would end in one round.
     report = rig.run("--what-if", "--scenario", "cold-snap").json()
     run = report["run"]
     rounds = rig("trace", run, "--json").json()["trace"]
