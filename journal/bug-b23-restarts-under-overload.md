@@ -31,3 +31,6 @@ And a what-if's solver that was paused for its [ration](bug-b20-what-ifs-on-a-sa
 
 The reader put P65 back among the known issues, for two of its three runs. In run 15 the logs show that the promise's condition seldom held, so that run is explained. The overloaded run had no witness, and it is not
 shown that this fix would have saved it. The late refusal had a witness, which saw no stall then: its only two were 46 s before and 18 s after. So why storing that run took 1.83 s is not known.
+
+**Another reader** finds the changed tests as strict as before. The test of a call that waits for a processor had no bound on its grace, and now has that of its own wait. The test of the interpreter's lock
+still looks at the hung solver as often, and only spares its successor, whose loading has a test of its own.

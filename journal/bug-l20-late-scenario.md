@@ -13,3 +13,5 @@ The client then looks once more, for one that arrived just before.
 **Tests.** `test_a_scenario_that_was_held_up_does_not_outlast_a_load_without_it`, whose four cases failed first, and `test_a_load_does_not_stop_a_revised_patch`.
 
 **Cost.** One more read in each load. A scenario that somebody loads just as another load ends may be rejected, with the advice to repeat it. This holds once the group's replicas have been upgraded.
+
+**A second reader** ran `load` beside two `run --scenario` of new scenarios, each party's own `load` followed by a run, and six pairs of simultaneous loads by one party. No command failed.
