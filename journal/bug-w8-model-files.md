@@ -37,3 +37,7 @@ Of 400 random, rightly named models of unit commitment with lags, the new check 
 
 **Still open.** A series that is only in rows over many periods, such as a budget, has no date. `delivery_3_1` there could as well be the third contract in period 1, so only the documented rule for names can decide.
 `test_a_misnamed_series_that_is_only_in_a_budget_is_rejected` is expected to fail.
+
+**A sixth reader** found that a model with a `start` was rejected for a horizon shorter than itself, if it pairs each stop with later starts, as Egret's default formulation does. The check saw only the horizon's periods,
+so a start beyond them had no date. It now judges the whole model, and gives the same verdict for every horizon (`test_a_longer_model_serves_every_horizon_though_it_pairs_stops_with_starts`, of which four cases failed first).
+Over whole models it wrongly rejected none of the files that Egret's formulations and PyPSA wrote, nor of 2,500 random ones with lags, cascades, cyclic stores and as many units as periods.

@@ -87,6 +87,24 @@ def test_a_units_number_may_happen_to_be_a_periods(
     valley(tmp_path, re.sub(r"- ridge_(\d)", with_terms, MODEL))
 
 
+@pytest.mark.parametrize("periods", range(1, 9))
+def test_a_longer_model_serves_every_horizon_though_it_pairs_stops_with_starts(
+    tmp_path: Path, periods: int
+) -> None:
+    """A stop within the horizon is paired with starts beyond it, which are of their own periods."""
+    rows, pairs = [], [(stop, start) for start in range(8) for stop in range(start - 3, start)]
+    for t in range(1, 8):
+        starts = "".join(f" - hot_{a}_{b}" for a, b in pairs if a > 0 and b == t)
+        stops = "".join(f" - hot_{a}_{b}" for a, b in pairs if a == t)
+        rows += [f"start_{t} - stop_{t} - on_{t} + on_{t - 1} = 0"]
+        rows += [f"start_{t}{starts} >= 0", f"stop_{t}{stops} >= 0"]
+    added = "".join(f" pairs{number}: {row}\n" for number, row in enumerate(rows))
+    engines_study(tmp_path, "valley", start=(start := "2030-01-01T00:00:00Z"))
+    patch_file(tmp_path / "grid.json", {"start": start, "periods": periods})
+    (tmp_path / "areas/valley.lp").write_text(MODEL.replace("Bounds", added + "Bounds"))
+    assert cost_alone(load_study(tmp_path, only=["valley"])) is not None
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -61,7 +61,7 @@ class ModelFileSolver(Solver):
         self._exports = {
             tie: self._open.get(file.exports.get(tie, ""), closed) for tie in area.ties
         }
-        self._check_periods(numbers[:end])
+        self._check_periods(numbers)
 
         matrix = self._named.matrix
         integers = {*matrix.integers.tolist()}
@@ -155,7 +155,10 @@ class ModelFileSolver(Solver):
                 "period_pattern",
             )
         # A few strays are usual, such as a store's level in the period before.
-        if found := misnumbered(self._named, numbers, np.flatnonzero(is_export)):
+        # The names are judged over the whole model, since a horizon's end cuts rows off.
+        series = [self._named.numbered[name] for name in self._file.exports.values()]
+        every_export = np.array([each[n] for each in series for n in numbers], np.int64)
+        if found := misnumbered(self._named, numbers, every_export):
             reason = "does not find the period of {}, which by its rows is {}".format(*found)
             raise FieldError(reason, "period_pattern")
 
