@@ -41,3 +41,6 @@ waited for ever. It now reports itself as blank after 30 s, and 30 s more for ev
 
 **A fifth reader** found that this kept a replica down for ever if its disk was merely that slow, even in a group of one: it opened its database, started again, and was as slow again. It now goes on unless another
 member has really been told that its disk is lost. If one has, the next start gets twice the time. `TestAMemberThatIsSlowToOpenItsDatabaseGoesOnIfNobodyWaitsForIt` fails without the first, and the test above now checks the second.
+
+**Another reader** ran that with real processes, one second of patience and an opening that hung. If the other two kept their leader, the replica went on without a restart. If they restarted and asked it, they committed without it,
+and it started again once, with two seconds, and served the latest version.

@@ -82,3 +82,8 @@ and retired, after both of a gateway's had, or after the coordinator had been fo
   which is a data directory itself (`TestADiskThatMayBeAnotherGroupsOutlivesItsReplacement`, with a restore made as those releases made it). That costs the old state's space until somebody removes the folder.
 - **That a wrong backup's files stop the archiving when the old disk is put back is no bug.** Every version stays in the store and is served, `status` names the folder, and archiving resumes once that is removed
   (`TestAWrongBackupsFilesCostADiskThatIsPutBackNothing`). The documents have always said the same of any file that is in the way. To go on would be wrong whenever the disk is the mistake, and the files are right.
+
+**A sixth reader** checked that `TestTheStoresOfProtocolOneOpen` now gives its stores an empty `.group` file. The test was wrong without it: it put old stores under authorities that are all new, which is just what another system's disk looks like.
+It asserts all that it did, but no longer shows that an upgrade needs no such step. So clusters were made and stopped by 5489f1a, with real processes: groups of three with no rotation and with every party's authority rotated and retired,
+and groups of one with an area's. Each opened under this build with no new step, twice, kept its keys and committed, and `tielined restore` accepted the coordinator's backup from before the rotation.
+By the code, `replaced-…` holds one state for each disk that is put back, and no start reads it. It needs hard links, and the replica waits and says why if its file system has none.

@@ -36,4 +36,8 @@ That reader also weighed a lease again: see [the limits that have no fix](limits
 **A fifth reader** showed that only a member asked that question. An area that agreed to leave before its first vote and was then restored, or whose store was replaced after it had agreed, became a member by its next vote.
 It could then be taken out of the grid, and gave an old version as the latest while it was cut off (`TestANewcomerThatHasForgottenThatItAgreedToLeaveDoesNotAnswerAlone` failed in both ways).
 Now a store that is no member asks whenever it catches up, and keeps a yes that a majority confirms. An area that has already gone is told no, so that it can return, unless a run that includes it is still open.
-That takes one more flag, and a read of the grid for each such inquiry. By the code, a store that is replaced before version 1 has nothing to catch up with, and asks only if it has one replica or is read.
+That takes one more flag, and a read of the grid for each such inquiry.
+
+**A sixth reader** showed that a store which is replaced before version 1 never asked, since it has nothing to catch up with. It later gave an old version as the latest
+(`TestAStoreThatIsReplacedBeforeTheFirstVersionLearnsThatItsAreaAgreedToLeave` failed first). An area now asks before each vote for the first version, which costs that vote one inquiry.
+A yes from one replica holds the vote up only until a majority says either yes or no (`TestOneReplicasWordThatTheAreaIsLeavingDoesNotHoldUpItsFirstVote`).

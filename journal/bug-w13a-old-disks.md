@@ -1,6 +1,6 @@
 # W13a: an old version was served from a disk that was damaged after its inspection, or old
 
-**State:** fixed.
+**State:** partly fixed. A coordinator of one on a disk from before version 1 believes an area that has no version either.
 
 **How it showed.** A bit of the key `latest` flipped while its replica waited to rejoin. The replica then answered that there was no version.
 
@@ -45,3 +45,8 @@ took a change, and refused a run with exit status 3. Each named the latest versi
 **A fourth reader** ran a coordinator of one with real processes. Its refusals named the version in force while one of two areas was paused, also after a restart. But its first question had cost every gateway
 the right to say alone that there is no version yet, which an area that has joined the first run had before. An area that has seen no run and no epoch after the first now keeps that right
 (`TestAFounderAnswersAloneThoughANewCoordinatorOfOneHasAskedIt`). A refusal's `latest_version` is still null while no area has confirmed the disk, since a good disk and an old one then look the same.
+
+**What is left.** If a coordinator of one is back on a disk from before version 1, and the first area to reply has lost its store too, or has never had a version, the coordinator says that there is no version.
+It sees just what a new one sees while an area has yet to start. `TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn` shows it. A fifth reader tried waiting for every area, with real processes.
+A new system with one area paused could then not say that it had no version, and the gap stayed: once a run was submitted, the one area that had joined it confirmed the disk alone, as a blank store would.
+To refuse that too would take the version from every refusal before version 1 while an area is away. That was not tried.

@@ -58,5 +58,10 @@ func (l *Leader) voteFor(ctx context.Context, brief *pb.Brief, order *pb.Prepare
 	if shortages := shortagesOf(planJSON, brief.FromPeriod); !shortages.equal(recorded) {
 		return pb.Vote_VOTE_UNSPECIFIED, unrecordedError{shortages}
 	}
+	if !brief.WhatIf && order.Key.GetBaseVersion() == 0 {
+		if err := l.Area.AskWhetherLeaving(ctx); err != nil {
+			return pb.Vote_VOTE_UNSPECIFIED, err
+		}
+	}
 	return pb.Vote_VOTE_PREPARED, l.Area.Prepare(ctx, brief, order, plan)
 }

@@ -24,6 +24,24 @@ func (a Area) Leave(ctx context.Context) error {
 	return err
 }
 
+// AskWhetherLeaving comes before a vote for the first version, which would make the store a member. It may have replaced
+// one that agreed to leave. Before a vote for any later version, a new store has asked that as it caught up.
+func (a Area) AskWhetherLeaving(ctx context.Context) error {
+	s, err := a.standing(ctx)
+	if err != nil || s.leaving {
+		return err
+	}
+	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL, Forgetful: true, Newcomer: true}
+	decisions, err := a.Inquire(ctx, inquiry)
+	if err != nil || !decisions.Leaving {
+		return err
+	}
+	if err = a.relearnLeaving(ctx, inquiry); err != nil && a.Poll != nil { // One replica's word must not hold up the vote.
+		return a.Poll(ctx, inquiry, func(reply *pb.Decisions) bool { return !reply.Leaving })
+	}
+	return err
+}
+
 // relearnLeaving follows a reply which says that the area has agreed to leave. That stays for good, so it needs a majority.
 func (a Area) relearnLeaving(ctx context.Context, asked *pb.Inquiry) error {
 	if a.Poll != nil {

@@ -167,3 +167,28 @@ func TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart(t *testing.T) {
 		t.Errorf("it gives %v and %v", seen, err)
 	}
 }
+
+// The coordinator sees just what a new one sees while one of its areas has yet to start.
+func TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn(t *testing.T) {
+	t.Parallel()
+	grid, c := toy.Grid("north", "south"), loneGroups{members: map[string]replicatest.Member{}}
+	firstDisks := map[string]string{}
+	c.cluster = serveCluster(t, coordinator.ADMM, 1, grid.Areas, func(m replicatest.Member) {
+		c.members[m.Area], firstDisks[m.Area] = m, t.TempDir()
+		must(0, os.CopyFS(firstDisks[m.Area], os.DirFS(m.DataDir)))(t)
+	})
+	c.load(grid)
+	if run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes})); run.Version != 1 {
+		t.Fatal(run)
+	}
+	c.halt("north")
+	for _, area := range []string{"", "south"} {
+		c.copied = firstDisks[area]
+		c.rollBack(area)
+	}
+	// Should this never be answered, the bug is gone.
+	if seen := must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t); seen.Schedule.GetVersion() != 0 {
+		t.Fatal("known issue W13a is gone: ", seen)
+	}
+	t.Skip("known issue W13a: a coordinator of one on a disk from before version 1 believes an area that has no version either")
+}

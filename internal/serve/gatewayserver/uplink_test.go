@@ -366,3 +366,21 @@ func TestOneReplicasWordDropsNoPlanOfAWhatIf(t *testing.T) {
 		}
 	}
 }
+
+func TestOneReplicasWordThatTheAreaIsLeavingDoesNotHoldUpItsFirstVote(t *testing.T) {
+	yes, no := &pb.Decisions{Leaving: true}, &pb.Decisions{}
+	for name, c := range map[string]struct {
+		replies        []*pb.Decisions
+		votes, leaving bool
+	}{
+		"outvoted":  {[]*pb.Decisions{yes, no, no}, true, false},
+		"confirmed": {[]*pb.Decisions{yes, yes, nil}, true, true},
+		"undecided": {[]*pb.Decisions{yes, no, nil}, false, false},
+	} {
+		group, stored := groupOf(t, c.replies), storetest.Memory{}
+		err := publish.Area{Store: stored, Inquire: group.replicas[0].Inquire, Poll: group.poll}.AskWhetherLeaving(t.Context())
+		if _, leaving := stored["leaving"]; (err == nil) != c.votes || leaving != c.leaving {
+			t.Errorf("%s: leaving is %v (%v)", name, leaving, err)
+		}
+	}
+}

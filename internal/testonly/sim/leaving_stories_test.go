@@ -189,3 +189,18 @@ func TestTheNewStoreOfAnAreaThatHasReturnedAnswersAloneAgain(t *testing.T) {
 	s.wantLatest(3, s.west)
 	s.runFor(2 * time.Second)
 }
+
+// Such a store has no version to catch up with.
+func TestAStoreThatIsReplacedBeforeTheFirstVersionLearnsThatItsAreaAgreedToLeave(t *testing.T) {
+	s := newStory(t, 1)
+	s.must(func() error { return s.gateway(s.west).Leave(ctx) })
+	s.promises.left[s.west.area] = true
+	s.west.write(store.Change{Delete: []store.Span{store.Key("leaving")}}) // As a new store would lack it.
+	s.commit(1, 1)
+
+	s.must(func() error { return s.frontend(&process{}).LoadGrid(ctx, toy.Grid("north", "south")) })
+	s.cutOff(s.west, 20*time.Second, 20*time.Second)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
+	s.wantNoAnswer(s.west)
+	s.runFor(25 * time.Second)
+}
