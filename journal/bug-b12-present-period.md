@@ -1,6 +1,6 @@
 # B12: The timetable rolled the horizon before midnight
 
-**State:** fixed.
+**State:** partly fixed. Two kinds of timetable with a long slot across midnight UTC still leave a gap.
 
 A slot's horizon began at the midnight before its first open period, or before its gate. For the last slots of a day without a gate,
 and for a gate at or just after midnight, that midnight was still ahead. The latest version then lacked the present period.
@@ -34,3 +34,9 @@ opens: `TestALoneGateThatMovesPastMidnightUTCLeavesNoGap`.
 **That gap** is closed by one more day-ahead slot, on the UTC day that would have had none (`gateBetween`). The test is now an ordinary one. It plays a year of 171 timetables in three zones,
 with every run committing at its gate. We did not move the horizon off midnight instead, since an own solver without a `start` could not plan all of it.
 The cost is one more run a year, for which the forecasts must reach as far as they would have without the change of clocks.
+
+**A fifth reader** played a year of 4,320 timetables in nine zones. No gate was missing, and no slots overlapped. But a day-ahead slot that reaches midnight leaves the roll to the intraday slots, and only every fourth of those
+tried. With slots of six hours the day-ahead run displaced that one, so the next day was never brought in. The first slot after such a gate now rolls (`TestTheSlotAfterAGateAcrossMidnightBringsInTomorrow`, which failed first).
+
+**Still open.** With a day-ahead slot of three hours across midnight, no intraday slot of twelve hours fits, yet the run does not roll as a lone one would. And when the clocks go back and move such a slot's gate past
+midnight, the last summer horizon ends within it. In both cases the present has no schedule from midnight until the run commits (`TestALongSlotAcrossMidnightLeavesNoGap`).

@@ -1,6 +1,6 @@
 # B26: A queued what-if ignored outages that had been dropped meanwhile
 
-**State:** fixed. The fault run that showed it has not been repeated at its full length.
+**State:** partly fixed. A run that goes back beyond the kept outages is not refused. The fault run that showed it has not been repeated at its full length.
 
 **How it showed.** In `make faults-events` at 370d71f, a what-if waited for 103 s, which is three of that run's days. It then had a unit running through outages that had been recorded before its submission.
 
@@ -21,3 +21,6 @@ past ones out of what they show. A what-if still takes an area's file when its t
 
 **Cost.** An area's file grows by up to about 100 kB, and the API's lists include the past outages. To list a file that has one, the command also reads the latest version, for at most 5 s.
 A run that goes back past more than those numbers of outages does not know the oldest. A command or a coordinator of an earlier release still drops them all.
+
+**Still open.** Such a run should be refused. That needs a record, in the grid and in each area's file, of the latest end that has been forgotten. It has not been tried.
+A count alone would refuse sound runs, and miss the outages that made room for others. See `test_a_run_that_goes_far_back_respects_the_oldest_outage_or_is_refused` and `TestARunThatGoesFarBackKnowsTheOldestOutageOfATie`.

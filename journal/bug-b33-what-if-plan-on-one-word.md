@@ -15,3 +15,4 @@ Until it is confirmed, a read of the plan is unavailable, and does not say that 
 **Cost.** One more inquiry, of at most a second, for a what-if that is refused after the area's vote or has several votes. A gateway that reaches only a minority keeps such a run until it reaches more.
 
 **Limits.** A liar can still make an area leave a run before its vote, or before a second one. That run then ends without a result.
+No promise covers that. The coordinator [is trusted to decide truthfully](../docs/guarantees.md), and a leader that lies could as well refuse the run. Nothing is published or lost.

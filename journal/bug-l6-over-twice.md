@@ -1,6 +1,6 @@
 # L6: `tieline outage --over`, given twice, cancelled booked maintenance
 
-**State:** fixed.
+**State:** partly fixed. A closure without a mark or an end, in a horizon that has not begun, still counts as a trip.
 
 **How it showed.** The first `--over` ended a trip and spared the maintenance. The same command again deleted it.
 
@@ -44,3 +44,7 @@ A closure that came from a file, the page or the API had no mark, so a bare `--o
 While the horizon is in force, an unmarked closure is now booked until it is two periods away, and it is the trips that the command marks (`test_over_spares_a_closure_that_a_file_or_a_program_has_booked`).
 The cost is that a trip which an earlier client recorded that far ahead needs `--from`. The two changed tests are as strict: they compare the same outages, and the mark as well.
 On a cluster, marks of both kinds lasted through `revise`, `load`, a run and a restart. They reached neither the study nor the result, and a client of 5489f1a listed the outages.
+
+**Still open.** Before the horizon has begun, such a closure looks exactly like a trip that an earlier client, the page or a file has recorded from one of its periods.
+Sparing it would make a bare `--over` refuse all of those in a study of a future day, so the rule was left as it is (`test_over_spares_an_unmarked_closure_in_a_horizon_that_has_not_begun`).
+A fix needs the page and the command to mark every outage that they record.

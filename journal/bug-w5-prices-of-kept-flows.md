@@ -56,3 +56,6 @@ An intraday run's first round is asked before the run knows its deadline, so are
 The same reader followed an unknown price through a real cluster. Result files have no prices, and `tieline check` passed. The export has `nan`, as documented, and reports have `null` or "unknown".
 Two intraday runs followed, one after a restart. The warm start holds only the prices of the bound, which are always known. The page, restores and peers of protocol 3 were only read: they already meet such prices in a kept past.
 The former expected failure is as strict as before, with three more cases.
+
+**Unknown prices** were then tried on a cluster, with an engine of whole MW. The result's files have no prices, `report --json` gave `null`, and the exports were the same after archiving and a restore.
+The page, when it was given such prices, showed a dash.

@@ -11,6 +11,7 @@ from tieline.client.outages import Change, Periods, _change_in_file
 from tieline.client.unit_outages import BOOKED as MARK
 from tieline.client.unit_outages import carried_over, in_force
 from tieline.study.area_file import AreaFile, parse_area
+from tieline.study.errors import InputError
 from tieline.study.times import time_text
 from tieline.v1.border_pb2 import Brief
 
@@ -182,3 +183,30 @@ def test_over_spares_a_closure_that_a_file_or_a_program_has_booked(periods: Peri
     with pytest.raises(BadRequestError, match="give its --from"):
         Change(over=True).applied("g", closure, periods)
     assert Change(over=True).applied("g", Change(20).applied("g", [], _today()), periods) == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue L6: it is taken for a trip"
+)
+def test_over_spares_an_unmarked_closure_in_a_horizon_that_has_not_begun() -> None:
+    tomorrow = _tomorrow()
+    closure = [{"from": tomorrow.moment(20)}]
+    left = Change(over=True).applied("g", Change().applied("g", closure, tomorrow), tomorrow)
+    assert [outage["from"] for outage in left] == [closure[0]["from"]]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue B26: the oldest is forgotten"
+)
+def test_a_run_that_goes_far_back_respects_the_oldest_outage_or_is_refused() -> None:
+    now, hour = datetime.now(UTC).replace(microsecond=0), timedelta(hours=1)
+    starts = [now - back * hour for back in range(1001, 0, -1)]
+    past = [{"from": time_text(start), "until": time_text(start + hour)} for start in starts]
+    file: dict[str, Any] = {"time_periods": 24, "demand": 0, "reserves": 0}
+    file |= {"thermal_generators": {}, "recorded_outages": {"g": past}}
+    _change_in_file(file, "h", Change(), Periods(now, 60, 24))
+    brief = Brief(periods=24, period_ms=3_600_000, start_unix_ms=int(starts[0].timestamp()) * 1000)
+    with suppress(InputError):
+        area = parse_area("north", brief, json.dumps(file).encode(), b"")
+        assert isinstance(area, AreaFile)
+        assert starts[0] in [outage.since for outage in area.outages_of("g")]

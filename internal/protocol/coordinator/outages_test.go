@@ -119,3 +119,15 @@ func TestOnlyTheOldestPastOutagesAreForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatGoesFarBackKnowsTheOldestOutageOfATie(t *testing.T) {
+	var outages []*pb.TieOutage
+	for day := range pastOutagesKept + 1 {
+		outages = append(outages, &pb.TieOutage{From: hour(float64(24*day + 4)), Until: hour(float64(24*day + 5))})
+	}
+	kept := withoutOldest(outages, func(*pb.TieOutage) bool { return true })
+	if withOutages(rampedGrid(hour(0), kept...), 2, versionCarrying(0)).Ties[0].LimitMw[4] > 0 {
+		t.Skip("known issue B26: the tie is open during an outage that has been forgotten")
+	}
+	t.Fatal("known issue B26 is gone: make this an ordinary test")
+}

@@ -188,7 +188,18 @@ func (t Timetable) LeavesMidnight(start time.Time, h publish.Horizon) bool {
 func (t Timetable) rolls(s *pb.Slot, latest publish.Horizon) bool {
 	opens := s.Opens.AsTime()
 	backToMidnight := floor(opens, t.day).Equal(opens) && !floor(latest.Start, t.day).Equal(latest.Start)
-	return s.Kind == pb.Slot_KIND_DAY_AHEAD || backToMidnight || opens.UnixNano()/int64(t.intradayEvery)%retryEvery == retryEvery-1
+	return s.Kind == pb.Slot_KIND_DAY_AHEAD || backToMidnight || t.followsMidnightGate(opens) ||
+		opens.UnixNano()/int64(t.intradayEvery)%retryEvery == retryEvery-1
+}
+
+// followsMidnightGate reports whether an intraday slot is the first after a day-ahead slot that opened before
+// midnight and closed at or after it. That run had to keep the present period, so it left the roll to this one.
+func (t Timetable) followsMidnightGate(opens time.Time) bool {
+	if t.dayAheadTakes == 0 {
+		return false
+	}
+	gate, _ := t.gatesAround(opens)
+	return gate.Add(-t.dayAheadTakes).Before(floor(gate, t.day)) && opens.Before(gate.Add(t.intradayEvery))
 }
 
 // floor rounds down to a multiple of a length, counted from a midnight.

@@ -172,3 +172,42 @@ func TestALoneGateThatMovesPastMidnightUTCLeavesNoGap(t *testing.T) {
 		}
 	}
 }
+
+// Such a day-ahead run cannot roll the horizon, and it may take the place of the only slot that would try again.
+func TestTheSlotAfterAGateAcrossMidnightBringsInTomorrow(t *testing.T) {
+	for _, every := range []time.Duration{15 * time.Minute, time.Hour, 6 * time.Hour} {
+		for _, closes := range []time.Duration{0, 10 * time.Minute} {
+			table := usual
+			table.dayAheadCloses, table.intradayEvery = closes, every
+			latest := publish.Horizon{Start: at("Sun 00:00"), Period: time.Hour, Periods: 48}
+			s := table.Next(monday.Add(closes - table.dayAheadTakes))
+			if start, _ := table.Plan(s, latest); !start.Equal(monday) {
+				t.Errorf("after a gate at %v, %v plans from %v", closes, s, start)
+			}
+		}
+	}
+}
+
+// Each run commits as late as it can. In the first timetable the day-ahead slot displaces every intraday one.
+func TestALongSlotAcrossMidnightLeavesNoGap(t *testing.T) {
+	gaps := 0
+	for _, c := range []struct {
+		zone          string
+		closes, every time.Duration
+	}{{"UTC", 30 * time.Minute, 12 * time.Hour}, {"Europe/Berlin", 90 * time.Minute, time.Hour}} {
+		table, h := inZone(c.zone, c.closes), publish.Horizon{Period: time.Hour, Periods: 48}
+		table.dayAheadTakes, table.intradayEvery = 3*time.Hour, c.every
+		from := time.Date(2030, 10, 24, 12, 0, 0, 0, time.UTC) // The clocks go back on the 27th.
+		for s := table.Next(from); s.Opens.AsTime().Before(from.AddDate(0, 0, 7)); s = table.Next(s.Opens.AsTime()) {
+			if h.Timed() && s.Closes.AsTime().After(h.Start.Add(48*time.Hour)) {
+				t.Logf("%+v: the latest version ends during %v", c, s)
+				gaps++
+			}
+			h.Start, _ = table.Plan(s, h)
+		}
+	}
+	if gaps > 0 {
+		t.Skip("known issue B12: the latest version ends before a day-ahead slot across midnight closes")
+	}
+	t.Fatal("known issue B12 is gone: make this an ordinary test")
+}
