@@ -28,3 +28,7 @@ small messages for each call to an engine. A call that holds the lock for 30 s m
 A command now arms the timer of Python's `faulthandler`, which needs no lock. `test_conform_ends_though_an_engine_hangs_with_the_interpreters_lock` fails without this in all three places.
 The command ends with a traceback and status 1, and without its usual report. The timer goes by the clock, so it also ends a command that is suspended in a call for longer than the limit.
 A program of your own that uses Tieline as a library is never ended in this way. The reader also kept the test of the remainder from counting looks while the next solver loads, which on an overloaded machine could have failed it by chance.
+
+**A fifth reader** found that this timer made a new hang. A child that an engine forked inherited the timer without its thread, and waited for ever when it exited through Python, or entered a watched call.
+An ordinary child of `multiprocessing` does neither, and did not hang. The timer now stops for each fork, and a child tells no watcher, so that it cannot lift its parent's limit at a worker either
+(`test_a_process_that_an_engine_forks_has_no_timer_and_tells_no_watcher`). And a `warm_up` that loaded another engine cancelled its own limit. The outer limit now counts, which is a new case of the test of `conform`. Both failed first.

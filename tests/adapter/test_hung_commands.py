@@ -11,8 +11,9 @@ from tests.waiting import PATIENCE_S
 
 # The engine shortens the limit itself, just before it hangs, so that no sound step can exceed it.
 ENGINE = """
-import ctypes
+import ctypes, os
 from __main__ import armed, later
+from tieline.study.own_file import find_solver
 from valley import Valley
 
 def hang():
@@ -42,6 +43,8 @@ main()
         "hang()",
         "Hangs.warm_up = classmethod(lambda _: hang())",
         "Hangs.__init__ = lambda *_: hang()",
+        "Hangs.warm_up = classmethod(lambda _: (find_solver('valley:Valley'), hang()))",
+        "Hangs.warm_up = classmethod(lambda _: (os.fork() or os._exit(0), hang()))",
     ],
 )
 def test_conform_ends_though_an_engine_hangs_with_the_interpreters_lock(
@@ -56,3 +59,26 @@ def test_conform_ends_though_an_engine_hangs_with_the_interpreters_lock(
     assert done.returncode == 1, done.stderr
     assert done.stderr.startswith("Timeout")
     assert "in hang" in done.stderr
+
+
+# A child that inherited a timer would wait for ever to cancel it, as Python does when it exits.
+FORKING = """
+import faulthandler, os, sys
+from tieline.common import time_limit
+armed, told = [False], []
+faulthandler.dump_traceback_later = lambda *_, **how: armed.append(True)
+faulthandler.cancel_dump_traceback_later = lambda: armed.append(False)
+time_limit.watchers += [time_limit.exit_unless_heard_within, told.append]
+with time_limit.{}:
+    if child := os.fork():
+        os.waitpid(child, 0)
+    print(armed[-1], end=" ", flush=True)
+print(len(told), flush=True)
+"""
+
+
+@pytest.mark.parametrize("block", ["watched_while_loading()", "interrupted_if_hung(1000)"])
+def test_a_process_that_an_engine_forks_has_no_timer_and_tells_no_watcher(block: str) -> None:
+    command = [sys.executable, "-c", FORKING.format(block)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=True)
+    assert done.stdout.splitlines() == ["False 1", "True 2"]  # the child, and then the parent

@@ -6,6 +6,7 @@ import os
 import signal
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
@@ -13,7 +14,7 @@ from tieline.common.engine_error import EngineError
 
 # An engine must also start, build its model and write its answer, and may overrun a little.
 _HUNG_IN_TIME_LIMITS = 2
-_TICK_S = 0.1
+_TICK_S, _AT_ONCE_S = 0.1, 1e-6
 _STDERR = 2
 # Compiled code does not see an interrupt. After so long more, the process exits with this status.
 _GRACE_S, HUNG_STATUS = 30.0, 124
@@ -24,6 +25,7 @@ LOADING_LIMIT_S = 660.0
 # Compiled code that holds the interpreter's lock also stops the thread that counts, so no Python
 # here can end it. These are told within how many seconds this process must be heard from again.
 watchers: list[Callable[[float], None]] = []
+_outermost_block = threading.Lock()
 
 
 @contextmanager
@@ -55,16 +57,15 @@ def interrupted_if_hung(time_limit_s: float) -> Iterator[None]:
                 os._exit(HUNG_STATUS)
 
     main_thread, counter = threading.get_ident(), threading.Thread(target=count, daemon=True)
-    _tell_watchers(hung_s + _GRACE_S)
-    earlier = signal.signal(signal.SIGUSR2, interrupt)
-    counter.start()
-    try:
-        yield
-    finally:
-        done.set()
-        counter.join()
-        signal.signal(signal.SIGUSR2, earlier)
-        _tell_watchers(math.inf)
+    with _watched(hung_s + _GRACE_S):
+        earlier = signal.signal(signal.SIGUSR2, interrupt)
+        counter.start()
+        try:
+            yield
+        finally:
+            done.set()
+            counter.join()
+            signal.signal(signal.SIGUSR2, earlier)
 
 
 @contextmanager
@@ -73,11 +74,49 @@ def watched_while_loading() -> Iterator[None]:
     if not _can_count():
         yield
         return
-    _tell_watchers(LOADING_LIMIT_S)
-    try:
+    with _watched(LOADING_LIMIT_S):
         yield
-    finally:
-        _tell_watchers(math.inf)
+
+
+class _ExitTimer:
+    """Python's faulthandler counts in a thread. A forked child would wait for ever for that to end.
+
+    So the timer stops for each fork, which any thread may make.
+    """
+
+    def __init__(self) -> None:
+        self._due, self._lock = math.inf, threading.RLock()
+        os.register_at_fork(
+            before=self._stop, after_in_parent=self._resume, after_in_child=self._forget
+        )
+
+    def set(self, limit_s: float) -> None:
+        with self._lock:
+            self._due = time.monotonic() + limit_s
+            if limit_s < threading.TIMEOUT_MAX / 2:
+                faulthandler.dump_traceback_later(limit_s, exit=True, file=_STDERR)
+            else:
+                faulthandler.cancel_dump_traceback_later()
+
+    def _stop(self) -> None:
+        self._lock.acquire()
+        if self._due < math.inf:
+            faulthandler.cancel_dump_traceback_later()
+
+    def _resume(self) -> None:
+        try:
+            if self._due < math.inf:
+                self.set(max(self._due - time.monotonic(), _AT_ONCE_S))
+        finally:
+            self._lock.release()
+
+    def _forget(self) -> None:
+        self._due, self._lock = math.inf, threading.RLock()
+
+
+_exit_timer = _ExitTimer()
+# What a forked child does says nothing of its parent, whose pipe to the worker it shares.
+os.register_at_fork(after_in_child=watchers.clear)
 
 
 def exit_unless_heard_within(limit_s: float) -> None:
@@ -85,10 +124,21 @@ def exit_unless_heard_within(limit_s: float) -> None:
 
     It goes by the clock, and so leaves the slower count in ticks some time to act first.
     """
-    if limit_s < threading.TIMEOUT_MAX / 2:
-        faulthandler.dump_traceback_later(1.1 * limit_s, exit=True, file=_STDERR)
-    else:
-        faulthandler.cancel_dump_traceback_later()
+    _exit_timer.set(1.1 * limit_s)
+
+
+@contextmanager
+def _watched(limit_s: float) -> Iterator[None]:
+    """Within another such block, the outer one counts."""
+    if not _outermost_block.acquire(blocking=False):
+        yield
+        return
+    try:
+        _tell_watchers(limit_s)
+        yield
+    finally:
+        _outermost_block.release()
+        _tell_watchers(math.inf)
 
 
 def _can_count() -> bool:
