@@ -80,3 +80,16 @@ def test_a_result_deletes_nothing_but_plans(tmp_path: Path, content: str) -> Non
     write_result(tmp_path, Result(2, {}, {"b": b"{}"}))
     assert {path.name for path in notes.parent.iterdir()} == {"b.json", "notes.json"}
     assert notes.read_text() == content
+
+
+@pytest.mark.parametrize("indent", [None, 2])
+@pytest.mark.parametrize("area", ["a", "Île"])
+def test_a_copy_of_a_plan_under_another_name_stays(
+    tmp_path: Path, area: str, indent: int | None
+) -> None:
+    write_result(tmp_path, Result(1, {}, {area: json.dumps({"area": area}).encode()}))
+    plan, copy = tmp_path / f"dispatch/{area}.json", tmp_path / "dispatch/approved.json"
+    plan.write_text(json.dumps(json.loads(plan.read_bytes()), indent=indent))
+    copy.write_bytes(plan.read_bytes())
+    write_result(tmp_path, Result(2, {}, {"b": b"{}"}))
+    assert {path.name for path in copy.parent.iterdir()} == {"approved.json", "b.json"}

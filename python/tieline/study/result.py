@@ -18,7 +18,7 @@ from tieline.study.errors import InputError
 from tieline.study.fields import Count, Model, Number, Time
 from tieline.study.times import time_text
 
-_WRITTEN_PLAN = re.compile(rb'\{"version": ?(null|\d+)(\}|, ?"area")')
+_WRITTEN_PLAN = re.compile(rb'\{"version": ?(?:null|\d+)(?:\}|, ?"area": ?"([^"\\]*)")')
 
 
 @dataclass(frozen=True)
@@ -66,13 +66,14 @@ def write_result(folder: Path, result: Result) -> None:
 
 
 def _is_plan(path: Path) -> bool:
-    """Anything else in dispatch/ is somebody's own, and stays."""
+    """Anything else in dispatch/ is somebody's own, and stays, as does a plan's renamed copy."""
     try:
         content = path.read_bytes()
         # Decoding every plan would take longer than writing the result.
-        if _WRITTEN_PLAN.match(content):
-            return True
-        return bool({"version", "area"} <= json.loads(content).keys())
+        if written := _WRITTEN_PLAN.match(content):
+            return written[1] is None or written[1].decode() == path.stem
+        document = json.loads(content)
+        return bool(document.get("area") == path.stem and "version" in document)
     except (OSError, ValueError, AttributeError):
         return False
 
