@@ -63,3 +63,10 @@ def test_a_base_may_lack_an_area_only_if_no_past_is_kept(study: Study) -> None:
     assert audit(study, WITNESS, 0, before_the_south).valid
     with pytest.raises(InputError, match=r"dispatch/south\.json: is missing from the base"):
         audit(study, WITNESS, 1, before_the_south)
+
+
+@pytest.mark.parametrize("periods", [1, 3, 5])
+def test_a_base_with_another_number_of_periods_is_bad_input(study: Study, periods: int) -> None:
+    base = replace(WITNESS, flows_mw={"north-south": [0.0] * periods})
+    with pytest.raises(InputError, match=r"schedule\.json: flows\.north-south: .* base version"):
+        audit(study, WITNESS, 2, base)

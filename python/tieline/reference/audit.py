@@ -50,6 +50,10 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
     """
     aligned, periods = _is_aligned_to_day(study, result), study.grid.periods
     study = replace(study, grid=study.grid.at(result.start, aligned_to_day=aligned))
+    for tie, mw in base.flows_mw.items() if base else ():
+        if len(mw) != periods:
+            reason = f"has {len(mw)} periods in the base version, but the grid has {periods}"
+            raise InputError("schedule.json", f"flows.{tie}", reason)
     findings = Findings("schedule", from_period)
     costs: dict[str, float | None] = dict.fromkeys(study.areas)
     plans, loaded, phantom_mw = {}, {}, 0.0
