@@ -1,9 +1,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -59,9 +62,12 @@ func found(_ *cobra.Command, node *config.Node, _ []string) error { return repli
 
 // backup replaces the file only with a whole backup.
 func backup(command *cobra.Command, node *config.Node, args []string) error {
-	path := args[0]
+	path, err := fileToReplace(args[0])
+	if err != nil {
+		return err
+	}
 	var source rejoin.Report
-	err := durable.Replace(path, func(file *os.File) (err error) {
+	err = durable.Replace(path, func(file *os.File) (err error) {
 		source, err = replica.Backup(command.Context(), node, file, func(copied store.Store) error {
 			if !includesArchive(command) {
 				return nil
@@ -81,6 +87,22 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 		command.Println("The group has no leader, so this may lack its latest writes.")
 	}
 	return nil
+}
+
+// fileToReplace follows links. A rename would put the backup in the place of a link, a pipe or a
+// device, and not where that leads.
+func fileToReplace(path string) (string, error) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return path, nil
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", fmt.Errorf("%s leads to no file: %w", path, err)
+	}
+	if !info.Mode().IsRegular() {
+		return "", fmt.Errorf("%s is a folder, a device or a pipe: give the name of a file", path)
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 func restore(command *cobra.Command, node *config.Node, args []string) error {

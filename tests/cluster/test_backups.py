@@ -1,5 +1,6 @@
 """What a backup holds, what a restore gives back, and what an expelled area is shown as."""
 
+import os
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -60,6 +61,23 @@ def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(ri
     assert "A18" in document
     assert rig(*export).stdout == document
     assert rig.run("--from-period", 2, "--key", "once").json()["version"] == intraday
+
+
+def test_a_backup_goes_through_a_link_and_replaces_nothing_but_a_file(tmp_path: Path) -> None:
+    (stored := tmp_path / "stored").write_text("last week's backup")
+    (link := tmp_path / "link").symlink_to(stored)
+    (dangling := tmp_path / "dangling").symlink_to(tmp_path / "unmounted/backup")
+    os.mkfifo(pipe := tmp_path / "pipe")
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        replica = Cluster.open(rig.folder).replicas(None)[0]
+        nodes.back_up(replica, link)
+        for path in (pipe, dangling):
+            command = [str(processes.program("tielined")), "backup", str(replica.config), str(path)]
+            done = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert done.returncode
+            assert str(path) in done.stderr
+    assert (link.is_symlink(), dangling.is_symlink(), pipe.is_fifo()) == (True, True, True)
+    assert stored.read_bytes() != b"last week's backup"
 
 
 def test_the_archive_and_the_store_can_come_from_two_backups(rig: Rig) -> None:
