@@ -11,3 +11,6 @@
 **Test.** `test_a_grants_role_cannot_name_another_file`, whose three cases failed first.
 
 **Cost.** None.
+
+**A second reader** changed a grant's role to another of the six. A worker's certificate then replaced the operator's, with its key. A grant's party, role and name must now be those of its certificate
+(`test_a_grant_must_agree_with_its_certificate`, whose four cases failed first).

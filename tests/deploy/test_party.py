@@ -1,6 +1,7 @@
 """What a party's commands refuse, and what gRPC makes of a revocation. No daemon runs."""
 
 import json
+import os
 import stat
 from collections.abc import Callable
 from dataclasses import asdict, replace
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import pytest
+from tieline.cli import parties
 from tieline.client import Access, BadRequestError, exchange
 from tieline.client.trust import Trust, compact
 from tieline.operations.party import authority, cards, enrolment
@@ -151,6 +153,39 @@ def test_a_grants_role_cannot_name_another_file(north: Party, tmp_path: Path, ro
     with pytest.raises(BadRequestError, match=r"grant\.json: .* role"):
         enrolment.accept(north.folder, enrolment.Grant.read(path))
     assert contents(north.folder) == before
+
+
+@pytest.mark.parametrize(
+    ("role", "name", "altered"),
+    [
+        ("worker", "worker-0", {"role": "operator"}),
+        ("operator", "bob", {"role": "gateway"}),
+        ("operator", "bob", {"name": "carol"}),
+        ("operator", "bob", {"trust": 7}),
+    ],
+)
+def test_a_grant_must_agree_with_its_certificate(
+    north: Party, tmp_path: Path, role: str, name: str, altered: dict[str, object]
+) -> None:
+    grant = north.sign(enrolment.request(north.folder), role, name)
+    (path := tmp_path / "grant.json").write_text(json.dumps(asdict(grant) | altered))
+    before = contents(north.folder)
+    with pytest.raises(BadRequestError, match=r"grant\.json: "):
+        enrolment.accept(north.folder, enrolment.Grant.read(path))
+    assert contents(north.folder) == before
+
+
+def test_a_grant_goes_through_a_link_and_replaces_nothing_but_a_file(
+    north: Party, tmp_path: Path
+) -> None:
+    (link := tmp_path / "link").symlink_to(tmp_path / "grant.json")
+    os.mkfifo(pipe := tmp_path / "pipe")
+    request = enrolment.request(tmp_path / "person")
+    with pytest.raises(BadRequestError, match="--out"):
+        parties.sign(north.folder, request, "operator", "bob", pipe)
+    assert (pipe.is_fifo(), north.register.of("bob")) == (True, [])
+    parties.sign(north.folder, request, "operator", "bob", link)
+    assert enrolment.Grant.read(tmp_path / "grant.json").name == "bob"
 
 
 def test_a_late_grant_does_not_undo_a_revocation(north: Party, tmp_path: Path) -> None:

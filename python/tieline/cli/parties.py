@@ -133,9 +133,11 @@ def sign(
     """Issue a certificate to a node or a person that has requested one."""
     if out.is_dir():
         raise BadRequestError(f"--out: {out} is a folder")
-    options.check_out(out.parent)
+    if out.exists() and not out.is_file():
+        raise BadRequestError(f"--out: {out} is a device or a pipe, and not a file")
+    options.check_out(out.resolve().parent)
     with _signing(folder) as party:
-        party.sign(request, role, name, days).write(out)
+        party.sign(request, role, name, days).write(out.resolve())
     _say(as_json, [f"Take {out} to {name}, for `tieline enrol accept`."], grant=str(out))
 
 

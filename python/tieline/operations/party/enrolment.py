@@ -35,10 +35,15 @@ class Grant:
     def read(cls, path: Path) -> Self:
         try:
             grant = cls(**json.loads(path.read_bytes()))
-            x509.load_pem_x509_certificate(grant.certificate.encode())
+            certificate = x509.load_pem_x509_certificate(grant.certificate.encode())
             if grant.role not in (*NODE_ROLES, "operator", "dispatcher", "reader"):
                 raise ValueError(f"{grant.role!r} is no role")  # It would name the key's file.
-        except (ValueError, TypeError, AttributeError) as error:
+            area = Trust.parse(grant.trust.encode(), str(path)).own.area
+            names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
+            holders = names.value.get_values_for_type(x509.UniformResourceIdentifier)
+            if holders != [authority.uri(area, grant.role, grant.name)]:
+                raise ValueError("its party, role and name are not those of its certificate")
+        except (ValueError, TypeError, AttributeError, x509.ExtensionNotFound) as error:
             raise BadRequestError(f"{path}: is not from `tieline party sign`: {error}") from None
         return grant
 
