@@ -29,3 +29,4 @@ once it was ready.
 **A race, found by a test that failed once.** `ShareCard` gave up when the replica's own loop stored a card at the same moment, so a later
 card could reach the store a second late. It now tries again, as `ShareTrust` does. `TestAGatewayLogsTheCardThatItFollows` makes
 eight calls at once. It failed ten times in ten before, and passed thirty times in thirty afterwards.
+Another reader found nothing wrong with that: each new try follows somebody else's write, and ends with the call's context. The test passed five times on two cores.

@@ -41,3 +41,5 @@ Of 400 random, rightly named models of unit commitment with lags, the new check 
 **A sixth reader** found that a model with a `start` was rejected for a horizon shorter than itself, if it pairs each stop with later starts, as Egret's default formulation does. The check saw only the horizon's periods,
 so a start beyond them had no date. It now judges the whole model, and gives the same verdict for every horizon (`test_a_longer_model_serves_every_horizon_though_it_pairs_stops_with_starts`, of which four cases failed first).
 Over whole models it wrongly rejected none of the files that Egret's formulations and PyPSA wrote, nor of 2,500 random ones with lags, cascades, cyclic stores and as many units as periods.
+
+**A seventh reader** gave ten models of eight periods a `start`, and every horizon from one period to eight. The six that were rightly named always passed, and the four that were not were always rejected. The review's three scripts pass.
