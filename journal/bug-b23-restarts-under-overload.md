@@ -1,6 +1,6 @@
 # B23: on an overloaded machine, workers kept restarting their solvers
 
-**State:** fixed. Two late runs are still unexplained, and are P65 among the known issues.
+**State:** fixed. One late run is still not fully explained, and is P65 among the known issues.
 
 **How it showed.** In [a short fault run](promise-checks.md#runs-by-others) at 0a19a87, on seven overloaded cores, no new run committed within two minutes.
 Three older runs did, so nothing hung. The machine was very slow: the median read of a schedule took 1.1 s. But for about 80 s of the 120, one of the three areas had no solver.
@@ -17,7 +17,7 @@ work the three calls had left. So it is not shown that the run would now pass.
 
 ## The two other late runs
 
-Their records show no time that the system lost through a defect. Neither check was changed, and both runs still count as failed.
+Their records were first thought to show no time that the system lost through a defect. Neither check was changed, and both runs still count as failed.
 
 - **A refusal 2.09 s after its deadline,** at baad947 on four saturated cores. That deadline was 0.7 ms after the submission arrived. Storing the run took 1.83 s, while the median
   read took 0.26 s and the other submissions 0.6 to 1.5 s. The leader refused it 0.27 s after it was acknowledged, and 34 ms after taking it up.
@@ -30,7 +30,7 @@ And a what-if's solver that was paused for its [ration](bug-b20-what-ifs-on-a-sa
 `test_an_unwanted_call_that_never_gets_a_processor_is_stopped_in_the_end` and `test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_its_ration` fail without these.
 
 The reader put P65 back among the known issues, for two of its three runs. In run 15 the logs show that the promise's condition seldom held, so that run is explained. The overloaded run had no witness, and it is not
-shown that this fix would have saved it. The late refusal had a witness, which saw no stall then: its only two were 46 s before and 18 s after. So why storing that run took 1.83 s is not known.
+shown that this fix would have saved it. The late refusal had a witness, which saw no stall then: its only two were 46 s before and 18 s after. Why storing that run took 1.83 s was found when it happened again: see [B35](bug-b35-round-trips-before-a-refusal.md).
 
 **Another reader** finds the changed tests as strict as before. The test of a call that waits for a processor had no bound on its grace, and now has that of its own wait. The test of the interpreter's lock
 still looks at the hung solver as often, and only spares its successor, whose loading has a test of its own.

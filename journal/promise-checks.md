@@ -102,7 +102,7 @@ These were made by those who wrote or attacked the fixes, mostly on busy cores a
 | 39296dc, b319437 and one before it, 5ca1027, b5bd267 | `go test ./tests/faults`, the short runs of `make test` | | The short runs passed. At 5ca1027 the package failed, because a planted bug's patch no longer applied. |
 | 0ee8a41 | `faults run --storm 0 --faults 1 --versions 1 --stories gateway-leader-from-coordinator,coordinator-leader-from-area,no-coordinator-reaches-all,random-cuts,late-news,island` | 3 | All kept: 25,378 calls, 46 versions. |
 | 0a19a87 | `go test ./tests/faults`, within the whole suite | 7, overloaded | **Failed:** *available*, with no commit for two minutes. That ended the run before its read-back, which *atomic* and *one outcome* report. Solver calls were ten times slower than usual, but there was no witness. |
-| baad947 | `make faults-events`, by the author of that commit | 4 | **Failed,** and was interrupted after 22 minutes. *Survives*: six what-ifs missed ten minutes, and none was evaluated. *Prompt*: one refusal came 2.09 s after its deadline, which was not diagnosed. *Atomic*, *feasible*, *one outcome*, *once a slot*, *admission* and *revoked* failed too, in ways that fit the interruption. |
+| baad947 | `make faults-events`, by the author of that commit | 4 | **Failed,** and was interrupted after 22 minutes. *Survives*: six what-ifs missed ten minutes, and none was evaluated. *Prompt*: one refusal came 2.09 s after its deadline, which was later diagnosed as [B35](bug-b35-round-trips-before-a-refusal.md). *Atomic*, *feasible*, *one outcome*, *once a slot*, *admission* and *revoked* failed too, in ways that fit the interruption. |
 
 Five planted bugs had to be planted anew in the changed code, and each was then tried with `tests/faults/planted/catch`. Such a run is meant to fail.
 
@@ -146,6 +146,7 @@ These runs were made meanwhile by those who wrote the fixes or the stories, and 
 | 370d71f | `make faults-events` | 6 | **Failed:** *outages*, by [B26](bug-b26-outages-for-a-queued-what-if.md), which has since been fixed. |
 | 370d71f, with an edit for B26 made meanwhile | `python -m tests.chains --faults --seeds 1000:1004 --jobs 2` | 4 | All four passed. |
 | With the fix of B26 | `make faults-copies` | 6 | All kept, in 42 versions. |
+| b1eb9c5d, with the fixes of B25 and B26 | `make faults-events` | 6 | **Failed:** *prompt*, by one refusal that came 3.64 s after a deadline of 0.6 ms. The cores were saturated, and the run needed twelve round trips of about 0.3 s to be stored and read. That is [B35](bug-b35-round-trips-before-a-refusal.md), which has since been fixed. All else was kept: 159,544 calls, 365 faults, 211 versions. The witness noted a wake-up and a sync of 0.27 s, 95 s and 7 s before. |
 
 ## Each promise
 
@@ -156,7 +157,7 @@ These runs were made meanwhile by those who wrote the fixes or the stories, and 
 | Verdict | Promises |
 |---|---|
 | **Broken** by [an open bug](../README.md#known-issues). Runs 19 and on did not meet these cases. | P6 and P150, for an area that is expelled while it is cut off (W13). P97 and P162, for an earlier founding's backup (L4). P97, for a wait after a restore from before version 1 (L19). P178, at the first `up` after an upgrade (L8). P153 (W8). P99, for an earlier release's archive (W1). P168, for memory that runs away (H1). P23 and P160, in a page fault (H3). P10 and P11, in a few studies (H19, W17, W10). P15 and P157, by a residual at multipliers of zero (S13). P103, for the workers of a gateway of one (B15). P73, now and then (B16). P65, with one replica dead and another crashed (B19). |
-| **Broken** in others' runs, and since fixed. `make faults-events` had not been repeated in full when this was written. | P65, P70 and P147 at 26765f4 (B25). P51 and P52 at 370d71f (B26). |
+| **Broken** in others' runs, and since fixed. `make faults-events` kept those of B25 and B26 at b1eb9c5d, but has not been repeated with the fix of B35. | P65, P70 and P147 at 26765f4 (B25). P51 and P52 at 370d71f (B26). P75 at b1eb9c5d (B35). |
 | **Kept** in run 19 (e861da4), and most of them again in the later runs | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P35, P38, P41, P65, P66, P68 to P72, P75, P89, P95, P137, P147, P155, P156, P163 |
 | **Kept** in the run that is made for them | P14 with 40 what-ifs on a small cluster, and P67, in run 20. P45 to P47, in run 21. P74, in run 22. P73, in run 23. P4 and P32 beside an integer-only area, in run 24. P40, in run 25. P57 to P59, P82, P90, P99 and P165, in run 26. P160, in run 27. |
 | **Kept** only in others' runs | P83, P96 to P98, P167, P169 and P172, at 370d71f. P54 and P136, in `make faults-copies`. |

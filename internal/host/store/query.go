@@ -23,11 +23,7 @@ func Read(ctx context.Context, s Store, queries ...Query) error {
 	if len(queries) == 0 {
 		return nil
 	}
-	spans := make([]Span, len(queries))
-	for i, query := range queries {
-		spans[i] = query.span
-	}
-	found, err := s.Read(ctx, spans)
+	found, err := s.Read(ctx, spansOf(queries))
 	if err != nil {
 		return err
 	}
@@ -40,6 +36,14 @@ func Read(ctx context.Context, s Store, queries ...Query) error {
 		}
 	}
 	return nil
+}
+
+func spansOf(queries []Query) []Span {
+	spans := make([]Span, len(queries))
+	for i, query := range queries {
+		spans[i] = query.span
+	}
+	return spans
 }
 
 // message is a pointer to the generated type T.

@@ -134,15 +134,22 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 		return nil, err
 	}
 	now, unconfirmed := d.Clock(ctx)
+	if unconfirmed != nil && request.Key == "" {
+		return nil, unconfirmed
+	}
+	prefetched, err := d.forSubmission(ctx, request)
+	if err != nil {
+		return nil, err
+	}
 	if request.Key != "" {
-		if run, err := d.Ledger.Submitted(ctx, request); !errors.Is(err, publish.ErrNotFound) {
+		if run, err := prefetched.Ledger.Submitted(ctx, request); !errors.Is(err, publish.ErrNotFound) {
 			return run, err
 		}
 	}
 	if unconfirmed != nil {
 		return nil, unconfirmed
 	}
-	run, err := d.accept(ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
+	run, err := prefetched.accept(ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
 	if err == nil {
 		return run, nil
 	}
@@ -153,6 +160,16 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 		}
 	}
 	return nil, err
+}
+
+// forSubmission reads in one round trip all that a submission depends on and that can change. The run's deadline
+// counts from now, and nobody can refuse it before it is stored.
+func (d Frontend) forSubmission(ctx context.Context, request *pb.SubmitRunRequest) (_ Frontend, err error) {
+	s := scenario{name: request.Scenario}
+	var grid *pb.Grid
+	queries := append(s.queries(), store.One(gridKey, &grid), store.One(shapeKey, &grid), store.Count(gridRevisionKey, nil))
+	d.Ledger, err = d.Ledger.ForSubmission(ctx, request.Key, queries...)
+	return d, err
 }
 
 func (d Frontend) accept(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*pb.Run, error) {

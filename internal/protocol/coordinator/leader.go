@@ -23,6 +23,8 @@ const (
 	// refreshInterval only backs up the watch on the ledger.
 	refreshInterval = time.Second
 	pruneInterval   = time.Minute
+	// fewNewRuns are read whole at once, which saves a round trip. Of more, most may be what-ifs that only join the queue.
+	fewNewRuns = 4
 	// SpentRunsKept is how many refused and what-if runs stay readable, and their keys honoured.
 	SpentRunsKept = 2000
 )
@@ -215,7 +217,13 @@ func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Bas
 		}
 	}
 	isKnown := func(id string) bool { return slices.ContainsFunc(known, func(r *run) bool { return r.Id == id }) }
-	runs, err := ledger.Undecided(ctx, slices.DeleteFunc(slices.Clone(s.agenda.OpenRuns), isKnown))
+	unknown := slices.DeleteFunc(slices.Clone(s.agenda.OpenRuns), isKnown)
+	if len(unknown) <= fewNewRuns {
+		if ledger, err = ledger.ForResuming(ctx, unknown); err != nil {
+			return s, err
+		}
+	}
+	runs, err := ledger.Undecided(ctx, unknown)
 	if err != nil {
 		return s, err
 	}

@@ -27,10 +27,14 @@ func reconciled() store.Change {
 // until the group is restored again, and any file that is read afterwards is a confirmed one.
 func FilesUnconfirmed(ctx context.Context, s store.Store) (unconfirmed bool, err error) {
 	var restored bool
-	if err = store.Read(ctx, s, store.Has(store.RestoredKey, &restored), store.Has(unconfirmedKey, &unconfirmed)); restored {
+	if err = store.Read(ctx, s, confirmationQueries(&restored, &unconfirmed)...); restored {
 		err = store.ErrNotReconciled
 	}
 	return unconfirmed, err
+}
+
+func confirmationQueries(restored, unconfirmed *bool) []store.Query {
+	return []store.Query{store.Has(store.RestoredKey, restored), store.Has(unconfirmedKey, unconfirmed)}
 }
 
 // ConfirmFiles lets a restored group publish again.

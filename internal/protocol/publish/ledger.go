@@ -95,11 +95,27 @@ func closing(run string) []store.Span {
 
 // Submitted returns the run that the request's key started, whatever else the request says.
 func (l Ledger) Submitted(ctx context.Context, request *pb.SubmitRunRequest) (*pb.Run, error) {
-	var id []byte // A recovered key comes second, since the backup may have it for an earlier run that published nothing.
-	if err := store.Read(ctx, l.Store, store.Bytes(keyPrefix+request.Key, &id), store.Bytes(recoveredKey(keyed(request.Key)), &id)); err != nil {
+	var id []byte
+	if err := store.Read(ctx, l.Store, keyQueries(request.Key, &id)...); err != nil {
 		return nil, err
 	}
+	if len(id) == 0 {
+		return nil, fmt.Errorf("the run of key %q: %w", request.Key, ErrNotFound)
+	}
 	return l.Run(ctx, string(id))
+}
+
+// keyQueries has a recovered key second, since the backup may have it for an earlier run that published nothing.
+func keyQueries(key string, id *[]byte) []store.Query {
+	return []store.Query{store.Bytes(keyPrefix+key, id), store.Bytes(recoveredKey(keyed(key)), id)}
+}
+
+// ForSubmission returns a ledger that answers Submitted for a key that has no run, Latest, Agenda, FilesUnconfirmed
+// and the further queries from one snapshot. See store.Prefetch.
+func (l Ledger) ForSubmission(ctx context.Context, key string, further ...store.Query) (_ Ledger, err error) {
+	queries := slices.Concat(keyQueries(key, nil), agendaQueries(&pb.Agenda{}), confirmationQueries(nil, nil), further)
+	l.Store, err = store.Prefetch(ctx, l.Store, queries...)
+	return l, err
 }
 
 // Run reads a run, with its outcome or its last saved progress.
@@ -171,8 +187,11 @@ func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
 // Agenda reads the latest version's number and the undecided runs, oldest first.
 func (l Ledger) Agenda(ctx context.Context) (*pb.Agenda, error) {
 	agenda := &pb.Agenda{}
-	return agenda, store.Read(ctx, l.Store,
-		store.Count(latestKey, &agenda.LatestVersion), store.Names(OpenPrefix, &agenda.OpenRuns))
+	return agenda, store.Read(ctx, l.Store, agendaQueries(agenda)...)
+}
+
+func agendaQueries(agenda *pb.Agenda) []store.Query {
+	return []store.Query{store.Count(latestKey, &agenda.LatestVersion), store.Names(OpenPrefix, &agenda.OpenRuns)}
 }
 
 // Work is all that is stored about an undecided run. Its last two fields may be nil.
@@ -191,16 +210,16 @@ type Work struct {
 	Proposal   *records.Proposal
 }
 
-// Resume reads those of the runs that are still undecided, in one read however many they are.
-func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, err error) {
-	found := make([]struct {
-		Work
-		record   *records.Run
-		progress *pb.Progress
-		unsealed *records.Proposal
-		unsigned *records.Proposal
-	}, len(ids))
-	var queries []store.Query
+type storedWork struct {
+	Work
+	record   *records.Run
+	progress *pb.Progress
+	unsealed *records.Proposal
+	unsigned *records.Proposal
+}
+
+func workQueries(ids []string) (found []storedWork, queries []store.Query) {
+	found = make([]storedWork, len(ids))
 	for i, id := range ids {
 		f := &found[i]
 		queries = append(queries,
@@ -211,6 +230,19 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal),
 			store.One(unsealedProposalKey(id), &f.unsealed), store.One(unsignedProposalKey(id), &f.unsigned))
 	}
+	return found, queries
+}
+
+// ForResuming returns a ledger that answers Undecided and Resume for the runs from one snapshot. See store.Prefetch.
+func (l Ledger) ForResuming(ctx context.Context, ids []string) (_ Ledger, err error) {
+	_, queries := workQueries(ids)
+	l.Store, err = store.Prefetch(ctx, l.Store, queries...)
+	return l, err
+}
+
+// Resume reads those of the runs that are still undecided, in one read however many they are.
+func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, err error) {
+	found, queries := workQueries(ids)
 	if err := store.Read(ctx, l.Store, queries...); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,25 @@
+# B35: a run needed twelve round trips to the store before it could be refused
+
+**State:** fixed. `make faults-events` has not been repeated with the fix.
+
+**How it showed.** [Twice](promise-checks.md) `make faults-events` broke *prompt*, with no fault at the coordinator. A run with a deadline of under a millisecond was refused
+2.09 s late at baad947, on four cores, and 3.64 s late at b1eb9c5d, on six. The limit is 2 s. In the second, storing the run took 2.63 s, and the leader took it up 0.94 s later.
+
+**The cause.** A deadline counts from the submission's arrival, but a run can be refused only once it is stored and the leader has read it. With a key, that took eight reads and a write at the replica that
+was called, and three reads at the leader, one after another. Each is a round trip through the group. On saturated cores a round trip took about 0.3 s: in those seconds the median read of a schedule
+at that replica took 0.62 s, and it is one or two reads. Twelve of them are the 3.6 s. One of the reads even looked for the run with the empty id.
+
+It is not a regression: the test counts the same round trips at 5489f1a. A submission takes no number of the audit log, and repeats no conditional write. Nor did latency simply grow with the store. The median read
+of a schedule was 6 ms in the first minute, 270 ms in the 20 s around the submission, and 33 ms a minute later. The gateways were as slow as the coordinator.
+
+**What is not explained** is why those six cores were so busy. In the same kind of run at 370d71f the median stayed between 6 and 17 ms. Seven commands of the harness were under way, and three gateways' replicas
+were recovering from flipped bits. No solver was replaced for [B20](bug-b20-what-ifs-on-a-saturated-machine.md) in the two minutes before, and the first was replaced only after reads had become slow. But solvers that had been
+replaced earlier may have added to the load: they have the foreground's niceness of 5, against the replicas' 0. The machine is a virtual one, and its other cores were busy. Ten minutes later
+its host took 23% of all its processors' time, but that was not measured during the run.
+
+**The fix** (`store.Prefetch`). A submission reads all that can change in one snapshot, then the latest version, and then writes. The leader reads the open runs, and then up to four new ones whole. So twelve round trips
+have become five. The same conditions guard the write, and one snapshot is stricter than the order of reads that it replaces.
+
+**The test.** `TestARunReachesTheLeaderInTimeToBeRefusedWhenTheStoreIsSlow` counts the round trips, at 0.3 s each. It fails without the fix.
+
+**The cost.** The leader reads a new what-if's grid once more. No format or protocol changes. A store whose round trips take 0.4 s or more would still make such a refusal 2 s late.
