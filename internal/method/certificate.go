@@ -127,6 +127,9 @@ func (c *certificate) describe(r *Run, m *market) string {
 	add(short, "%s is short", "%s are short", "%d areas are short", func(t int) bool {
 		return slices.ContainsFunc(m.Areas, func(a *area) bool { return a.shortIn(t) })
 	})
+	if len(short) > 0 { // An area says that it cannot balance, and not which way.
+		findings[0] += ", or in surplus"
+	}
 	add(ties, "tie %s", "ties %s", "supply and demand cannot be balanced across %d ties", func(t int) bool {
 		return slices.ContainsFunc(blamed, func(row []float64) bool { return row[t] > 0 })
 	})

@@ -160,7 +160,14 @@ def test_a_proof_names_the_period_in_which_an_engines_area_is_short(
     importer = area([400, 1100, 400], unit(1000, 20))
     short = area([300] * 3, unit(1000, 50), reserves=[1020, 0, 0])
     run = play(study(tmp_path, ["ab"], 300, a=importer, b=short), negotiator, engines="b")
-    assert str(run.reason).endswith(": b is short in period 0; tie ab0 in period 0")
+    ending = ": b is short in period 0, or in surplus; tie ab0 in period 0"
+    assert str(run.reason).endswith(ending)
+
+
+def test_a_proof_does_not_take_a_surplus_for_a_shortage(negotiator: Path, tmp_path: Path) -> None:
+    glutted = area([600, 100], unit(1000, 20, least_mw=500))
+    glut = study(tmp_path, ["ab"], 100, a=area([400, 400], unit(1000, 50)), b=glutted)
+    assert ": b is short in period 1, or in surplus;" in str(play(glut, negotiator).reason)
 
 
 @pytest.mark.parametrize(

@@ -133,13 +133,14 @@ def _shortage(shortage: Shortage) -> dict[str, object] | None:
 
 
 def _summary(run: AnsweredRun) -> str:
+    short = shortages.periods_text(run.short_periods)
     facts = [
         f"{run.run}: {run.calls} calls",
         f"revision {run.area_revision}" if run.area_revision else "",
         "what-if" * run.what_if,
         run.scenario and f"scenario {run.scenario}",
         f"from period {run.from_period}" if run.from_period else "",
-        f"short in {shortages.periods_text(run.short_periods)}" if run.short_periods else "",
+        f"in surplus or short in {short}" if run.short_periods else "",
         "no schedule at any flows" * run.no_schedule,
     ]
     lines = [
