@@ -1,6 +1,6 @@
 # B12: The timetable rolled the horizon before midnight
 
-**State:** partly fixed. Two kinds of timetable with a long slot across midnight UTC still leave a gap.
+**State:** fixed.
 
 A slot's horizon began at the midnight before its first open period, or before its gate. For the last slots of a day without a gate,
 and for a gate at or just after midnight, that midnight was still ahead. The latest version then lacked the present period.
@@ -38,5 +38,8 @@ The cost is one more run a year, for which the forecasts must reach as far as th
 **A fifth reader** played a year of 4,320 timetables in nine zones. No gate was missing, and no slots overlapped. But a day-ahead slot that reaches midnight leaves the roll to the intraday slots, and only every fourth of those
 tried. With slots of six hours the day-ahead run displaced that one, so the next day was never brought in. The first slot after such a gate now rolls (`TestTheSlotAfterAGateAcrossMidnightBringsInTomorrow`, which failed first).
 
-**Still open.** With a day-ahead slot of three hours across midnight, no intraday slot of twelve hours fits, yet the run does not roll as a lone one would. And when the clocks go back and move such a slot's gate past
-midnight, the last summer horizon ends within it. In both cases the present has no schedule from midnight until the run commits (`TestALongSlotAcrossMidnightLeavesNoGap`).
+**A sixth reader** found no fault in that change, and closed the two gaps that were left. With a day-ahead slot of three hours across midnight, no intraday slot of twelve hours fits, yet the run did not roll as a lone one would.
+A gate now counts as lone if no intraday slot fits after it, whatever the timetable asks for. And when the clocks went back and moved such a slot's gate past midnight, the last summer horizon ended within it.
+The intraday slot before it now rolls (`endsInNextGate`). `TestALongSlotAcrossMidnightLeavesNoGap` plays 216 timetables, among them its two earlier ones, and failed first.
+We also played 45,360 combinations of timetable and horizon in six zones, for the week of each change of clocks, with every run committing. The old rules failed in 6,161 of those weeks, and the new ones in none.
+The cost is that this one slot a year needs the next day's forecasts, a few hours before the day-ahead run does.

@@ -1,6 +1,6 @@
 # B26: A queued what-if ignored outages that had been dropped meanwhile
 
-**State:** partly fixed. A run that goes back beyond the kept outages is not refused. The fault run that showed it has not been repeated at its full length.
+**State:** fixed. The fault run that showed it has not been repeated at its full length.
 
 **How it showed.** In `make faults-events` at 370d71f, a what-if waited for 103 s, which is three of that run's days. It then had a unit running through outages that had been recorded before its submission.
 
@@ -20,7 +20,12 @@ past ones out of what they show. A what-if still takes an area's file when its t
 `test_a_file_forgets_only_the_oldest_of_its_past_outages` and `TestOnlyTheOldestPastOutagesAreForgotten` show the limits. No test queues a what-if on a real cluster, except `make faults-events`.
 
 **Cost.** An area's file grows by up to about 100 kB, and the API's lists include the past outages. To list a file that has one, the command also reads the latest version, for at most 5 s.
-A run that goes back past more than those numbers of outages does not know the oldest. A command or a coordinator of an earlier release still drops them all.
+A command or a coordinator of an earlier release still drops them all, and leaves no record of that.
 
-**Still open.** Such a run should be refused. That needs a record, in the grid and in each area's file, of the latest end that has been forgotten. It has not been tried.
-A count alone would refuse sound runs, and miss the outages that made room for others. See `test_a_run_that_goes_far_back_respects_the_oldest_outage_or_is_refused` and `TestARunThatGoesFarBackKnowsTheOldestOutageOfATie`.
+**Beyond those numbers** a run silently lacked the oldest outages. Whoever forgets one now widens a span, from the first beginning to the last end that has been forgotten. A run whose open periods,
+or last kept one, touch that span is refused with its dates. A count alone would have refused sound runs, and missed the outages that made room for others.
+The ties' span is `Grid.forgotten_outages`. An area's is the entry `x-forgotten` of `recorded_outages`, because every release carries that field over to the next file, and accepts a name that is no unit's.
+See `test_a_run_over_forgotten_outages_is_refused`, which loads a new file and a new grid in between. The two expected failures became
+`test_a_run_that_goes_back_to_a_forgotten_outage_is_refused` and `TestARunThatGoesBackToAForgottenOutageOfATieIsRefused`, which check the refusal at both ends of the span.
+
+**Its cost.** Hours within the span cannot be planned again, even if no outage was in them. Workers and replicas of an earlier release ignore the span, and such a replica drops it when it loads a grid.

@@ -1,6 +1,6 @@
 # L6: `tieline outage --over`, given twice, cancelled booked maintenance
 
-**State:** partly fixed. A closure without a mark or an end, in a horizon that has not begun, still counts as a trip.
+**State:** fixed.
 
 **How it showed.** The first `--over` ended a trip and spared the maintenance. The same command again deleted it.
 
@@ -45,6 +45,13 @@ While the horizon is in force, an unmarked closure is now booked until it is two
 The cost is that a trip which an earlier client recorded that far ahead needs `--from`. The two changed tests are as strict: they compare the same outages, and the mark as well.
 On a cluster, marks of both kinds lasted through `revise`, `load`, a run and a restart. They reached neither the study nor the result, and a client of 5489f1a listed the outages.
 
-**Still open.** Before the horizon has begun, such a closure looks exactly like a trip that an earlier client, the page or a file has recorded from one of its periods.
-Sparing it would make a bare `--over` refuse all of those in a study of a future day, so the rule was left as it is (`test_over_spares_an_unmarked_closure_in_a_horizon_that_has_not_begun`).
-A fix needs the page and the command to mark every outage that they record.
+**The last guess** was for an outage with neither a mark nor an end. It counted as a trip before the horizon had begun, or within two periods of the clock. Such a closure is stored exactly like a trip
+from a program or an earlier client, so a server that marked it on arrival would only make the same guess. Nothing is guessed now: in a study with times, what has no mark is spared until it begins.
+A refusal says what to give, whereas a deletion says nothing. The command marks every such outage that it records, and takes a distant date for a booking whether or not the horizon has begun.
+The page marks by the rule for dates, and lets the dispatcher choose otherwise. `--over` no longer needs to mark what it spares.
+See `test_over_spares_an_unmarked_closure_until_it_has_begun`, `test_over_spares_a_closure_that_is_dated_in_a_horizon_that_has_not_begun` and `test_an_outage_says_whether_it_is_a_trip`.
+`test_over_spares_a_closure_that_a_roll_has_brought_into_the_horizon` now writes out the same unmarked closure that the command used to make for it, and wants it back unchanged.
+
+**Its cost.** A trip that lies ahead needs `--from` if it has no mark, or if it was given by a date more than two periods away, as in a study of a future day.
+
+**What cannot be told apart.** A study without times has no clock, and `--from 8` is how a trip is recorded there. A closure from period 8 without an end is the same words, so it needs the mark, from its file, the page or the API.

@@ -1,7 +1,8 @@
 """Which outages a command ends, and which a new file keeps."""
 
 import json
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import nullcontext, suppress
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -12,6 +13,7 @@ from tieline.client.unit_outages import BOOKED as MARK
 from tieline.client.unit_outages import carried_over, in_force
 from tieline.study.area_file import AreaFile, parse_area
 from tieline.study.errors import InputError
+from tieline.study.placing import place
 from tieline.study.times import time_text
 from tieline.v1.border_pb2 import Brief
 
@@ -114,11 +116,11 @@ def test_over_spares_maintenance_that_a_roll_has_brought_to_period_0(
 
 def test_over_spares_a_closure_that_a_roll_has_brought_into_the_horizon() -> None:
     rolled, today = _tomorrow(), Periods(datetime.now(UTC), 60, 24)
-    closure = Change(6).applied("g", [], rolled)
+    closure = [{"from": rolled.moment(6)}]
     left = Change(over=True).applied("g", Change().applied("g", closure, today), today)
     with suppress(BadRequestError):
         left = Change(over=True).applied("g", left, rolled)
-    assert left == [closure[0] | {MARK: True}]
+    assert left == closure
 
 
 def _today() -> Periods:
@@ -185,28 +187,44 @@ def test_over_spares_a_closure_that_a_file_or_a_program_has_booked(periods: Peri
     assert Change(over=True).applied("g", Change(20).applied("g", [], _today()), periods) == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue L6: it is taken for a trip"
-)
-def test_over_spares_an_unmarked_closure_in_a_horizon_that_has_not_begun() -> None:
+@pytest.mark.parametrize(("horizon", "period"), [(_tomorrow, 20), (_tomorrow, 0), (_today, 4)])
+def test_over_spares_an_unmarked_closure_until_it_has_begun(
+    horizon: Callable[[], Periods], period: int
+) -> None:
+    periods = horizon()
+    closure = [{"from": periods.moment(period)}]
+    assert (
+        Change(over=True).applied("g", Change(3).applied("g", closure, periods), periods) == closure
+    )
+
+
+def test_over_spares_a_closure_that_is_dated_in_a_horizon_that_has_not_begun() -> None:
     tomorrow = _tomorrow()
-    closure = [{"from": tomorrow.moment(20)}]
-    left = Change(over=True).applied("g", Change().applied("g", closure, tomorrow), tomorrow)
-    assert [outage["from"] for outage in left] == [closure[0]["from"]]
+    closure = Change(datetime.now(UTC) + timedelta(hours=44)).applied("g", [], tomorrow)
+    with pytest.raises(BadRequestError, match="give its --from"):
+        Change(over=True).applied("g", closure, tomorrow)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue B26: the oldest is forgotten"
+@pytest.mark.parametrize(
+    ("begins", "from_period", "refused"),
+    [(-24, 0, False), (-23, 0, True), (1, 0, True), (2, 0, False), (0, 2, True), (0, 3, False)],
 )
-def test_a_run_that_goes_far_back_respects_the_oldest_outage_or_is_refused() -> None:
+def test_a_run_that_goes_back_to_a_forgotten_outage_is_refused(
+    begins: int, from_period: int, refused: bool
+) -> None:
     now, hour = datetime.now(UTC).replace(microsecond=0), timedelta(hours=1)
-    starts = [now - back * hour for back in range(1001, 0, -1)]
+    starts = [now - back * hour for back in range(1002, 0, -1)]
     past = [{"from": time_text(start), "until": time_text(start + hour)} for start in starts]
-    file: dict[str, Any] = {"time_periods": 24, "demand": 0, "reserves": 0}
-    file |= {"thermal_generators": {}, "recorded_outages": {"g": past}}
-    _change_in_file(file, "h", Change(), Periods(now, 60, 24))
-    brief = Brief(periods=24, period_ms=3_600_000, start_unix_ms=int(starts[0].timestamp()) * 1000)
-    with suppress(InputError):
-        area = parse_area("north", brief, json.dumps(file).encode(), b"")
-        assert isinstance(area, AreaFile)
-        assert starts[0] in [outage.since for outage in area.outages_of("g")]
+    plain: dict[str, Any] = {"time_periods": 24, "demand": 0, "reserves": 0}
+    plain["thermal_generators"] = {}
+    file = plain | {"recorded_outages": {"g": past[:-1]}}
+    for change in Change(starts[-1], now), Change():  # The first forgets one more.
+        _change_in_file(file, "h", change, Periods(now, 60, 24))
+    start_ms = int((starts[0] + begins * hour).timestamp()) * 1000
+    brief = Brief(periods=24, period_ms=3_600_000, start_unix_ms=start_ms, from_period=from_period)
+    revised = json.dumps(carried_over(file, plain)).encode()
+    area = parse_area("north", brief, revised, b'{"recorded_outages": null}')
+    assert isinstance(area, AreaFile)
+    reason = f"from {time_text(starts[0])} to {time_text(starts[2])} are no longer kept"
+    with pytest.raises(InputError, match=reason) if refused else nullcontext():
+        place("north", area, brief, rolled=False)

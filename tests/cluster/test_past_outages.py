@@ -3,10 +3,14 @@
 import json
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 import pytest
-from tieline.study import read_result
+from google.protobuf.json_format import ParseDict
+from tieline.client import Access, Coordinator, Gateway, revising
+from tieline.study import load_study, read_result
 from tieline.study.times import time_text
+from tieline.v1.coordinator_pb2 import TieOutage
 
 from tests.catalogue.handmade import unit_document
 from tests.cluster.rig import BASIN, NORTH, Rig, write_json
@@ -56,3 +60,32 @@ def test_the_list_leaves_out_what_was_over_before_the_horizon(rig: Rig) -> None:
     units, ties = listed["areas"][NORTH]["outages"], listed["ties"]
     begin = [[outage["from"] for outage in each] for each in (units["coal"], ties["east"])]
     assert begin == [[time_text(ROLLED + DAY)], [time_text(ROLLED + 2 * DAY)]]
+
+
+def test_a_run_over_forgotten_outages_is_refused(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    for generated in rig.study.glob("scenarios/**/*.json"):
+        generated.unlink()
+    write_study(rig)
+    minute = timedelta(minutes=1)
+    spans = [(START + k * minute, START + (k + 1) * minute) for k in range(1001)]
+    past = [{"from": time_text(begins), "until": time_text(ends)} for begins, ends in spans]
+    with rig.running():
+        for options in ((), ("--start", time_text(ROLLED), "--from-period", 0)):
+            rig.run(*options).json()
+        access = Access.open(rig.folder)
+        with Gateway(access.endpoint(NORTH)) as gateway:
+            recorded = {"recorded_outages": {"coal": past}}
+            revising.change_file(gateway, "the past", lambda file: file.update(recorded))
+        listed = rig("outage", "gas", "--area", NORTH, "--from", 1, "--json").json()
+        assert [*listed["outages"]] == ["gas"]
+        with Gateway(access.endpoint(NORTH)) as gateway:
+            gateway.load_area((rig.study / f"areas/{NORTH}.json").read_bytes())
+        rig.run("--what-if", "--back-to", 1).assert_bad_input("recorded_outages", "no longer kept")
+
+        with Coordinator(access.endpoint(None)) as coordinator:
+            add = [ParseDict(outage, TieOutage(tie="east")) for outage in past[:201]]
+            coordinator.change_tie_outages(add)
+            coordinator.load_grid(load_study(rig.study).grid.message())
+        rig.run("--what-if", "--back-to", 1).assert_bad_input("the ties' outages", "no longer kept")
+        rig.run("--what-if").json()

@@ -1,7 +1,9 @@
 """What a dispatcher does from the page, in a real browser."""
 
+import json
 from typing import Any
 
+import pytest
 from playwright.sync_api import Page, Route, expect
 
 from tests.cluster.rig import BASIN, NORTH
@@ -72,6 +74,22 @@ def test_a_run_that_is_rejected_is_not_started_by_an_earlier_try(room: Room, pag
     with page.expect_request("**/SubmitRun") as again:
         press(page, "Start the what-if")
     assert sent[0]["id"] not in str(again.value.post_data)
+
+
+@pytest.mark.parametrize(("kind", "booked"), [("trip", False), ("booked", True)])
+def test_an_outage_says_whether_it_is_a_trip(
+    room: Room, page: Page, kind: str, booked: bool
+) -> None:
+    page.route("**/ChangeTieOutages", lambda route: route.fulfill(json={}))
+    page.goto(room.links()[0])
+    press(page, "Take a tie out…")
+    page.get_by_label("Out from").select_option("4")
+    page.get_by_label("Kind").select_option(kind)
+    press(page, "Review")
+    with page.expect_request("**/ChangeTieOutages") as sent:
+        press(page, "Take it out")
+    assert json.loads(str(sent.value.post_data))["add"][0]["booked"] is booked
+    page.unroute_all(behavior="ignoreErrors")
 
 
 def test_a_tie_is_taken_out_for_the_next_run_and_put_back(room: Room, page: Page) -> None:

@@ -138,6 +138,9 @@ func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 	if err := checkHorizon(horizon, from, base); err != nil {
 		return grid, err
 	}
+	if err := checkOutagesKnown(grid, horizon, from); err != nil {
+		return grid, err
+	}
 	if grid = withOutages(withStartingFlows(grid, base), from, base); from == 0 {
 		return grid, nil
 	}

@@ -56,7 +56,7 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 				grid.Outages = append(grid.Outages, outage)
 			}
 		}
-		grid.Outages = withoutOldest(grid.Outages, func(o *pb.TieOutage) bool {
+		forgetOldest(grid, func(o *pb.TieOutage) bool {
 			return o.Until != nil && start != nil && o.Until.AsTime().Before(start.AsTime()) && o.Until.AsTime().Before(now.Earliest)
 		})
 		if len(grid.Outages) > maxTieOutages {
@@ -64,6 +64,39 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 		}
 		return grid, nil
 	})
+}
+
+// forgetOldest leaves a record of when the outages were that it forgets.
+func forgetOldest(grid *pb.Grid, isPast func(*pb.TieOutage) bool) {
+	all := grid.Outages
+	grid.Outages = withoutOldest(slices.Clone(all), isPast)
+	for _, o := range all {
+		if slices.Contains(grid.Outages, o) {
+			continue
+		}
+		span := cmp.Or(grid.ForgottenOutages, o)
+		grid.ForgottenOutages = &pb.TieOutage{From: span.From, Until: span.Until}
+		if o.From.AsTime().Before(span.From.AsTime()) {
+			grid.ForgottenOutages.From = o.From
+		}
+		if o.Until.AsTime().After(span.Until.AsTime()) {
+			grid.ForgottenOutages.Until = o.Until
+		}
+	}
+}
+
+// checkOutagesKnown rejects a run that might use a tie during a forgotten outage. The last period that it keeps
+// counts too, since a tie that is out in it may have its ramp lifted on its return.
+func checkOutagesKnown(grid *pb.Grid, h publish.Horizon, from int) error {
+	span := grid.ForgottenOutages
+	if span == nil || !h.Timed() {
+		return nil
+	}
+	if first, end := periodsOf(span, h); max(first, from-1) >= end {
+		return nil
+	}
+	return fmt.Errorf("the ties' outages from %s until %s are no longer kept, so those hours cannot be planned again",
+		span.From.AsTime().Format(time.RFC3339), span.Until.AsTime().Format(time.RFC3339))
 }
 
 // withoutOldest forgets the past outages beyond those that are kept. None of them takes the room of another kind.

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -120,14 +121,22 @@ func TestOnlyTheOldestPastOutagesAreForgotten(t *testing.T) {
 	}
 }
 
-func TestARunThatGoesFarBackKnowsTheOldestOutageOfATie(t *testing.T) {
-	var outages []*pb.TieOutage
-	for day := range pastOutagesKept + 1 {
-		outages = append(outages, &pb.TieOutage{From: hour(float64(24*day + 4)), Until: hour(float64(24*day + 5))})
+func TestARunThatGoesBackToAForgottenOutageOfATieIsRefused(t *testing.T) {
+	grid := rampedGrid(nil)
+	for day := range pastOutagesKept + 2 {
+		grid.Outages = append(grid.Outages, &pb.TieOutage{From: hour(float64(24*day + 1)), Until: hour(float64(24*day + 2))})
+		forgetOldest(grid, func(*pb.TieOutage) bool { return true })
 	}
-	kept := withoutOldest(outages, func(*pb.TieOutage) bool { return true })
-	if withOutages(rampedGrid(hour(0), kept...), 2, versionCarrying(0)).Ties[0].LimitMw[4] > 0 {
-		t.Skip("known issue B26: the tie is open during an outage that has been forgotten")
+	for start, refused := range map[float64]bool{-5: false, -4: true, 0: true, 24: true, 25: true, 26: false, 48: false} {
+		grid.Start = hour(start)
+		_, err := gridAfter(grid, 0, publish.Base{Version: &pb.Version{}})
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "from 2030-01-01T01:00:00Z until 2030-01-02T02:00:00Z") {
+			t.Errorf("from hour %v: %v", start, err)
+		}
 	}
-	t.Fatal("known issue B26 is gone: make this an ordinary test")
+	for from, refused := range map[int]bool{1: true, 2: true, 3: false} {
+		if err := checkOutagesKnown(grid, publish.HorizonOf(grid, hour(24)), from); (err != nil) != refused {
+			t.Errorf("from period %d: %v", from, err)
+		}
+	}
 }

@@ -17,6 +17,9 @@ import (
 // forecast must not put a broken unit back in service, whichever program loads it, so the gateway reads both.
 const stated, recorded = "outages", "recorded_outages"
 
+// forgotten stands among the recorded outages in the place of a unit, and spans those that are no longer kept.
+const forgotten = "x-forgotten"
+
 // document is an area's file, of which only a few fields are decoded.
 type document map[string]json.RawMessage
 
@@ -145,6 +148,7 @@ func carryOver(old, next document, key string, own outagesByUnit, request *pb.Lo
 func (d document) describeOutages() (texts []string) {
 	for _, key := range []string{stated, recorded} {
 		all, _ := d.outages(key)
+		delete(all, forgotten)
 		for _, unit := range slices.Sorted(maps.Keys(all)) {
 			for _, o := range all[unit] {
 				texts = append(texts, unit+" "+o.String())

@@ -38,13 +38,18 @@ func (t Timetable) gatesAround(by time.Time) (last, next time.Time) {
 // gateBetween adds a gate where the clocks go back and move it past midnight UTC. No other run would then roll the
 // horizon on that UTC day, unless there are intraday slots, and the last horizon would end before the next began.
 func (t Timetable) gateBetween(last, next time.Time) (gate time.Time, needed bool) {
-	if t.intradayEvery != 0 || last.IsZero() || floor(next.Add(-1), t.day).Sub(floor(last.Add(-1), t.day)) <= t.day {
+	if last.IsZero() || t.hasIntradayBetween(last, next) || floor(next.Add(-1), t.day).Sub(floor(last.Add(-1), t.day)) <= t.day {
 		return gate, false
 	}
 	if gate = last.Add(t.day); gate.After(next.Add(-t.dayAheadTakes)) { // Slots never overlap.
 		gate = next.Add(-t.dayAheadTakes)
 	}
 	return gate, true
+}
+
+// hasIntradayBetween reports whether an intraday slot fits between two day-ahead slots, given their gates.
+func (t Timetable) hasIntradayBetween(last, next time.Time) bool {
+	return t.intradayEvery != 0 && !floor(last.Add(-1), t.intradayEvery).Add(2*t.intradayEvery).After(next.Add(-t.dayAheadTakes))
 }
 
 // whenClocksShow returns when a zone's clocks show the date and time that `reading` has in UTC. It follows

@@ -156,10 +156,20 @@ func (t Timetable) Plan(s *pb.Slot, latest publish.Horizon) (start time.Time, fr
 	if start.Before(latest.Start) || first.Before(end) && !t.rolls(s, latest) {
 		start = latest.Start
 	}
+	if today := floor(s.Opens.AsTime(), t.day); start.Before(today) && t.endsInNextGate(s, start.Add(end.Sub(latest.Start))) {
+		start = today
+	}
 	if end.Before(first) {
 		first = end // Nothing was planned for the periods in between.
 	}
 	return start, max(0, int(first.Sub(start)/latest.Period))
+}
+
+// endsInNextGate reports whether a horizon would end before the day-ahead slot that comes next has closed. That is
+// so when the clocks go back and move a gate past midnight, which leaves a UTC day without one.
+func (t Timetable) endsInNextGate(s *pb.Slot, end time.Time) bool {
+	next := t.Next(s.Opens.AsTime())
+	return next.Kind == pb.Slot_KIND_DAY_AHEAD && end.Before(next.Closes.AsTime())
 }
 
 // withThePresent moves a horizon's start back if it is after the slot opens, since the latest version must have
@@ -167,7 +177,8 @@ func (t Timetable) Plan(s *pb.Slot, latest publish.Horizon) (start time.Time, fr
 func (t Timetable) withThePresent(start time.Time, s *pb.Slot, first time.Time, h publish.Horizon) time.Time {
 	opens, length := s.Opens.AsTime(), time.Duration(h.Periods)*h.Period
 	// No later slot would bring in the day after such a gate. Its run waits for midnight instead.
-	aloneAcrossMidnight := t.intradayEvery == 0 && s.Closes.AsTime().After(start)
+	aloneAcrossMidnight := s.Kind == pb.Slot_KIND_DAY_AHEAD && t.Next(opens).Kind == pb.Slot_KIND_DAY_AHEAD &&
+		s.Closes.AsTime().After(start)
 	switch today, now := floor(opens, t.day), floor(opens, h.Period); {
 	case !start.After(opens) || aloneAcrossMidnight:
 		return start

@@ -188,26 +188,34 @@ func TestTheSlotAfterAGateAcrossMidnightBringsInTomorrow(t *testing.T) {
 	}
 }
 
-// Each run commits as late as it can. In the first timetable the day-ahead slot displaces every intraday one.
+// Each run commits as late as it can. Some of these day-ahead slots displace every intraday one.
 func TestALongSlotAcrossMidnightLeavesNoGap(t *testing.T) {
-	gaps := 0
-	for _, c := range []struct {
-		zone          string
-		closes, every time.Duration
-	}{{"UTC", 30 * time.Minute, 12 * time.Hour}, {"Europe/Berlin", 90 * time.Minute, time.Hour}} {
-		table, h := inZone(c.zone, c.closes), publish.Horizon{Period: time.Hour, Periods: 48}
-		table.dayAheadTakes, table.intradayEvery = 3*time.Hour, c.every
-		from := time.Date(2030, 10, 24, 12, 0, 0, 0, time.UTC) // The clocks go back on the 27th.
-		for s := table.Next(from); s.Opens.AsTime().Before(from.AddDate(0, 0, 7)); s = table.Next(s.Opens.AsTime()) {
-			if h.Timed() && s.Closes.AsTime().After(h.Start.Add(48*time.Hour)) {
-				t.Logf("%+v: the latest version ends during %v", c, s)
-				gaps++
+	for _, zone := range []string{"UTC", "Europe/Berlin"} {
+		for closes := time.Duration(0); closes <= 4*time.Hour; closes += 30 * time.Minute {
+			for _, takes := range []time.Duration{15 * time.Minute, 3 * time.Hour, 12 * time.Hour} {
+				for _, every := range []time.Duration{time.Hour, 6 * time.Hour, 12 * time.Hour, 24 * time.Hour} {
+					table := inZone(zone, closes)
+					table.dayAheadTakes, table.intradayEvery = takes, every
+					playWeek(t, table, time.Date(2030, 3, 28, 12, 0, 0, 0, time.UTC))  // The clocks go forward on the 31st.
+					playWeek(t, table, time.Date(2030, 10, 24, 12, 0, 0, 0, time.UTC)) // They go back on the 27th.
+				}
 			}
-			h.Start, _ = table.Plan(s, h)
 		}
 	}
-	if gaps > 0 {
-		t.Skip("known issue B12: the latest version ends before a day-ahead slot across midnight closes")
+}
+
+func playWeek(t *testing.T, table Timetable, from time.Time) {
+	h := publish.Horizon{Period: time.Hour, Periods: 48}
+	var closed time.Time
+	for s := table.Next(from); s.Opens.AsTime().Before(from.AddDate(0, 0, 7)); s = table.Next(s.Opens.AsTime()) {
+		start, first := table.Plan(s, h)
+		gap := h.Timed() && s.Closes.AsTime().After(h.Start.Add(48*time.Hour))
+		early := start.After(s.Opens.AsTime()) && !start.Before(s.Closes.AsTime()) // Otherwise the run waits for its start.
+		if gap || early || s.Opens.AsTime().Before(closed) || start.Hour() != 0 || first >= 48 {
+			t.Errorf("%v %v %v %v: after a horizon from %v, the slot from %v to %v plans from period %d of %v",
+				table.zone, table.dayAheadCloses, table.dayAheadTakes, table.intradayEvery, h.Start, s.Opens.AsTime(), s.Closes.AsTime(), first, start)
+			return
+		}
+		h.Start, closed = start, s.Closes.AsTime()
 	}
-	t.Fatal("known issue B12 is gone: make this an ordinary test")
 }

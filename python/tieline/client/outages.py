@@ -13,6 +13,7 @@ from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.client.results import start_of
 from tieline.client.unit_outages import BOOKED, RECORDED, STATED, Document, Outage, unmarked
+from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.common.known_fields import suggestion
 from tieline.study.documents import Source
 from tieline.study.times import read_time, time_text
@@ -57,9 +58,8 @@ class Periods:
         return bool(self.start and length and self.start + length <= time)
 
     def is_well_ahead(self, time: datetime, now: datetime) -> bool:
-        """A trip may be dated by the first period that a run can change. Before the horizon has
-        begun, the clock does not say which that is."""
-        return (self.start or now) <= now and time > now + 2 * timedelta(minutes=self.minutes)
+        """A trip may be dated by the first period that a run can change."""
+        return time > now + 2 * timedelta(minutes=self.minutes)
 
 
 @dataclass(frozen=True)
@@ -100,10 +100,7 @@ class Change:
             for outage in ended
             if until is not None and _is_before(outage["from"], until)
         ]
-        spared = [outage for outage in outages if outage not in ended]
-        if since is None:  # A closure that is spared once stays booked.
-            spared = [o | {BOOKED: True} if o.get("until") is None else o for o in spared]
-        return spared + shortened
+        return [outage for outage in outages if outage not in ended] + shortened
 
     def _marked(self, new: Outage, periods: Periods) -> Outage:
         """Says whether an outage is booked ahead, where its times alone would later mislead."""
@@ -114,10 +111,9 @@ class Change:
             return new
         if "until" in new:
             return new | {BOOKED: False} if self.since in (None, 0) else new
-        is_well_ahead = periods.is_well_ahead(begins, now)
-        if periods.ends_by(begins) or (is_well_ahead and isinstance(self.since, datetime)):
-            return new | {BOOKED: True}
-        return new | {BOOKED: False} if is_well_ahead else new
+        by_date = isinstance(self.since, datetime)
+        is_booked = periods.ends_by(begins) or (by_date and periods.is_well_ahead(begins, now))
+        return new | {BOOKED: is_booked}
 
 
 def _to_end(
@@ -143,17 +139,15 @@ def _is_open_or_under_way(outage: Outage, periods: Periods) -> bool:
     """In a study without times, the present is period 0. Otherwise it is the clock's, because a
     roll would make tomorrow's maintenance look like today's trip.
 
-    A trip may be recorded from any period of the horizon, but what begins after that is planned.
-    A roll changes that, and so does an end, so an outage's mark comes first if it has one.
+    What lies ahead of the clock is a trip only if it is marked as one. Without a mark, a file or a
+    program may have booked it.
     """
     since, until, booked = outage["from"], outage.get("until"), outage.get(BOOKED)
     if not isinstance(since, str):
         return since == 0 or not (until is not None if booked is None else booked)
     now, begins = datetime.now(UTC), read_time(since)
     if until is None:
-        if booked is None:  # A file, the page or a program may have booked it.
-            booked = periods.ends_by(begins) or periods.is_well_ahead(begins, now)
-        return begins <= now or not booked
+        return begins <= now or booked is False
     # A study of past days is at its period 0.
     presents = [now, periods.start] if periods.start and periods.ends_by(now) else [now]
     return any((begins <= at or booked is False) and at < read_time(until) for at in presents)
@@ -266,10 +260,17 @@ def _change_in_file(file: Document, unit: str, change: Change, periods: Periods)
 
 
 def _forget_oldest(recorded: dict[str, list[Outage]], periods: Periods) -> None:
+    """Leaves a record of when they were, so that no run plans those hours without them."""
+    gone = recorded.pop(FORGOTTEN, [])
     past = [(unit, o) for unit, own in recorded.items() for o in own if periods.is_past(o)]
     past.sort(key=lambda each: read_time(each[1]["until"]))
     for unit, outage in past[:-_PAST_KEPT]:
         recorded[unit].remove(outage)
+        gone.append(outage)
+    if gone:
+        begins, ends = ([outage[key] for outage in gone] for key in ("from", "until"))
+        span = {"from": min(begins, key=read_time), "until": max(ends, key=read_time)}
+        recorded[FORGOTTEN] = [span]
 
 
 def _latest(gateway: Gateway, change: Change) -> Schedule:

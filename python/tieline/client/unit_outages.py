@@ -8,6 +8,8 @@ import logging
 from datetime import UTC, datetime
 from typing import Any
 
+from tieline.common.forgotten_outages import FORGOTTEN
+
 log = logging.getLogger(__name__)
 
 STATED, RECORDED = "outages", "recorded_outages"
@@ -33,7 +35,8 @@ def store(file: Document, key: str, by_unit: dict[str, list[Outage]]) -> None:
 
 def in_force(file: Document) -> dict[str, list[Outage]]:
     stated, recorded = listed(file, STATED), listed(file, RECORDED)
-    return {u: stated.get(u, []) + recorded.get(u, []) for u in sorted({*stated, *recorded})}
+    units = sorted({*stated, *recorded} - {FORGOTTEN})
+    return {unit: stated.get(unit, []) + recorded.get(unit, []) for unit in units}
 
 
 def unmarked(outage: Outage) -> Outage:

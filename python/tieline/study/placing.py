@@ -5,6 +5,7 @@ from datetime import datetime
 import numpy as np
 
 from tieline.common.arrays import Ints
+from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.study.area_file import AreaFile, Outage, RenewableGenerator
 from tieline.study.errors import InputError
 from tieline.study.times import MS, periods_to_midnight, start_of, time_text
@@ -24,6 +25,7 @@ def place(name: str, file: AreaFile, brief: border_pb2.Brief, *, rolled: bool) -
         return file
     source = f"areas/{name}.json"
     offset = _offset(source, file, brief)
+    _check_outages_known(source, file, brief)
     outages = {
         unit: [_by_period(source, unit, o, file, brief, rolled) for o in file.outages_of(unit)]
         for unit in file.thermal_generators
@@ -49,6 +51,19 @@ def _offset(source: str, file: AreaFile, brief: border_pb2.Brief) -> int:
         reason = f"{time_text(file.start)} and {file.time_periods} periods do not cover {needed}"
         raise InputError(source, "start", f"{reason}: load a forecast that does")
     return offset
+
+
+def _check_outages_known(source: str, file: AreaFile, brief: border_pb2.Brief) -> None:
+    """The last period that a run keeps counts too, since a unit may return from an outage in it."""
+    start, period = start_of(brief), brief.period_ms * MS
+    for span in file.recorded_outages.get(FORGOTTEN, ()):
+        if start and isinstance(span.since, datetime) and isinstance(span.until, datetime):
+            begins = start + max(brief.from_period - 1, 0) * period
+            if begins < span.until and span.since < start + brief.periods * period:
+                reason = f"those from {_span(span.since, span.until)} are no longer kept"
+                raise InputError(
+                    source, "recorded_outages", f"{reason}, so those hours cannot be planned again"
+                )
 
 
 def _span(begins: datetime, ends: datetime) -> str:

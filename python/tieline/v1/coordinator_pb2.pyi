@@ -40,6 +40,7 @@ class Grid(_message.Message):
     LEAVING_AREAS_FIELD_NUMBER: _builtins.int
     FORMER_AREAS_FIELD_NUMBER: _builtins.int
     ALIGNED_TO_DAY_FIELD_NUMBER: _builtins.int
+    FORGOTTEN_OUTAGES_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     aligned_to_day: _builtins.bool
@@ -70,6 +71,10 @@ class Grid(_message.Message):
 
     @_builtins.property
     def former_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    @_builtins.property
+    def forgotten_outages(self) -> Global___TieOutage:
+        """Kept with `outages`. It names no tie, and spans all the past outages that have been forgotten."""
+
     def __init__(
         self,
         *,
@@ -83,10 +88,11 @@ class Grid(_message.Message):
         leaving_areas: _abc.Iterable[_builtins.str] | None = ...,
         former_areas: _abc.Iterable[_builtins.str] | None = ...,
         aligned_to_day: _builtins.bool = ...,
+        forgotten_outages: Global___TieOutage | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["forgotten_outages", b"forgotten_outages", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -11,6 +11,13 @@ import { when } from "./words.js";
 
 const NO_RUN_STARTS = "This starts no run. The schedule changes with the next one.";
 
+/** `tieline outage --over` ends a trip, and spares what is booked until it has begun. */
+const KINDS = [
+  ["", "as its times suggest"],
+  ["trip", "a trip"],
+  ["booked", "booked ahead"],
+];
+
 /** Replies are ordered by their requests, and not by revision, which a restore takes back. */
 let [asked, shown] = [0, 0];
 
@@ -57,9 +64,11 @@ function takeOut() {
     choice("Tie", "tie", ties, tie),
     choice("Out from", "from", periods, current),
     choice("Back at", "until", [[0, "further notice"], ...periods.slice(1)]),
+    choice("Kind", "kind", KINDS),
   ];
   confirmFirst("Take a tie out of service", fields, (values) => {
     const outage = outageOf(latest, values.tie, Number(values.from), Number(values.until));
+    outage.booked = values.kind ? values.kind === "booked" : markOf(latest, outage);
     const text = html`<b>${outage.tie} will be out of service</b> ${lasting(outage)}, in every run that starts from now on.`;
     return {
       sentences: [text, NO_RUN_STARTS],
@@ -74,6 +83,12 @@ function outageOf(shown, tie, fromPeriod, untilPeriod) {
   if (shown.startMs === null) return { tie, fromPeriod, untilPeriod };
   const time = (period) => new Date(startOf(shown, period)).toISOString();
   return { tie, from: time(fromPeriod), until: untilPeriod ? time(untilPeriod) : undefined };
+}
+
+/** As for the command, a trip may be dated by the first period that a run can change. */
+function markOf(shown, { from, until }) {
+  if (!from || until) return undefined;
+  return Date.parse(from) > now() + 2 * (startOf(shown, 1) - startOf(shown, 0));
 }
 
 function putBack(outage) {
