@@ -1,6 +1,6 @@
 # B35: a run needed twelve round trips to the store before it could be refused
 
-**State:** fixed. `make faults-events` has not been repeated with the fix.
+**State:** partly fixed. Five round trips are left, and a short run on three overloaded cores was late again. `make faults-events` has not been repeated with the fix.
 
 **How it showed.** [Twice](promise-checks.md) `make faults-events` broke *prompt*, with no fault at the coordinator. A run with a deadline of under a millisecond was refused
 2.09 s late at baad947, on four cores, and 3.64 s late at b1eb9c5d, on six. The limit is 2 s. In the second, storing the run took 2.63 s, and the leader took it up 0.94 s later.
@@ -22,4 +22,10 @@ have become five. The same conditions guard the write, and one snapshot is stric
 
 **The test.** `TestARunReachesTheLeaderInTimeToBeRefusedWhenTheStoreIsSlow` counts the round trips, at 0.3 s each. It fails without the fix.
 
-**The cost.** The leader reads a new what-if's grid once more. No format or protocol changes. A store whose round trips take 0.4 s or more would still make such a refusal 2 s late.
+**The cost.** The leader reads a new what-if's grid once more. No format or protocol changes.
+
+**What is left.** Round trips of about 0.4 s still make such a refusal 2 s late. `TestARunReachesTheLeaderInTimeToBeRefusedWhenARoundTripTakesHalfASecond` shows that, as an expected failure.
+It happened in a short run with the fix, on three cores, which [failed](promise-checks.md#the-second-check): a refusal came 3.52 s late, ten seconds after the start and before any fault. Storing the run took 1.92 s, and the leader
+took it up 2.03 s later. In those seconds etcd logged four reads that had waited over 0.5 s, and late heartbeats. That run had no witness. Five minutes before it, and just after it, the host took 23% of the processors' time.
+
+The replica that is called could refuse a run whose deadline has passed, in the write that stores it. That would leave three round trips, but it changes what a submission returns, and has not been tried.

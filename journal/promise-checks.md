@@ -146,7 +146,8 @@ These runs were made meanwhile by those who wrote the fixes or the stories, and 
 | 370d71f | `make faults-events` | 6 | **Failed:** *outages*, by [B26](bug-b26-outages-for-a-queued-what-if.md), which has since been fixed. |
 | 370d71f, with an edit for B26 made meanwhile | `python -m tests.chains --faults --seeds 1000:1004 --jobs 2` | 4 | All four passed. |
 | With the fix of B26 | `make faults-copies` | 6 | All kept, in 42 versions. |
-| b1eb9c5d, with the fixes of B25 and B26 | `make faults-events` | 6 | **Failed:** *prompt*, by one refusal that came 3.64 s after a deadline of 0.6 ms. The cores were saturated, and the run needed twelve round trips of about 0.3 s to be stored and read. That is [B35](bug-b35-round-trips-before-a-refusal.md), which has since been fixed. All else was kept: 159,544 calls, 365 faults, 211 versions. The witness noted a wake-up and a sync of 0.27 s, 95 s and 7 s before. |
+| b1eb9c5d, with the fixes of B25 and B26 | `make faults-events` | 6 | **Failed:** *prompt*, by one refusal that came 3.64 s after a deadline of 0.6 ms. The cores were saturated, and the run needed twelve round trips of about 0.3 s to be stored and read. That is [B35](bug-b35-round-trips-before-a-refusal.md), which has since been partly fixed. All else was kept: 159,544 calls, 365 faults, 211 versions. The witness noted a wake-up and a sync of 0.27 s, 95 s and 7 s before. |
+| aecf1e49, with that fix | `faults run --events --storm 1 --faults 30 --versions 15 --stories every-leader` | 3, overloaded | **Failed:** *prompt*, by a refusal that was 3.52 s late (B35) and an overview that took 5.2 s, and *once a slot*, by a slot that was missed when the store gave no answer in time. All three came in the first 35 s, when the median read of a schedule rose to 1.05 s. There was no witness. All else was kept: 27,379 calls, 31 versions. |
 
 ## Each promise
 
@@ -156,8 +157,8 @@ These runs were made meanwhile by those who wrote the fixes or the stories, and 
 
 | Verdict | Promises |
 |---|---|
-| **Broken** by [an open bug](../README.md#known-issues). Runs 19 and on did not meet these cases. | P6 and P150, for an area that is expelled while it is cut off (W13). P97 and P162, for an earlier founding's backup (L4). P97, for a wait after a restore from before version 1 (L19). P178, at the first `up` after an upgrade (L8). P153 (W8). P99, for an earlier release's archive (W1). P168, for memory that runs away (H1). P23 and P160, in a page fault (H3). P10 and P11, in a few studies (H19, W17, W10). P15 and P157, by a residual at multipliers of zero (S13). P103, for the workers of a gateway of one (B15). P73, now and then (B16). P65, with one replica dead and another crashed (B19). |
-| **Broken** in others' runs, and since fixed. `make faults-events` kept those of B25 and B26 at b1eb9c5d, but has not been repeated with the fix of B35. | P65, P70 and P147 at 26765f4 (B25). P51 and P52 at 370d71f (B26). P75 at b1eb9c5d (B35). |
+| **Broken** by [an open bug](../README.md#known-issues). Runs 19 and on did not meet these cases. | P6 and P150, for an area that is expelled while it is cut off (W13). P97 and P162, for an earlier founding's backup (L4). P97, for a wait after a restore from before version 1 (L19). P178, at the first `up` after an upgrade (L8). P153 (W8). P99, for an earlier release's archive (W1). P168, for memory that runs away (H1). P23 and P160, in a page fault (H3). P10 and P11, in a few studies (H19, W17, W10). P15 and P157, by a residual at multipliers of zero (S13). P103, for the workers of a gateway of one (B15). P73, now and then (B16). P65, with one replica dead and another crashed (B19). P75, on overloaded cores (B35). |
+| **Broken** in others' runs, and since fixed. `make faults-events` kept them at b1eb9c5d. | P65, P70 and P147 at 26765f4 (B25). P51 and P52 at 370d71f (B26). |
 | **Kept** in run 19 (e861da4), and most of them again in the later runs | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P35, P38, P41, P65, P66, P68 to P72, P75, P89, P95, P137, P147, P155, P156, P163 |
 | **Kept** in the run that is made for them | P14 with 40 what-ifs on a small cluster, and P67, in run 20. P45 to P47, in run 21. P74, in run 22. P73, in run 23. P4 and P32 beside an integer-only area, in run 24. P40, in run 25. P57 to P59, P82, P90, P99 and P165, in run 26. P160, in run 27. |
 | **Kept** only in others' runs | P83, P96 to P98, P167, P169 and P172, at 370d71f. P54 and P136, in `make faults-copies`. |
