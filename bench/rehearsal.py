@@ -69,6 +69,7 @@ class Setting:
     solver: str = "default"
     deadline_s: float = 900
     floor: Floor = _no_floor
+    floors_only: bool = False  # no answer takes longer, so that the machine has no say in the run
     base: Rehearsal | None = None
     from_period: int = 0
     bids_only: tuple[str, ...] = ()  # the areas whose solver is reached as an integer-only engine
@@ -199,7 +200,8 @@ class _Stage:
                 print(reply.failure)
             self._processor_s += seconds
             floor_s = self._setting.floor(name.area, self._now_s)
-            due_s = self._now_s + max(seconds, TICK_S if reply.answer.no_solver_call else floor_s)
+            least_s = TICK_S if reply.answer.no_solver_call else floor_s
+            due_s = self._now_s + (least_s if self._setting.floors_only else max(seconds, least_s))
             heapq.heappush(self._arrivals, (due_s, name, reply.answer.state))
 
     def _next_event(self) -> dict[str, Any]:

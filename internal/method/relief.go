@@ -45,12 +45,16 @@ func startRelieving(b *branch) stage {
 	r := b.run
 	b.Relieved = true
 	r.Budget.allowRelief()
+	calls := make([]int, len(b.Market.Areas))
 	for i, a := range b.Market.Areas {
 		if r.bearsTheLoss(a) {
 			a.Confirmed, a.Latest.Multipliers = false, r.Equilibrium.Market.Areas[i].Curve.Multipliers
+		} else if a.IntegerOnly { // Under a soft premium it would only try again the plan that it has had to give up.
+			calls[i] = b.Stage.(*confirming).PinnedCalls[i]
 		}
 	}
 	c := startConfirming(b).(*confirming)
+	c.PinnedCalls = calls
 	c.Relieving, c.Pump.HeldUntil = true, -1
 	c.Pump.Sharing = nil // It moves the flows a little past an area's answer, which is onto the next step.
 	return c

@@ -1,11 +1,13 @@
 """Tiny studies on which a run once ended too soon, gave a false reason, or never ended."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from itertools import count
 from pathlib import Path
 from typing import Any
 
 import pytest
+from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
 from tieline.reference.audit import audit
 from tieline.reference.central import solve_central
 from tieline.study import Study, load_study
@@ -59,21 +61,41 @@ def study(folder: Path, ties: list[str], limit_mw: float, **areas: Document) -> 
     return load_study(folder)
 
 
-def play(study: Study, negotiator: Path, slow: str = "", engines: str = "") -> Rehearsal:
+def play(
+    study: Study,
+    negotiator: Path,
+    slow: str = "",
+    engines: Iterable[str] = (),
+    engine: str = BIDS_ONLY,
+) -> Rehearsal:
     def floor(area: str, _seconds: float) -> float:
         return 40 if area in slow else 2
 
-    setting = Setting(negotiator, floor=floor, bids_only=tuple(engines), improve_for_s=0)
+    setting = Setting(
+        negotiator,
+        floor=floor,
+        floors_only=True,
+        bids_only=tuple(engines),
+        engine=engine,
+        improve_for_s=0,
+    )
     return rehearse(study, setting)
+
+
+class RefusedError(Exception):
+    """A test that expects a dear schedule must not take a refusal for it, nor the reverse."""
 
 
 def excess_cost(study: Study, run: Rehearsal) -> float:
     """As a share of the central optimum."""
-    assert run.result, run.reason
+    if not run.result:
+        raise RefusedError(run.reason)
     cost, least = audit(study, run.result).cost, solve_central(study).cost
-    assert cost is not None
-    assert least is not None
-    assert run.gap_bound is None or run.gap_bound >= cost - least - 1e-3
+    # These are no assertions, since no known issue excuses them.
+    if cost is None or least is None:
+        pytest.fail("the schedule is invalid, or the study has none")
+    if run.gap_bound is not None and not run.gap_bound >= cost - least - 1e-3:
+        pytest.fail(f"the gap is {cost - least}, but its bound is {run.gap_bound}")
     return cost / least - 1
 
 
@@ -119,6 +141,17 @@ def test_the_last_mw_of_a_slow_areas_plan_are_not_followed_at_any_price(
     assert excess_cost(scarce, play(scarce, negotiator, "a", engines)) < 5e-3
 
 
+def test_these_runs_do_not_depend_on_the_speed_of_the_machine(
+    negotiator: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    scarce = scarce_hours(tmp_path, 10, 1000)
+    usual = play(scarce, negotiator, "a", "a")
+    monkeypatch.setattr("bench.rehearsal._processor_s", count(step=3).__next__)
+    laboured = play(scarce, negotiator, "a", "a")
+    assert laboured.processor_seconds >= 3 * laboured.rounds
+    assert (laboured.seconds, laboured.result) == (usual.seconds, usual.result)
+
+
 def test_a_relief_that_drags_on_does_not_hold_back_the_agreement(
     negotiator: Path, tmp_path: Path
 ) -> None:
@@ -129,7 +162,7 @@ def test_a_relief_that_drags_on_does_not_hold_back_the_agreement(
     def floor(area: str, seconds: float) -> float:
         return 2 if area != "a" else 40 if seconds < last_call_s else 1000
 
-    run = rehearse(scarce, Setting(negotiator, floor=floor, improve_for_s=0))
+    run = rehearse(scarce, Setting(negotiator, floor=floor, floors_only=True, improve_for_s=0))
     assert excess_cost(scarce, run) > excess_cost(scarce, relieved)
     assert run.seconds < last_call_s + 3 * 40 + 20
 
@@ -245,7 +278,7 @@ def test_a_scarce_hour_is_priced_in_time_between_a_slow_area_and_an_engine(
 
 TOO_FEW_CALLS = pytest.mark.xfail(
     strict=True,
-    raises=AssertionError,
+    raises=RefusedError,
     reason="known issue H19: among engines, a price that must climb a hundredfold takes too long",
 )
 
@@ -264,3 +297,29 @@ def test_a_scarce_hour_is_priced_within_twenty_calls(
 ) -> None:
     scarce = scarce_hours(tmp_path, *hours)
     assert excess_cost(scarce, play(scarce, negotiator, slow, engines)) < 5e-3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=RefusedError,
+    reason="known issue H19: a lack that whole units cause is priced like that of a scarce hour",
+)
+def test_three_engines_with_large_units_agree_within_twenty_calls(negotiator: Path) -> None:
+    lumpy = load_study(Path(__file__).parent / "lumpy-engines")
+    assert excess_cost(lumpy, play(lumpy, negotiator, "a1", lumpy.areas, BIDS_ONLY_MILP)) < 0.25
+
+
+def test_no_load_is_shed_to_supply_an_area_that_spills_wind(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    """In the second hour the unit's least output is 2 MW more than both areas can take."""
+
+    def windy(demand_mw: list[float], least_mw: list[float], *units: Document) -> Document:
+        most_mw = [mw / 0.6 for mw in least_mw]
+        wind = {"w": {"power_output_minimum": least_mw, "power_output_maximum": most_mw}}
+        return area(demand_mw, *units, renewable_generators=wind, shedding_price=10000)
+
+    large = unit(135, 60, 27, rise=0) | {"must_run": 0}
+    areas = {"a": windy([34, 38], [0, 24.5], large), "b": windy([18, 19], [7, 7.5])}
+    gusty = study(tmp_path, ["ba"], 35, **areas)
+    assert excess_cost(gusty, play(gusty, negotiator, engines="a", engine=BIDS_ONLY_MILP)) < 5e-3

@@ -19,5 +19,6 @@ def test_a_study_that_needs_an_own_solvers_dearest_plant_commits(
     negotiator: Path, tmp_path: Path
 ) -> None:
     study = load_study(example_study(tmp_path, gas={"per_hour": 1e13}, lake_mwh=100))
-    run = rehearse(study, Setting(negotiator, floor=lambda *_: 2, improve_for_s=0))
+    setting = Setting(negotiator, floor=lambda *_: 2, floors_only=True, improve_for_s=0)
+    run = rehearse(study, setting)
     assert run.result, run.reason

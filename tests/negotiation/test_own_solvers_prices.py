@@ -33,7 +33,12 @@ def valleys(
 def play(study: Study, negotiator: Path, base: Rehearsal | None = None) -> Rehearsal:
     from_period = 2 if base else 0
     setting = Setting(
-        negotiator, floor=lambda *_: 2, base=base, from_period=from_period, improve_for_s=0
+        negotiator,
+        floor=lambda *_: 2,
+        floors_only=True,
+        base=base,
+        from_period=from_period,
+        improve_for_s=0,
     )
     run = rehearse(study, setting)
     assert run.result, run.reason
@@ -109,7 +114,7 @@ def test_a_full_tie_between_engines_without_prices_is_priced_halfway(
 def test_a_full_tie_to_a_slow_engine_without_prices_has_no_price(
     negotiator: Path, tmp_path: Path
 ) -> None:
-    setting = Setting(negotiator, floor=lambda *_: 40, improve_for_s=0)
+    setting = Setting(negotiator, floor=lambda *_: 40, floors_only=True, improve_for_s=0)
     run = rehearse(engines(tmp_path, 10, 500, 100), setting)
     assert run.result and run.prices
     assert run.prices["t0"] == pytest.approx([math.nan] * 3, nan_ok=True)
