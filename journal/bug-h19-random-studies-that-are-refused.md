@@ -74,6 +74,35 @@ and were often too late to be relieved. We rehearsed 36 scarce studies with an a
 A refusal is better than such a schedule. `TestAShortageOfTimeDoesNotWidenASlowAreasTolerance` fails with the change. One case of `test_a_scarce_hour_is_priced_within_twenty_calls` now agrees too late for relief, and
 is an expected failure of [W17](bug-w17-engines-stop-too-soon.md). To widen only while three more slow calls fit gave nearly the same results as not to widen. The two tables above, and W17's, were measured with the widened tolerance.
 
-The study with a quick engine that had converged before these changes does still commit, after 277 calls and 156 s of its 900. Its first agreement is 25% too dear, with a true bound; at e861da4 it was 2.2% too dear after 50 s. We did not mend that.
+The study with a quick engine that had converged before these changes does still commit, after 277 calls and 156 s of its 900. Its first agreement is 25% too dear, and its engine proves no bound. At e861da4 it was 2.2% too dear after 50 s.
 Thirty-one scarce studies were begun by the method of e861da4, and most were taken over from its checkpoint at some point, with no error. Eleven were restored after every answer, with none either. That makes calls look short, and the shortage with
 every area at 40 s was then refused without a proof. The review's check with odd answers, on 3,000 seeds before these corrections and 3,000 after them, found no hang and no panic. A full-size day with an area at 40 s (`slow-area`, seed 20200) took 77 s, and its intraday run 62 s, as at 5489f1a.
+
+## Two studies that became worse
+
+**A sixth reader** switched the changes off one at a time on that study (`engines`, seed 41000), and on one that e861da4 committed 24% too dear and that is now refused (`slow-engines`, seed 44105).
+Each was also rehearsed with its demands moved by about 0.1%.
+
+- **Seed 44105 is refused because a lack may double the price.** Its lack comes from whole units, so the price swings instead of climbing, and the run is still confirming at its deadline. All 12 moved copies are refused too,
+  and e861da4 commits them 24% too dear. We tried to allow the doubling only while the plans stand still. The study was then 30% too dear, and a scarce one went from 1.3% to 5.2%, so we did not keep that.
+  `test_three_engines_with_large_units_agree_within_twenty_calls` is expected to fail.
+- **Seed 41000 has no one cause.** Under both methods its prices go round a cycle until they happen to pass, and the first agreement is either cheap or very dear. Eight moved copies were 0.7 to 29% too dear at e861da4.
+  Now seven are 0.7 to 36% too dear, and the eighth had not ended after 250 calls. The four long runs all take more calls than they did. Without the plain step the study itself costs 0.6% too much,
+  but two of those four cost 25% and 37%, and to do without `swings.go` is no better. Given the usual time for improving, the dearest copy ends 0.45% too dear.
+
+To tell a defect from scatter, both methods had the fresh seeds 45000 to 45199, with 15 s of processor time for a run. No result was invalid, and there was no false bound, false proof or crash.
+The excess is over the mixed-integer optimum, in the runs that both published: 532 and 443. Most of these runs have no time for improving.
+
+| Kind | Method | Runs | Refused | Unfinished | Over 0.5%, 5% and 25% too dear | Mean time |
+|---|---|---|---|---|---|---|
+| `engines` | e861da4 | 565 | 1 | 10 | 117, 46, 21 | 27 s |
+| `engines` | With the changes | 568 | 0 | 9 | 108, 43, 16 | 25 s |
+| `slow-engines` | e861da4 | 516 | 43 | 2 | 98, 26, 6 | 296 s |
+| `slow-engines` | With the changes | 536 | 22 | 7 | 97, 24, 6 | 268 s |
+
+Of the first runs that one method published and the other refused, 17 were refused by e861da4 and five by the new one. Thirteen runs became cheaper by over 5% of the optimum, and eight dearer. So single studies move both ways,
+but the refusals are halved and the costs are no worse. The old bug was the worse one, and the changes stay.
+
+**The tests.** To mark one case of `test_a_scarce_hour_is_priced_within_twenty_calls` as expected to fail was right: its study and limit are the same, and it had passed only under the widened tolerance, which was undone.
+But such a mark also excused a refusal, an invalid schedule and a false bound. Now each mark excuses either the cost or the refusal, and nothing else.
+The awkward studies gave the same times, rounds and flows on one busy core as on six, and with the numerical libraries held to older instructions. Still, an answer that used over 0.25 s of processor time could have changed a run, so each now takes exactly its floor.

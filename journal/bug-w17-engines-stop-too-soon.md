@@ -1,6 +1,6 @@
 # W17: with integer-only engines the stopping test passed too soon
 
-**State:** partly fixed. About one hard variant in 70 is still over 0.5% too dear, and some are refused: see [H19](bug-h19-random-studies-that-are-refused.md).
+**State:** partly fixed. About one hard variant in 70 is still over 0.5% too dear, whole units can cost far more, and some are refused: see [H19](bug-h19-random-studies-that-are-refused.md).
 
 **How it showed.** A schedule shed load beside spare units, and was 1.8 to 6.1% too dear, with most of the run's time unused.
 
@@ -70,3 +70,12 @@ by relieving only within the time for improving. Six of eleven scarce studies we
 
 **What is left.** An agreement that comes with little more than a fifth of the run's time left is not relieved: `test_a_scarce_hour_is_met_cheaply_across_a_third_area` is 1.3% too dear, and is expected to fail. A slow area that plans again while the others fix their
 units reports no marginal costs, so it refutes nothing: one variant of the tuning set is 4.4% too dear for that reason. The gap bound was true in every case that had one.
+
+**A sixth reader** rehearsed seven scarce studies at three paces, with and without the fifth reader's limits on relief, and all 21 ended the same. But relief itself failed beside an engine with a large unit.
+The flows had been moved to let that unit run, and stayed there when it was left off, so one area shed load to supply another that spilled wind. In the relief the engine began again at its soft premium, and tried the same unit again.
+Now an engine that is not being relieved keeps the premium that it had reached. `test_no_load_is_shed_to_supply_an_area_that_spills_wind` was 128% too dear without that.
+On the 400 random studies of H19's last table, which was measured before this repair, it made four runs cheaper by 0.9 to 76% of the optimum, made none dearer, and changed no refusal.
+Of 74 scarce variants with an engine, it changed one, which went from the optimum to 0.35% above it.
+
+Whole units can still make a first agreement far dearer than any scarce hour does, as they could at e861da4: [H19](bug-h19-random-studies-that-are-refused.md#two-studies-that-became-worse) has the counts.
+In `test_a_large_unit_is_not_kept_on_to_follow_a_slow_areas_plan` an engine runs a dear unit only to follow a slow area's plan, at a marginal cost too low to count as a strain. That test is expected to fail.

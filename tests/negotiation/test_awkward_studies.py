@@ -323,3 +323,24 @@ def test_no_load_is_shed_to_supply_an_area_that_spills_wind(
     areas = {"a": windy([34, 38], [0, 24.5], large), "b": windy([18, 19], [7, 7.5])}
     gusty = study(tmp_path, ["ba"], 35, **areas)
     assert excess_cost(gusty, play(gusty, negotiator, engines="a", engine=BIDS_ONLY_MILP)) < 5e-3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W17: an engine follows a slow area's plan whatever a whole unit costs",
+)
+def test_a_large_unit_is_not_kept_on_to_follow_a_slow_areas_plan(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    def windy(demand_mw: list[float], wind_mw: list[float], *curve: tuple[float, int]) -> Document:
+        least_mw = [0.6 * mw for mw in wind_mw]
+        wind = {"w": {"power_output_minimum": least_mw, "power_output_maximum": wind_mw}}
+        points = [{"mw": mw, "cost": cost} for mw, cost in curve]
+        large = unit(curve[1][0], 0, curve[0][0]) | {"must_run": 0, "piecewise_production": points}
+        return area(demand_mw, large, renewable_generators=wind)
+
+    cheap = windy([51.3, 50.2], [16, 28.2], (30.7, 1027), (121.5, 3416))
+    dear = windy([13.8, 13.6], [9.8, 26.7], (13.2, 1089), (44, 3053))
+    lumpy = study(tmp_path, ["ba"], 1e9, a=cheap, b=dear)
+    assert excess_cost(lumpy, play(lumpy, negotiator, "a", "b", BIDS_ONLY_MILP)) < 0.05
