@@ -41,3 +41,6 @@ That takes one more flag, and a read of the grid for each such inquiry.
 **A sixth reader** showed that a store which is replaced before version 1 never asked, since it has nothing to catch up with. It later gave an old version as the latest
 (`TestAStoreThatIsReplacedBeforeTheFirstVersionLearnsThatItsAreaAgreedToLeave` failed first). An area now asks before each vote for the first version, which costs that vote one inquiry.
 A yes from one replica holds the vote up only until a majority says either yes or no (`TestOneReplicasWordThatTheAreaIsLeavingDoesNotHoldUpItsFirstVote`).
+
+**A seventh reader** found that this last sentence did not hold if the replica said yes and then fell silent. The poll for a yes waited for it until the vote's time was up, though the others had said no.
+A poll now ends as soon as too many have dissented (`TestAReplicaThatSaysLeavingAndFallsSilentDoesNotHoldUpTheFirstVote` failed first). By the code, a vote whose inquiry fails is tried again at the next tick.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -382,5 +383,24 @@ func TestOneReplicasWordThatTheAreaIsLeavingDoesNotHoldUpItsFirstVote(t *testing
 		if _, leaving := stored["leaving"]; (err == nil) != c.votes || leaving != c.leaving {
 			t.Errorf("%s: leaving is %v (%v)", name, leaving, err)
 		}
+	}
+}
+
+// silent is a replica that never replies.
+type silent struct{ api.BorderServiceClient }
+
+func (silent) Inquire(ctx context.Context, _ *pb.Inquiry) (*pb.Decisions, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAReplicaThatSaysLeavingAndFallsSilentDoesNotHoldUpTheFirstVote(t *testing.T) {
+	honest, stored := groupOf(t, []*pb.Decisions{{}, {}}), storetest.Memory{}
+	group := groupWith(append(honest.replicas, silent{}))
+	lie := replying{decisions: &pb.Decisions{Leaving: true}}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := (publish.Area{Store: stored, Inquire: lie.Inquire, Poll: group.poll}).AskWhetherLeaving(ctx); err != nil || len(stored) > 0 {
+		t.Errorf("it has stored %v (%v)", stored, err)
 	}
 }
