@@ -63,3 +63,10 @@ def test_an_operator_validates_its_own_files_alone(tmp_path: Path) -> None:
     assert tieline("validate", study, "--area", NORTH, "--json").json()["valid"]
     assert f"{BASIN}.json" in tieline("validate", study, "--json").json(2)["error"]
     tieline("validate", study, "--area", "nowhere").assert_bad_input("grid.json", "nowhere")
+
+
+def test_a_relaxation_has_no_result_to_write(tmp_path: Path) -> None:
+    study = tiny_study(tmp_path / "study", seed=1)
+    relax = "central", study, "--relax"
+    tieline(*relax, "--out", tmp_path / "result").assert_bad_input("--out", "--relax")
+    assert tieline(*relax, "--json").json()["bound"] > 0

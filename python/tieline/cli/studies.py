@@ -210,6 +210,8 @@ def central(
     from tieline.reference.central import Outcome, relax_central, solve_central
     from tieline.study import load_study, read_result, write_result
 
+    if relax and out:
+        raise BadRequestError("--out: with --relax there is only a bound, and no result to write")
     limit_s = options.seconds("--time-limit", time_limit)
     options.check_out(out)
     loaded, first = load_study(study, scenario), read_result(start) if start else None
