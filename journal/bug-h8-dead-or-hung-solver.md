@@ -32,3 +32,5 @@ A program of your own that uses Tieline as a library is never ended in this way.
 **A fifth reader** found that this timer made a new hang. A child that an engine forked inherited the timer without its thread, and waited for ever when it exited through Python, or entered a watched call.
 An ordinary child of `multiprocessing` does neither, and did not hang. The timer now stops for each fork, and a child tells no watcher, so that it cannot lift its parent's limit at a worker either
 (`test_a_process_that_an_engine_forks_has_no_timer_and_tells_no_watcher`). And a `warm_up` that loaded another engine cancelled its own limit. The outer limit now counts, which is a new case of the test of `conform`. Both failed first.
+
+**A sixth reader** ran an engine that forks in a real worker: with a pool whose child loads an engine, with a child that exits through Python, and with a crash while its child lived on. Each run committed in about a second or less, and no child was left.

@@ -11,3 +11,5 @@
 **Test.** `test_a_copy_of_a_plan_under_another_name_stays`, whose four cases failed first.
 
 **Cost.** `tieline check` reads every file in `dispatch/` as a plan, so it names such a copy until that is moved.
+
+**A second reader** wrote results with three areas and then two to one folder. The third plan went, and `check` passed. With a copy there, `check` named it as an unknown plan, as it does any other file.

@@ -12,3 +12,5 @@ in the same way, and `party sign --out` did too.
 **Tests.** `test_a_backup_goes_through_a_link_and_replaces_nothing_but_a_file`, and its namesake for a grant. Both failed first.
 
 **Cost.** None.
+
+**A second reader** looked for users who lose something. The documents of 5489f1a offered no pipe or standard output, and its code renamed a file over either.

@@ -14,3 +14,5 @@
 
 **A second reader** changed a grant's role to another of the six. A worker's certificate then replaced the operator's, with its key. A grant's party, role and name must now be those of its certificate
 (`test_a_grant_must_agree_with_its_certificate`, whose four cases failed first).
+
+**A third reader** had 5489f1a and this build each sign 30 grants: for all six roles, before and after a rotation, and with accents, spaces, `/` and `%` in the names. This build accepted every one.

@@ -12,3 +12,6 @@ A dispatcher would have looked for more power.
 **Test.** `test_a_proof_does_not_take_a_surplus_for_a_shortage`, which failed first. `test_a_proof_names_the_period_in_which_an_engines_area_is_short` expects the new words, as exactly as it did the old.
 
 **Cost.** The reason for a true shortage is less definite. Telling the two apart would need more to leave the area.
+
+**A second reader** reran the review's scripts for W14 and B8, which pass, and accepted the changed test: it still pins the area, the tie and both periods, to the letter.
+The sign of the prices cannot make the reason definite. An area that is short at any flows need not drive its prices up, as in that test, and in a congested network a shortage can lower the price at a tie.
