@@ -43,3 +43,6 @@ A gate now counts as lone if no intraday slot fits after it, whatever the timeta
 The intraday slot before it now rolls (`endsInNextGate`). `TestALongSlotAcrossMidnightLeavesNoGap` plays 216 timetables, among them its two earlier ones, and failed first.
 We also played 45,360 combinations of timetable and horizon in six zones, for the week of each change of clocks, with every run committing. The old rules failed in 6,161 of those weeks, and the new ones in none.
 The cost is that this one slot a year needs the next day's forecasts, a few hours before the day-ahead run does.
+
+**A seventh reader** played a year of twelve timetables, among them those of `docs/timetable.md`, before and after that change. Runs all committed, or the day-ahead ones all failed, or no roll succeeded on every fifth day.
+No slot and no horizon differed, and the documented example of 11:30 to 12:00 and the days of 92 and 100 slots came out as written. The former expected failure is stricter than it was.

@@ -29,3 +29,6 @@ See `test_a_run_over_forgotten_outages_is_refused`, which loads a new file and a
 `test_a_run_that_goes_back_to_a_forgotten_outage_is_refused` and `TestARunThatGoesBackToAForgottenOutageOfATieIsRefused`, which check the refusal at both ends of the span.
 
 **Its cost.** Hours within the span cannot be planned again, even if no outage was in them. Workers and replicas of an earlier release ignore the span, and such a replica drops it when it loads a grid.
+
+**A third reader** found no fault in the refusal. On real clusters with 1,100 past outages of a unit and 900 of a tie, publishing runs on a present and a future horizon committed, and so did what-ifs.
+The span reached neither the study, the result nor the list. The cluster's test fails on the commit before, and the two former expected failures are stricter than they were.

@@ -54,4 +54,13 @@ See `test_over_spares_an_unmarked_closure_until_it_has_begun`, `test_over_spares
 
 **Its cost.** A trip that lies ahead needs `--from` if it has no mark, or if it was given by a date more than two periods away, as in a study of a future day.
 
-**What cannot be told apart.** A study without times has no clock, and `--from 8` is how a trip is recorded there. A closure from period 8 without an end is the same words, so it needs the mark, from its file, the page or the API.
+**A fifth reader** recorded an outage and gave a bare `--over` on real clusters, in a study without times and in past, present and future ones, from the command, the client and the page.
+Each did what `docs/outages.md` says. The page's new test fails on the commit before, and the changed tests are as strict. Two faults were found, and their tests failed first:
+
+- In a study without times, a bare `--over` deleted a closure from the file's own `outages` if it had no end. Nobody had recorded that as a trip, so it is now booked unless its mark says otherwise
+  (`test_over_spares_a_closure_that_a_file_states_in_a_study_without_times`). The cost is that `--from` must name it.
+- An outage that was recorded before anybody knew the periods had no mark, so `--over` refused to end it if the horizon turned out to lie ahead
+  (`test_over_ends_a_trip_that_was_recorded_before_the_periods_had_times`).
+
+**What is a trip by definition.** A study without times has no clock, and `--from 8` without an end is how a trip is recorded there, by the command, the page or the API. To end trips is what `--over` asks for.
+A closure that is recorded in those words needs the mark, or an end.

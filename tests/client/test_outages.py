@@ -228,3 +228,29 @@ def test_a_run_that_goes_back_to_a_forgotten_outage_is_refused(
     reason = f"from {time_text(starts[0])} to {time_text(starts[2])} are no longer kept"
     with pytest.raises(InputError, match=reason) if refused else nullcontext():
         place("north", area, brief, rolled=False)
+
+
+def test_over_spares_a_closure_that_a_file_states_in_a_study_without_times() -> None:
+    stated = {"outages": {"g": [{"from": 20}]}}
+    file: dict[str, Any] = {**stated}
+    for change in Change(8), Change(until=12, over=True), Change(over=True):
+        _change_in_file(file, "g", change, UNTIMED)
+    assert file == stated
+    with pytest.raises(BadRequestError, match="give its --from"):
+        _change_in_file(file, "g", Change(over=True), UNTIMED)
+    _change_in_file(file, "g", Change(20, over=True), UNTIMED)
+    assert file == {}
+
+
+@pytest.mark.parametrize("trip", [{"from": 0}, {"from": 8, MARK: False}])
+def test_over_ends_a_trip_that_a_file_states(trip: dict[str, Any]) -> None:
+    file: dict[str, Any] = {"outages": {"g": trip}}
+    _change_in_file(file, "g", Change(over=True), UNTIMED)
+    assert file == {}
+
+
+def test_over_ends_a_trip_that_was_recorded_before_the_periods_had_times() -> None:
+    file: dict[str, Any] = {}
+    _change_in_file(file, "g", Change(), Periods(None, 0))
+    _change_in_file(file, "g", Change(over=True), _tomorrow())
+    assert file == {}

@@ -105,7 +105,8 @@ class Change:
     def _marked(self, new: Outage, periods: Periods) -> Outage:
         """Says whether an outage is booked ahead, where its times alone would later mislead."""
         if not isinstance(new["from"], str):
-            return new
+            # While the periods are unknown, period 0 may yet turn out to lie ahead of the clock.
+            return new if periods.minutes else new | {BOOKED: False}
         now, begins = datetime.now(UTC), read_time(new["from"])
         if begins <= now:
             return new
@@ -249,7 +250,8 @@ def _change_in_file(file: Document, unit: str, change: Change, periods: Periods)
     stated, recorded = (unit_outages.listed(file, key) for key in (STATED, RECORDED))
     outages = [_by_time(outage, file, periods) for outage in recorded.get(unit, [])]
     own = [_by_time(outage, file, periods) for outage in stated.get(unit, []) if change.over]
-    after = change.applied(unit, own + outages, periods)
+    after = change.applied(unit, [*map(_as_stated, own), *outages], periods)
+    after = [unmarked(outage) if unmarked(outage) in own else outage for outage in after]
     own = [*map(unmarked, own)]
     if change.over:
         stated[unit] = [outage for outage in after if unmarked(outage) in own]
@@ -257,6 +259,11 @@ def _change_in_file(file: Document, unit: str, change: Change, periods: Periods)
     _forget_oldest(recorded, periods)
     unit_outages.store(file, STATED, stated)
     unit_outages.store(file, RECORDED, recorded)
+
+
+def _as_stated(outage: Outage) -> Outage:
+    """Without times, a recorded outage that has no end is a trip, but a stated one is booked."""
+    return outage if isinstance(outage["from"], str) else {BOOKED: True} | outage
 
 
 def _forget_oldest(recorded: dict[str, list[Outage]], periods: Periods) -> None:
