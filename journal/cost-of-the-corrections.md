@@ -17,3 +17,13 @@ Each figure is the median and the range.
 
 No difference shows. Both commits took 21 and 14 rounds, and found schedules of the same cost. This is one study. It says nothing of
 small areas, which [are dearer without offers](bug-s2-offers-need-consent.md), or of integer-only areas, which [take longer](bug-w17-engines-stop-too-soon.md).
+
+The same was done again after the later fixes, on another machine of that size.
+
+| | 5489f1a | 4204ead8 |
+|---|---|---|
+| The day-ahead run, s | 3.3 (2.8 to 3.5) | 3.3 (3.2 to 3.4) |
+| The intraday run, s | 1.9 (1.5 to 2.1) | 1.9 (1.7 to 2.0) |
+| Processor time of the whole benchmark, s | 169 (144 to 179) | 185 (173 to 189) |
+
+The runs take as long as before, with the same rounds and costs. The processor time, which includes starting the cluster, is 9% higher, though the ranges overlap.
