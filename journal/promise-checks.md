@@ -141,6 +141,7 @@ These runs were made meanwhile by those who wrote the fixes or the stories, and 
 | An unfinished fix of B20 | As run 6, and as run 5 | 3 | All kept, in 26 and 37 versions. |
 | 26765f4 | `make faults-events` | 6 | **Failed:** *available*, by [B25](bug-b25-stop-in-an-election.md), which has since been fixed. That ended the run early, and *atomic*, *one outcome*, *once a slot*, *admission* and *revoked* failed too. |
 | Unfinished stories | The stories of restores, and those of hostile parties, once each | 6 | The first **failed** *one outcome*, by [the checker's own mistake](bug-t4-blind-spots.md). The second kept all. |
+| c4a1a28 | The stories of partitions, as at 0ee8a41 | 3 | All kept, in 36 versions. |
 | 370d71f | `make faults-restores`, `make faults-hostile` | 6 | All kept, in 63 and 90 versions. |
 | 87af090 | `faults run --events --faults 60 --versions 30` | 3 | **Interrupted** before its read-back, and so [failed](bug-b20-what-ifs-on-a-saturated-machine.md) five checks. |
 | 370d71f | `make faults-events` | 6 | **Failed:** *outages*, by [B26](bug-b26-outages-for-a-queued-what-if.md), which has since been fixed. |
@@ -148,10 +149,60 @@ These runs were made meanwhile by those who wrote the fixes or the stories, and 
 | With the fix of B26 | `make faults-copies` | 6 | All kept, in 42 versions. |
 | b1eb9c5d, with the fixes of B25 and B26 | `make faults-events` | 6 | **Failed:** *prompt*, by one refusal that came 3.64 s after a deadline of 0.6 ms. The cores were saturated, and the run needed twelve round trips of about 0.3 s to be stored and read. That is [B35](bug-b35-round-trips-before-a-refusal.md), which has since been partly fixed. All else was kept: 159,544 calls, 365 faults, 211 versions. The witness noted a wake-up and a sync of 0.27 s, 95 s and 7 s before. |
 | aecf1e49, with that fix | `faults run --events --storm 1 --faults 30 --versions 15 --stories every-leader` | 3, overloaded | **Failed:** *prompt*, by a refusal that was 3.52 s late (B35) and an overview that took 5.2 s, and *once a slot*, by a slot that was missed when the store gave no answer in time. All three came in the first 35 s, when the median read of a schedule rose to 1.05 s. There was no witness. All else was kept: 27,379 calls, 31 versions. |
+| 5c160f96 | `make faults-slow` | 6 | All kept: 128,238 calls, 304 faults, 146 versions, 15 what-ifs evaluated. Two syncs took up to 0.3 s. |
+| fe303640 | `make test`, with its short fault runs | 12 to 18, busy | Passed. Three syncs took up to 0.41 s. |
+| fb911a40 | `go test -race`, without the fault runs | Shared | **Failed:** `TestTheLargestFilesAndPlanCanBeInstalled`, by a call to the store that timed out. There was no witness, so the cause is not proven. No race was reported, but the simulator's package had not ended when this was written. |
+
+The checker of 26765f4 judged the records of runs 1 and 12 again, and the corrected one that of the unfinished stories of restores. All three keep every promise.
+
+The new stories were also run at 5489f1a, on three shared cores, to show that they can see the known bugs.
+
+| Story or command | Verdict at 5489f1a |
+|---|---|
+| `lying-replica` | **Failed** nine checks, among them *atomic*, *durable* and *stays up*. |
+| `revoked-replica` | **Failed** eleven checks, among them *atomic*, *durable* and *impostors*. |
+| One revoked worker | All kept, so the story got 16 workers. |
+| `revoked-workers` | **Failed:** *available*, *atomic*, *one outcome*. |
+| `forged-name` | **Failed:** *stays up*, *available*, *one outcome*. |
+| `restore-after-commit` | **Failed:** *atomic*, *durable*, *whole*, *linearizable*, *numbered*, *honest errors*. |
+| `python -m tests.chains --faults --seeds 1000:1002 --deadline 20` | Both **failed**, by a broken ramp and a false bound. |
+| The simulator's schedules with offers, and with a lying replica | Both **failed** (S2, S4). |
+
+## The third check
+
+A third reader, who wrote none of the code either, ran other kinds once those fixes had been merged. Each run had its usual arguments, six cores, and the newest commit at its start.
+Two ran side by side, on different cores. None was interrupted or repeated. The witness noted nothing, except where a verdict says so.
+
+| | Commit | Command | Faults | Versions | What-ifs evaluated | Calls | Verdict |
+|---|---|---|---|---|---|---|---|
+| 28 | 4204ead8 | The recorder, as run 6 | 142 | 32 | 9 | 9,292 | All kept. |
+| 29 | 4204ead8 | The recorder, as run 15 | 167 | 13 | 4 | 9,379 | **Failed.** P65: one what-if was late. See below. |
+
+### One worker that is mostly down, again
+
+In run 29 a what-if had 33 rounds and a mismatch of 0.65 MW when its 150 s were over. In that time there were 108 faults and 17 terms of the coordinator. By the record and the workers' logs, all three areas had a
+loaded solver at once for 7.3 s, and one for what-ifs for 5.0 s. Only one of those spells lasted over 1.5 s, and in its 3.4 s the run went from round 12 to round 31. No new leader resumed it from an earlier round than the one before.
+So the condition of P65 seldom held, [as in run 15](#one-worker-that-is-mostly-down).
+
+The system's own share is unchanged. The solver for what-ifs is loaded only at the first such job, which cost 2.3 s of the 7.3. One such load took 15 s, while another area could not solve either.
+The run counts as failed. This kind of run has now failed all three times, at 5489f1a, 4b3ee10 and 4204ead8.
 
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
+
+### After the third check
+
+Promises that are not named here have the verdict of the next table.
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in run 29 (4204ead8), as the recorder judges it | P65, for a what-if while an area's only worker is mostly down |
+| **Broken** on purpose since 1e580b15, as a cost of [W17's fix](bug-w17-engines-stop-too-soon.md). No run times it. | P76, by about two calls when an agreement strains an area |
+| **Broken** by [an open bug](../README.md#known-issues), besides those in the next table | P186 (W13). P197, for an earlier release's archive (W1). P198, at the first `up` after an upgrade (L8). |
+| **Kept** by the recorder in runs 28 and 29 (4204ead8) | P1 to P8, P16 to P18, P23, P26 to P31, P33, P34, P36, P37, P45, P46, P57 to P59, P69, P72, P95 |
+| **Kept** only in others' runs | P11, for right answers beside a slow area, at 5c160f96 |
+| **Not checked** by any fault run. Each has tests in `make test`, which the list names. | P186 to P193, P195 to P199, P201 to P209 |
 
 ### After the second check
 
