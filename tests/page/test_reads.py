@@ -26,7 +26,8 @@ def priced(link: str, **request: object) -> set[str]:
 
 def test_nothing_is_read_without_a_login(room: Room) -> None:
     link = room.links()[0]
-    for stranger in (link.partition("/#")[0], link[:-1] + "0", link.rpartition(".")[0] + "."):
+    near_miss = link[:-1] + ("1" if link.endswith("0") else "0")
+    for stranger in (link.partition("/#")[0], near_miss, link.rpartition(".")[0] + "."):
         assert {ask(stranger, SERVICE + call, {})[0] for call in READS} == {401}
         assert ask(stranger, "/login")[0] == 401
 
