@@ -106,3 +106,6 @@ but the refusals are halved and the costs are no worse. The old bug was the wors
 **The tests.** To mark one case of `test_a_scarce_hour_is_priced_within_twenty_calls` as expected to fail was right: its study and limit are the same, and it had passed only under the widened tolerance, which was undone.
 But such a mark also excused a refusal, an invalid schedule and a false bound. Now each mark excuses either the cost or the refusal, and nothing else.
 The awkward studies gave the same times, rounds and flows on one busy core as on six, and with the numerical libraries held to older instructions. Still, an answer that used over 0.25 s of processor time could have changed a run, so each now takes exactly its floor.
+
+**A reader of the tests' last change** (26d18649) finds their limits the same and their excuses narrower. With `floors_only`, processor time above a call's floor no longer counts,
+so they cannot notice a slower solver. They test the method, and the reader accepts that.
