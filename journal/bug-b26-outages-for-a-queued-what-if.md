@@ -1,6 +1,6 @@
 # B26: A queued what-if ignored outages that had been dropped meanwhile
 
-**State:** fixed. The fault run that showed it has not been repeated at its full length.
+**State:** fixed. The fault run that showed it [was repeated](promise-checks.md#the-third-check) at its full length, and kept every promise.
 
 **How it showed.** In `make faults-events` at 370d71f, a what-if waited for 103 s, which is three of that run's days. It then had a unit running through outages that had been recorded before its submission.
 

@@ -1,6 +1,6 @@
 # B35: a run needed twelve round trips to the store before it could be refused
 
-**State:** partly fixed. Five round trips are left, and a short run on three overloaded cores was late again. `make faults-events` has not been repeated with the fix.
+**State:** partly fixed. Five round trips are left, and a short run on three overloaded cores was late again. With the fix, `make faults-events` [kept every promise](promise-checks.md#the-third-check) on six cores.
 
 **How it showed.** [Twice](promise-checks.md) `make faults-events` broke *prompt*, with no fault at the coordinator. A run with a deadline of under a millisecond was refused
 2.09 s late at baad947, on four cores, and 3.64 s late at b1eb9c5d, on six. The limit is 2 s. In the second, storing the run took 2.63 s, and the leader took it up 0.94 s later.

@@ -151,7 +151,7 @@ These runs were made meanwhile by those who wrote the fixes or the stories, and 
 | aecf1e49, with that fix | `faults run --events --storm 1 --faults 30 --versions 15 --stories every-leader` | 3, overloaded | **Failed:** *prompt*, by a refusal that was 3.52 s late (B35) and an overview that took 5.2 s, and *once a slot*, by a slot that was missed when the store gave no answer in time. All three came in the first 35 s, when the median read of a schedule rose to 1.05 s. There was no witness. All else was kept: 27,379 calls, 31 versions. |
 | 5c160f96 | `make faults-slow` | 6 | All kept: 128,238 calls, 304 faults, 146 versions, 15 what-ifs evaluated. Two syncs took up to 0.3 s. |
 | fe303640 | `make test`, with its short fault runs | 12 to 18, busy | Passed. Three syncs took up to 0.41 s. |
-| fb911a40 | `go test -race`, without the fault runs | Shared | **Failed:** `TestTheLargestFilesAndPlanCanBeInstalled`, by a call to the store that timed out. There was no witness, so the cause is not proven. No race was reported, but the simulator's package had not ended when this was written. |
+| fb911a40 | `go test -race`, without the fault runs | Shared | **Failed:** `TestTheLargestFilesAndPlanCanBeInstalled`, by a call to the store that timed out. There was no witness, so the cause is not proven. The simulator's package **failed** too: it reached its limit of an hour on two cores, with over 40 GB of memory, so its later tests did not run. No race was reported. |
 
 The checker of 26765f4 judged the records of runs 1 and 12 again, and the corrected one that of the unfinished stories of restores. All three keep every promise.
 
@@ -171,12 +171,25 @@ The new stories were also run at 5489f1a, on three shared cores, to show that th
 ## The third check
 
 A third reader, who wrote none of the code either, ran other kinds once those fixes had been merged. Each run had its usual arguments, six cores, and the newest commit at its start.
-Two ran side by side, on different cores. None was interrupted or repeated. The witness noted nothing, except where a verdict says so.
+Two ran side by side, on different cores. None was interrupted or repeated. The witness noted nothing. The machine's host took up to 37% of its processors' time
+during runs 31, 33 and 34, and up to 10% during the last two. That was not measured earlier.
 
 | | Commit | Command | Faults | Versions | What-ifs evaluated | Calls | Verdict |
 |---|---|---|---|---|---|---|---|
 | 28 | 4204ead8 | The recorder, as run 6 | 142 | 32 | 9 | 9,292 | All kept. |
 | 29 | 4204ead8 | The recorder, as run 15 | 167 | 13 | 4 | 9,379 | **Failed.** P65: one what-if was late. See below. |
+| 30 | 4204ead8 | `make faults-day` | 367 | 199 | 56 | 123,308 | All kept. |
+| 31 | dba2d208 | `make faults-events` | 365 | 220 | 40 | 149,014 | All kept. |
+| 32 | 58b36296 | The recorder, as run 5 | 159 | 25 | 7 | 7,198 | All kept. |
+| 33 | 58b36296 | `make faults-hostile` | 29 | 73 | 7 | 24,470 | All kept. |
+| 34 | 58b36296 | `make faults-restores` | 36 | 58 | 5 | 30,893 | All kept. |
+| 35 | 58b36296 | `make faults-held-bids` | 62 | 67 | 6 | 29,386 | All kept. |
+| 36 | 49694461 | `make faults-copies` | 65 | 43 | 4 | 30,107 | All kept. |
+
+Runs 31 to 36 are of the same daemon and Python package: their commits differ only in documents and in one test. Run 31 is the first full day with events since the partial fix of
+[B35](bug-b35-round-trips-before-a-refusal.md). It does not cancel the short run that failed with that fix on three cores.
+
+This reader did not run `make faults`, nor the kinds of runs 20 to 27, `faults-slow`, `faults-flips` or `faults-chains`. `faults-flips` was last run at 77a82a8, before these fixes.
 
 ### One worker that is mostly down, again
 
@@ -200,7 +213,9 @@ Promises that are not named here have the verdict of the next table.
 | **Broken** in run 29 (4204ead8), as the recorder judges it | P65, for a what-if while an area's only worker is mostly down |
 | **Broken** on purpose since 1e580b15, as a cost of [W17's fix](bug-w17-engines-stop-too-soon.md). No run times it. | P76, by about two calls when an agreement strains an area |
 | **Broken** by [an open bug](../README.md#known-issues), besides those in the next table | P186 (W13). P197, for an earlier release's archive (W1). P198, at the first `up` after an upgrade (L8). |
-| **Kept** by the recorder in runs 28 and 29 (4204ead8) | P1 to P8, P16 to P18, P23, P26 to P31, P33, P34, P36, P37, P45, P46, P57 to P59, P69, P72, P95 |
+| **Kept** in run 31 (dba2d208), outside the cases that are broken, and most of them again in the later runs | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P38, P49, P51, P52, P54, P57 to P60, P65, P66, P68 to P72, P75, P82, P89, P90, P95, P99, P128, P137, P147, P155, P156, P163, P175, P176. P194 and P200, as far as the list says that a fault run checks them. |
+| **Kept** in the run that is made for them | P83, P169, P172 and P185, in run 33 (58b36296). P96 to P98 and P167, for the coordinator, in run 34 (58b36296). P45 to P47, beside an integer-only area, in run 35 (58b36296). P136, in run 36 (49694461). |
+| **Kept** by the recorder in runs 28 and 29 (4204ead8), and most of them again in run 32 (58b36296) | P1 to P8, P16 to P18, P23, P26 to P31, P33, P34, P36, P37, P45, P46, P57 to P59, P69, P72, P95 |
 | **Kept** only in others' runs | P11, for right answers beside a slow area, at 5c160f96 |
 | **Not checked** by any fault run. Each has tests in `make test`, which the list names. | P186 to P193, P195 to P199, P201 to P209 |
 
