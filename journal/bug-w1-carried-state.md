@@ -64,3 +64,6 @@ The expected failure is `TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArch
 (`TestAnOutageThatAnyFlowCanRampDownForDoesNotNeedTheArchive`). In what remains, whether the tie must trip depends on a flow that the coordinator has never been able to read. The areas' own
 records are within 0.25 MW of it, but asking for them would need a new message, and was not tried. The replaced test is as strict: it still checks the record once the archive is back, and
 the refusal that it expected broke a promise.
+
+**Two hundred chains on one build.** At 4204ead8, `python -m tests.chains --seeds 0:200 --jobs 6` passed all 200, on four cores. They had 2,045 runs, 1,841 judged bounds, 130 proofs, 498 forced trips and 122 restores.
+Eight runs were refused at their deadline, and one what-if got no processor time.

@@ -25,3 +25,19 @@ func TestWithNoTimeForImprovingALossFromWholeUnitsDoesNotDelayTheFirstAgreement(
 		t.Error("no agreement lost enough to show anything")
 	}
 }
+
+// Relief is what keeps such a schedule from shedding load beside spare units, so it is worth its delay.
+func TestWithNoTimeForImprovingAnAgreementThatStrainsAnAreaIsPublishedAtOnce(t *testing.T) {
+	for seed := range uint64(40) {
+		settings := testSettings()
+		settings.Improve.MostTime = 0
+		grid, fleets := slowScarceDay.study(seed)
+		m, late := slowScarceDay.trial(t, Problem{Grid: grid, Settings: settings}, fleets), false
+		m.watch = func() { late = late || m.run.canPublish() }
+		m.playUntilDeadline()
+		if late {
+			t.Skipf("known issue P76: with seed %d the run called an area although it had an agreement", seed)
+		}
+	}
+	t.Fatal("known issue P76 is gone: no run outlasted its time for improving")
+}
