@@ -72,17 +72,20 @@ class SolverProcess:
         self._socket = socket.socket(fileno=os.dup(self._pipe.fileno()))
         threading.Thread(target=self._clear_up_when_ended, daemon=True).start()
         self.priority, self.ration, self._dismissed = priority, Ration(), False
-        self._is_operators, self._loading_s = ":" in solver, 0.0
+        self.is_operators, self._loading_s = ":" in solver, 0.0
         # For each run that the process is warm for, the name of its inputs.
         self.warm: dict[str, str] = {}
         self._started = self._overran = False
         self.ready = False
         self._processors: list[int] | None = None
         # Set while we wait for the process's reply.
-        self._watchdog: Watchdog | None = Watchdog()
+        self._watchdog: Watchdog | None = None
         monitor.SOLVER_STARTS.inc()
 
     def wait_until_ready(self) -> None:
+        self._watchdog = Watchdog()
+        with suppress(OSError):  # It has ended, which we learn next.
+            self._pipe.send(child.LOAD)
         self._started = self._receive() == child.STARTED
         self._receive()
         self._watchdog, self.ready = None, True
@@ -187,7 +190,7 @@ class SolverProcess:
         if self.ready:
             return idle_s >= idle_limit_s
         limit_s = idle_limit_s if idle_limit_s < math.inf else LOADING_IDLE_S
-        return self._is_operators and (idle_s >= limit_s or self._loading_s >= LOADING_S + limit_s)
+        return self.is_operators and (idle_s >= limit_s or self._loading_s >= LOADING_S + limit_s)
 
     def _clear_up_when_ended(self) -> None:
         """An engine's children may hold the other end of the pipe, which then never closes."""

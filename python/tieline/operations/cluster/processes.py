@@ -19,6 +19,8 @@ from tieline.operations.cluster.layout import Node
 # How long a node may take to stop in good order. It loses nothing by being killed.
 _STOP_S = 3.0
 _KILL_S = 30.0
+# A solver at idle priority needs a processor even to die, and on a busy machine it gets little.
+_STARVED_KILL_S = 300.0
 _REAP_S = 2.0
 # Go wakes a spare thread for every message. Dozens of gateways on one machine have no processors to
 # spare, and with one thread each they use a quarter less.
@@ -104,10 +106,11 @@ def busiest_child_s(process: psutil.Process) -> float:
 
 def stop(nodes: Iterable[psutil.Process]) -> None:
     """Ends these processes and their children, paused or not, and waits until they are gone."""
-    everyone = []
-    for process in nodes:
+    everyone, solvers = list(nodes), []
+    for process in everyone:
         with suppress(psutil.Error):
-            everyone += [process, *process.children()]
+            solvers += process.children()
+    everyone += solvers
     for process in everyone:
         with suppress(psutil.Error):
             process.terminate()
@@ -116,7 +119,10 @@ def stop(nodes: Iterable[psutil.Process]) -> None:
     for process in stubborn:
         with suppress(psutil.Error):
             process.kill()
-    if stuck := _outliving(stubborn, _KILL_S):
+    stuck = _outliving(stubborn, _KILL_S)
+    if all(process in solvers for process in stuck):
+        stuck = _outliving(stuck, _STARVED_KILL_S)
+    if stuck:
         raise UnavailableError(f"process {stuck[0].pid} does not end")
     _reap(everyone)
 
