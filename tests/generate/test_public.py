@@ -3,6 +3,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from tieline.generate.public import matpower_study, rts_gmlc_study
+from tieline.generate.public.case import read_case
 from tieline.reference.central import relax_central
 from tieline.study import InputError, load_study
 
@@ -74,12 +75,48 @@ def test_an_awkward_case_becomes_a_feasible_study(tmp_path: Path) -> None:
         ("mpc.gencost", "mpc.other", "mpc.gencost: is missing"),
         ("4 7 0 ", "4 8 0 ", "mpc.branch: row 7 has an unknown T_BUS"),
         (" 2 1 0 230", " 1 1 0 230", "mpc.bus: needs at least two"),
+        # MATPOWER's own distribution cases convert their units in this way.
+        ("mpc.dcline", "mpc.bus(:, [3, 4]) = mpc.bus(:, [3, 4]) / 1e3;\nmpc.dcline", "line 32"),
+        ("mpc.dcline", "mpc = scale_load(2, mpc);\nmpc.dcline", "line 32: is code"),
+        ("mpc.dcline", "mpc.gen = [1 0 0 0 0 1 100 1 9 0];\nmpc.dcline", "line 32: is code"),
+        ("];\nmpc.gen =", "] * 2;\nmpc.gen =", "line 4: is code"),
+        ("100 1 100  10;", "100 1 100;", "mpc.gen: row 2 has 9 numbers, but row 1 has 10"),
+        ("100 1 100  10;", "100 1 Inf  10;", "mpc.gen: row 2 has no finite PMAX"),
+        ("3 1  90", "3 1 NaN", "mpc.bus: row 3 has no finite PD"),
+        ("3 1  90", "3 1 9/3", "mpc.bus: row 3 has '9/3', which is not a number"),
+        ("6 1  99", "5 1  99", "mpc.bus: has a bus number twice"),
+        ("2 0 0 3 0.01", "2 0 0 7 0.01", "mpc.gencost: row 1 is not a cost curve"),
+        ("20 600 50 1500", "20 600 20 1500", "mpc.gencost: row 2 is not a cost curve"),
     ],
 )
 def test_a_bad_case_is_named(tmp_path: Path, old: str, new: str, message: str) -> None:
     (case := tmp_path / "bad.m").write_text(AWKWARD.replace(old, new))
     with pytest.raises(InputError, match=f"bad.m.*{message}"):
         matpower_study(str(case), None, None, "2015-07-01", 24, reactances=False)
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ("mpc.gen =", "% mpc.gen = [1 0 0 0 0 1 100 1 9 0];\nmpc.gen ="),
+        ("mpc.gen =", "%{\nmpc.gen = [\n1 0 0 0 0 1 100 1 9 0;\n];\n%}\nmpc.gen ="),
+        ("200 -20;", "200 -20; % as in [3];"),
+        ("200 -20;\n", "200 -20;"),
+        ("1 200 -20;", "1, ... MW\n 200, -20;"),
+    ],
+)
+def test_comments_and_layout_do_not_change_a_case(tmp_path: Path, old: str, new: str) -> None:
+    def read(text: str) -> str:
+        (file := tmp_path / "case.m").write_text(text)
+        return repr(read_case(str(file)))
+
+    assert read(AWKWARD.replace(old, new)) == read(AWKWARD)
+
+
+def test_a_dispatchable_load_is_not_left_out_in_silence(tmp_path: Path) -> None:
+    (case := tmp_path / "case.m").write_text(AWKWARD.replace("100 0 100  10", "100 1 0 -40"))
+    _, remarks = matpower_study(str(case), None, None, "2015-07-01", 2, reactances=False)
+    assert "Dispatchable loads, left out: 1." in remarks
 
 
 def test_zones_are_merged_into_connected_areas(tmp_path: Path) -> None:

@@ -170,6 +170,28 @@ def test_a_tie_whose_ends_were_swapped_is_compared_the_same_way_round(
     assert seen == [0, [40, 20], [40, 20]]
 
 
+def test_a_kept_period_is_not_held_to_limits_that_came_later(room: Room, page: Page) -> None:
+    """An outage begins with the horizon by default, and a derating is mostly one number."""
+    page.goto(room.links()[0])
+    seen = page.evaluate("""async () => {
+        const { readDetail, tiesIn } = await import("./detail.js");
+        const tie = (name, mw) => ({ name, limitMw: [mw, mw], reverseLimitMw: [mw, mw] });
+        const flows = [["tripped", -90, 0], ["derated", 90, 40], ["idle", 0, 0], ["full", 90, 90]];
+        const version = readDetail({
+            run: { request: { fromPeriod: 1 } },
+            grid: { periods: 2,
+                ties: [tie("tripped", 0), tie("derated", 40), tie("idle", 0), tie("full", 90)] },
+            flows: flows.map(([tie, ...mw]) => ({ tie, mw })),
+            prices: [{ tie: "tripped", perMwh: [30, 30], spreadPerMwh: [0, 0] }] });
+        const words = (t) => `${t.limitMw} ${t.out ? "out" : t.loading} ${t.congested} ${t.prices}`;
+        return [0, 1].map((period) => tiesIn(version, null, period).map((t) => words(t).trim()));
+    }""")
+    assert seen == [
+        ["NaN NaN false 30,30", "NaN NaN false", "0 out false", "90 1 true"],
+        ["0 out false", "40 1 true", "0 out false", "90 1 true"],
+    ]
+
+
 def test_the_page_outlives_its_replica_and_says_when_it_is_stale(room: Room, page: Page) -> None:
     page.goto(room.links()[0])
     expect(page.get_by_role("status")).to_have_text("Coordinator and 3 areas in touch")

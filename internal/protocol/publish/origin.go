@@ -56,12 +56,12 @@ func hasValidTimes(origin *pb.Origin) bool {
 // standIn is what a version itself says of its run.
 func standIn(version *pb.Version) *pb.Run {
 	run, origin := &pb.Run{Version: version.Number, Held: version.Key.GetHeld()}, version.Origin
+	run.GapBound, run.NoGapBound = math.Inf(1), lostInRestore
 	if origin == nil {
 		return run
 	}
 	run.Request = &pb.SubmitRunRequest{FromPeriod: origin.FromPeriod}
 	run.Submitted, run.Deadline, run.Decided = fromUnixMS(origin.SubmittedUnixMs), fromUnixMS(origin.DeadlineUnixMs), fromUnixMS(origin.DecidedUnixMs)
-	run.GapBound, run.NoGapBound = math.Inf(1), lostInRestore
 	if origin.SlotUnixMs != 0 {
 		run.Slot = &pb.Slot{Kind: pb.Slot_KIND_INTRADAY, Opens: fromUnixMS(origin.SlotUnixMs), Closes: run.Deadline}
 		if origin.DayAheadSlot {

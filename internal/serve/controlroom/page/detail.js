@@ -75,13 +75,21 @@ function standing(detail, tie, period) {
     return { flowMw, prices: [], limitMw: 0, loading: 0, congested: false, out: true };
   }
   const flowMw = tie.flowMw[period] ?? Number.NaN;
-  const [forwardMw, reverseMw] = [tie.limitMw[period], tie.reverseLimitMw[period]];
+  const [forwardMw, reverseMw] = limitsOf(detail, tie, period);
   const limitMw = flowMw < 0 ? reverseMw : forwardMw;
-  const loading = limitMw > 0 ? Math.abs(flowMw) / limitMw : 0;
+  const loading = limitMw <= 0 ? 0 : Math.abs(flowMw) / limitMw;
   const congested = loading >= CONGESTED_LOADING;
   const out = forwardMw === 0 && reverseMw === 0;
   const prices = out ? [] : endPrices(tie.price[period], tie.spread[period], flowMw);
   return { flowMw, physicalMw: tie.physicalMw[period], prices, limitMw, loading, congested, out };
+}
+
+/** A run ignores its limits in the periods that it keeps. If they exclude the flow, they came later. */
+function limitsOf({ run }, tie, period) {
+  const [forwardMw, reverseMw] = [tie.limitMw[period], tie.reverseLimitMw[period]];
+  const excessMw = Math.max(tie.flowMw[period] - forwardMw, -tie.flowMw[period] - reverseMw);
+  const cameLater = period < run?.request?.fromPeriod && excessMw > TOLERANCE_MW;
+  return cameLater ? [Number.NaN, Number.NaN] : [forwardMw, reverseMw];
 }
 
 /** The prices in `fromArea` and in `toArea`, if they may be seen. */

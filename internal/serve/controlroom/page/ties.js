@@ -58,12 +58,15 @@ const priceText = (standing, sign) => prices(along(sign, standing.prices), " →
 const physicalCell = (each) =>
   html`<td class="physical" title=${each.tie.reactance ? nothing : "This tie has no reactance, so it is a scheduled exchange"}>${whole(signOf(each) * each.physicalMw)}</td>`;
 
+const loadingText = ({ out, loading }) =>
+  out ? "out" : Number.isNaN(loading) ? "not known" : `${whole(100 * loading)}%`;
+
 const flowCells = (each, physical) => html`
   <td class="flow">${whole(Math.abs(each.flowMw))}</td>
   ${physical ? physicalCell(each) : nothing}
   <td class="muted">${whole(each.limitMw)}</td>
   <td class=${each.congested ? "congested" : ""}>
-    ${each.out ? "out" : `${whole(100 * each.loading)}%`}<progress value=${each.loading || 0}></progress>
+    ${loadingText(each)}<progress value=${each.loading || 0}></progress>
   </td>
   <td class="price">${priceText(each, signOf(each))}</td>`;
 
@@ -96,6 +99,8 @@ export function tieChart(scene) {
   </section>`;
 }
 
+const drawnLimit = ({ out, limitMw }, mw) => (out ? 0 : Number.isNaN(limitMw) ? Number.NaN : mw);
+
 function chart({ shown, other, horizon, period }, tie, sign) {
   const row = horizon[0].findIndex((each) => each.tie.name === tie.name);
   // A step needs a point at either end, so the last period is given twice.
@@ -107,8 +112,8 @@ function chart({ shown, other, horizon, period }, tie, sign) {
       .map((value) => (Number.isFinite(value) ? value : null));
   const data = [
     times,
-    series((each, t) => (each.out ? 0 : sign * tie.limitMw[t])),
-    series((each, t) => (each.out ? 0 : -sign * tie.reverseLimitMw[t])),
+    series((each, t) => drawnLimit(each, sign * tie.limitMw[t])),
+    series((each, t) => drawnLimit(each, -sign * tie.reverseLimitMw[t])),
     ...[0, 1].map((end) => series((each) => (other ? Number.NaN : each.prices[end]))),
     series((each) => sign * each.was?.flowMw),
     series((each) => sign * each.flowMw),

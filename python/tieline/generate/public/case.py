@@ -9,11 +9,18 @@ import numpy as np
 
 from tieline.common.arrays import Floats, Ints
 from tieline.generate.pglib import pglib_folder
+from tieline.generate.public.tables import read_tables
 from tieline.study import InputError
 
-ISOLATED, POLYNOMIAL = 4, 2  # MATPOWER's codes for a kind of bus, and of cost
+ISOLATED, PIECEWISE, POLYNOMIAL = 4, 1, 2  # MATPOWER's codes for a kind of bus, and of cost
 LEAST_REACTANCE = 1e-5  # per unit; a switch has none at all, which a power flow cannot take
 COST_POINTS = 4  # on a polynomial
+# The columns that must be finite. A branch's limit may be infinite.
+_FINITE = {
+    "bus": ("BUS_I", "PD", "GS", "BUS_AREA", "ZONE"),
+    "gen": ("PMAX",),
+    "branch": ("BR_X", "TAP"),
+}
 
 
 @dataclass(frozen=True)
@@ -49,6 +56,7 @@ class Case:
     branches: list[Branch]
     generators: list[Generator]
     phase_shifters: int
+    dispatchable_loads: int
 
 
 def read_case(name: str) -> Case:
@@ -64,17 +72,18 @@ def read_case(name: str) -> Case:
     if not path.is_file():
         raise InputError(name, "", "is neither a file nor a case of pglib-opf")
     try:
+        tables = read_tables(name, path.read_text(encoding="utf-8", errors="replace"))
         # It warns of mixed cost models, which matter only to its names for their columns.
         with warnings.catch_warnings(action="ignore"):
-            return _case(name, CaseFrames(str(path)))
+            return _case(name, CaseFrames(tables))
+    except InputError:
+        raise
     except (OSError, ValueError, AttributeError, LookupError, TypeError) as error:
         raise InputError(name, "", f"is not a MATPOWER case of version 2: {error}") from None
 
 
 def _case(file: str, frames: Any) -> Case:
-    for table in ("bus", "gen", "gencost", "branch"):
-        if table not in frames.attributes:
-            raise InputError(file, f"mpc.{table}", "is missing")
+    _check(file, frames)
     buses = frames.bus[frames.bus.BUS_TYPE != ISOLATED]
     index = {int(number): bus for bus, number in enumerate(buses.BUS_I)}
 
@@ -87,10 +96,13 @@ def _case(file: str, frames: Any) -> Case:
         is_used = (row[status] > 0 and all(row[end] in index for end in ends) for row in rows)
         return [each for each, used in zip(enumerate(rows, 1), is_used, strict=True) if used]
 
-    costs = frames.gencost.to_numpy(float)
+    costs, units = frames.gencost.to_numpy(float), in_service("gen", "GEN_STATUS", "GEN_BUS")
+    for n, row in units:
+        if row["PMAX"] > 0 and not (n <= len(costs) and _is_cost_curve(costs[n - 1])):
+            raise InputError(file, "mpc.gencost", f"row {n} is not a cost curve")
     generators = [
         _generator(f"g{n}", index[row["GEN_BUS"]], row, costs[n - 1])
-        for n, row in in_service("gen", "GEN_STATUS", "GEN_BUS")
+        for n, row in units
         if row["PMAX"] > 0
     ]
     load_mw = (buses.PD + buses.GS).to_numpy(float)
@@ -111,7 +123,29 @@ def _case(file: str, frames: Any) -> Case:
         branches=[branch for branch in branches if branch.start != branch.end],
         generators=generators,
         phase_shifters=sum(row["SHIFT"] != 0 for _, row in lines),
+        dispatchable_loads=sum(row["PMIN"] < 0 and row["PMAX"] <= 0 for _, row in units),
     )
+
+
+def _check(file: str, frames: Any) -> None:
+    for table in ("bus", "gen", "gencost", "branch"):
+        if table not in frames.attributes:
+            raise InputError(file, f"mpc.{table}", "is missing")
+        for column in _FINITE.get(table, ()):
+            for row in np.flatnonzero(~np.isfinite(getattr(frames, table)[column])):
+                raise InputError(file, f"mpc.{table}", f"row {row + 1} has no finite {column}")
+    if not frames.bus.BUS_I.is_unique:
+        raise InputError(file, "mpc.bus", "has a bus number twice")
+
+
+def _is_cost_curve(gencost: Floats) -> bool:
+    model, count, numbers = gencost[0], gencost[3], gencost[4:]
+    if not np.isfinite(gencost).all():
+        return False
+    if model == POLYNOMIAL:
+        return bool(0 <= count <= len(numbers))
+    rises = (np.diff(numbers[: 2 * int(count) : 2]) > 0).all()
+    return bool(model == PIECEWISE and 2 <= count <= len(numbers) // 2 and rises)
 
 
 def _generator(name: str, bus: int, row: Any, gencost: Floats) -> Generator:

@@ -61,6 +61,7 @@ def _remarks(case: Case, labels: Ints, area: Ints) -> list[str]:
         "Buses on islands, left out with their load and generators": (area == NO_AREA).sum(),
         "Buses that are cut off from the rest of their area, given to a neighbour": strays.sum(),
         "Phase shifters, taken as plain transformers": case.phase_shifters,
+        "Dispatchable loads, left out": case.dispatchable_loads,
         "HVDC links inside an area, left out": len(links),
     }
     return [f"{text}: {count}." for text, count in counts.items() if count]
