@@ -9,7 +9,7 @@
 | The runbook's test of a dead replica, alone | It expected a version that earlier tests had committed. | It waits for its own stream of runs to commit one. |
 | `replicatest.FreeAddress` | Test processes drew from one range of ports, so one could take a port that another had left free between restarts. | Each process has a loopback address of its own. `TestTwoProcessesAreNeverGivenOneAddress` shows it. |
 | `TestALeaderHandsOverBeforeItStops` | By reading: a leader that has not yet had an answer to its probes rightly stops without handing over. | The test waits for those answers first. |
-| `tests/cluster/test_outages.py` | By reading: one of its periods ended at midnight. | Its period is chosen so that the next begins about twelve hours later at the earliest. |
+| `tests/cluster/test_outages.py` | By reading: one of its periods ended at midnight. | None: it allows for midnight, as described below. |
 | `tests/cluster/test_hold.py` | Not shown. It passed on one core that it shared with ten busy loops. | It is unchanged. |
 
 **The cost.** None.
@@ -17,8 +17,8 @@
 **A second reader** finds these changes as strict. `FuzzReports` excuses one refusal, for one report, and only in the name of the area that sent it. The runbook's test waits only for a first version,
 and any error still fails it. The hand-over waits for its precondition, and its assertion is unchanged.
 
-But the change to `test_outages.py` was wrong. A horizon must start at a multiple of its period, so the test passed only between 12:00 and 13:00 UTC. It now chooses a period of
-about a day of which the present one is less than half over. Its assertions are the same.
+But the change to `test_outages.py` was wrong. A horizon must start at a multiple of its period, so the test passed only between 12:00 and 13:00 UTC. Its next form had whole days
+only before noon, which was less strict. It has whole days again, and never needed a change: with the clocks of the nodes and the commands shifted, it passed with midnight falling before each of six of its commands.
 
 **One more** failed once on a busy machine. `test_a_dispatcher_can_narrow_a_tie_but_not_widen_it` compares the calls that an area has answered with those that the run has used, and found 34 and 33.
 The run had been ended by its 3 s for improvement, which can leave an answer on its way. It now takes its first agreement, and the comparison is as exact as before. On one core both counts were then 22 in each of 12 runs.

@@ -14,14 +14,10 @@ from tests.cluster.rig import BASIN, NORTH, Rig, write_json
 
 pytestmark = pytest.mark.xdist_group("outages")
 
-# The periods are about a day long, and two have begun. A horizon must start at a multiple of its
-# period, so the length is one for which the second is less than half over. Neither a slow machine
-# nor the time of day then changes anything.
-EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
-NOW = datetime.now(UTC) - EPOCH
-LENGTHS = (timedelta(minutes=minutes) for minutes in range(1440, 0, -1))
-DAYS, DAY = 8, next(length for length in LENGTHS if NOW % length < length / 2)
-START = EPOCH + (NOW // DAY - 1) * DAY
+# The periods are whole days, of which two have begun. Midnight may pass at any point of the test,
+# and begin a third. Only the last run leaves its first period to the clock, and it allows for that.
+DAYS, DAY = 8, timedelta(days=1)
+START = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0) - DAY
 
 
 def area(start: datetime, ties: list[str], **units: Any) -> dict[str, Any]:
@@ -38,7 +34,7 @@ def area(start: datetime, ties: list[str], **units: Any) -> dict[str, Any]:
 def write_study(rig: Rig, start: datetime, *ties: str) -> None:
     """The north has cheap coal, so each tie carries all that it can to the basin."""
     tie = {"from": NORTH, "to": BASIN, "limit_mw": 40, "ramp_mw": 10, "flow_t0_mw": 40}
-    frame = {"periods": DAYS, "period_minutes": DAY.total_seconds() / 60, "start": time_text(start)}
+    frame = {"periods": DAYS, "period_minutes": 1440, "start": time_text(start)}
     coal, gas, oil = (unit_document(0, 400, price) for price in (10, 20, 50))
     grid = frame | {"areas": [NORTH, BASIN], "ties": dict.fromkeys(ties, tie)}
     write_json(rig.study / "grid.json", grid)
