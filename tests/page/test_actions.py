@@ -1,6 +1,7 @@
 """What a dispatcher does from the page, in a real browser."""
 
 import json
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import pytest
@@ -89,6 +90,32 @@ def test_an_outage_says_whether_it_is_a_trip(
     with page.expect_request("**/ChangeTieOutages") as sent:
         press(page, "Take it out")
     assert json.loads(str(sent.value.post_data))["add"][0]["booked"] is booked
+    page.unroute_all(behavior="ignoreErrors")
+
+
+@pytest.mark.parametrize(
+    ("since", "until", "booked"), [(1, 0, False), (2, 0, False), (3, 0, True), (1, 4, None)]
+)
+def test_unless_told_an_outage_is_a_trip_if_it_begins_within_two_periods_and_has_no_end(
+    room: Room, page: Page, since: int, until: int, booked: bool | None
+) -> None:
+    start = datetime.now(UTC) - timedelta(hours=12)
+
+    def with_times(route: Route) -> None:
+        detail = route.fetch().json()
+        detail["grid"] |= {"start": start.isoformat(), "periodMinutes": 1440}
+        route.fulfill(json=detail)
+
+    page.route("**/GetDetail", with_times)
+    page.route("**/ChangeTieOutages", lambda route: route.fulfill(json={}))
+    page.goto(room.links()[0])
+    press(page, "Take a tie out…")
+    page.get_by_label("Out from").select_option(str(since))
+    page.get_by_label("Back at").select_option(str(until))
+    press(page, "Review")
+    with page.expect_request("**/ChangeTieOutages") as sent:
+        press(page, "Take it out")
+    assert json.loads(str(sent.value.post_data))["add"][0].get("booked") is booked
     page.unroute_all(behavior="ignoreErrors")
 
 
