@@ -1,6 +1,6 @@
 # L8: creating a scenario deleted the operator's own patch
 
-**State:** partly fixed. A study that is changed during an upgrade replaces the revisions, which are then kept as files.
+**State:** fixed.
 
 **How it showed.** On a local cluster, `load` with a new and empty scenario folder deleted what `revise --scenario` had
 stored.
@@ -30,6 +30,18 @@ after an upgrade has no such record, and still replaces every file.
 **A fourth reader** found that a revision which withdrew `share_market_flows` counted as not fitting, so an edit of another area's file gave the consent back. It now stays (`test_a_revision_can_withdraw_the_consent_to_market_flows`).
 And `up` and `load` now make the missing record while the study is unchanged, which costs one reading of it (`test_a_revision_outlasts_an_upgrade_and_a_later_change_to_the_study`). Both failed first.
 
-**Still open.** If the study is changed before this release has once seen it unchanged, nothing says which files changed: the old record is one digest of them all, and the gateway's log has none. The files' times would mislead when
-a folder is swapped, and to pass over a file that did change would publish schedules from stale data. So the study's files are loaded, and a revision that is replaced without having been known to be due is kept in the area's credentials folder,
-from which `revise` loads it again (`test_a_revision_that_is_replaced_unasked_can_be_loaded_again`). `test_a_revision_outlasts_a_change_to_the_study_during_an_upgrade` is expected to fail.
+**A study that is changed during an upgrade.** The old record is one digest of all the files, and the gateway's log does not tell a `load` from a `revise`. Such a study used to replace every revision, and keep a copy.
+`unrecorded.py` now judges each area that has no digest. It uses the times at which the files' inodes changed, which copying and unpacking cannot set back.
+
+| What is known | What happens |
+|---|---|
+| The area has had only one file, or has the study's but for recorded outages. | The study's is loaded. |
+| The area's file is the only one written since the last load, so it is the one that changed. | The study's is loaded, as without an upgrade, and a copy of the other is kept. |
+| Other files were written, and this one was not. | The area keeps its file, with a warning. |
+| It was written along with others, or no file's time shows the change, as after a swap of folders. | The area keeps its file. All else is loaded, and the command ends with status 4, so that a script does not publish from stale data. |
+
+The last two give the `revise` that loads the study's file. `test_a_revision_outlasts_a_change_to_the_study_during_an_upgrade` and `test_a_revision_stays_and_the_load_fails_if_its_file_may_have_changed` failed first.
+The test of the copy used to expect the loss, and now edits the area's own file.
+
+The cost falls on somebody who has loaded several studies under the earlier release, and edits several files before the first `up`: one failed command, and a `revise` for each edited area.
+A swapped folder in which only some files are newer than the last load gives just the warning for the others.

@@ -1,6 +1,6 @@
 # W1: The state at the start of a run had several sources
 
-**State:** fixed, but for one refusal while the archive has been out of reach ever since an upgrade.
+**State:** fixed.
 
 **How it showed.** In fourteen ways, none of which needed a fault. After a roll, a version under a scenario, an outage, a hold,
 a restore or an upgrade, the next run could break a ramp or a minimum time, claim a false gap bound, give a false proof, or price
@@ -55,15 +55,19 @@ Egret rejected the chains' two start-up categories in most chains, so two of the
 **Runs go on without the archive.** That refusal still broke the promise that no run waits for the archive. The record is now completed in the
 transaction that archives a version, so the store keeps it. Only a store whose whole horizon an earlier release had archived without that record
 can lack it. While that archive cannot be read, the ends keep their ramps from their own records, as under protocol 3, and the method assumes no
-starting flow. `TestARunFromPeriod0DoesNotNeedTheArchive` replaces the test that expected the refusal. One refusal is kept for such a store, since
+starting flow. `TestARunFromPeriod0DoesNotNeedTheArchive` replaces the test that expected the refusal. One refusal was kept at first for such a store, since
 a guess could drop a tie needlessly: a run from period 0 that does not roll, with an outage of a tie that has a ramp limit.
-The expected failure is `TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive`.
 
 **A further reader** narrowed that refusal in two ways. The leader now stores the record as soon as it can read the archive, without waiting for a version to be committed or archived
-(`TestAnEarlierReleasesArchiveIsNeededOnlyOnce`, which calls `KeepCarried` as the keeper does). And a run goes on if the tie can ramp down in time from any flow that it may have had
-(`TestAnOutageThatAnyFlowCanRampDownForDoesNotNeedTheArchive`). In what remains, whether the tie must trip depends on a flow that the coordinator has never been able to read. The areas' own
-records are within 0.25 MW of it, but asking for them would need a new message, and was not tried. The replaced test is as strict: it still checks the record once the archive is back, and
+(`TestAnEarlierReleasesArchiveIsNeededOnlyOnce`, and `TestAKeeperCompletesWhatAnEarlierReleaseLeftOnlyInTheArchive`). And a run goes on if the tie can ramp down in time from any flow that it may have had
+(`TestAnOutageThatAnyFlowCanRampDownForDoesNotNeedTheArchive`). The replaced test is as strict: it still checks the record once the archive is back, and
 the refusal that it expected broke a promise.
+
+**The ends are asked.** In what remained, whether the tie must trip depends on a flow that the coordinator has never been able to read. Before it negotiates, the leader now asks the gateways at both ends of such a tie
+for the flows in their plans' `initial` (`coordinator/startingflows.go`). Those are the very figures that the workers will ramp from, so the tie trips if and only if one of its ends could not ramp down in time.
+They decide nothing else, and no bound or proof rests on them. `TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive` and `TestWithoutTheArchiveATieTripsOnlyIfAnEndsOwnRecordNeedsThat` failed first.
+It costs one round trip in such a run, and `HoldQuestion.starting_flows` and `Report.starting_flows` on the border. An area has sent those flows before, in an answer. An earlier gateway replies with a vote, so nothing hangs.
+One end's record is enough. The run is still refused, at once, if neither end can say: each has lost its plan, or has yet to upgrade its gateway. An end that lies can have its own tie trip for an outage that is recorded anyway.
 
 **Two hundred chains on one build.** At 4204ead8, `python -m tests.chains --seeds 0:200 --jobs 6` passed all 200, on four cores. They had 2,045 runs, 1,841 judged bounds, 130 proofs, 498 forced trips and 122 restores.
 Eight runs were refused at their deadline, and one what-if got no processor time.

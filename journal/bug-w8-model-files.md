@@ -1,6 +1,6 @@
 # W8: a model file was read as another model
 
-**State:** partly fixed. A misnamed series passes if no row shows its periods.
+**State:** fixed, as far as a file shows what its author meant.
 
 **How it showed.** `gas - link - 90 = 0` lost its 90. An MPS file that maximised was minimised. One series served two ties, so the area exported
 twice what it made. The check of a plan uses the same matrix, and passed all three.
@@ -35,8 +35,11 @@ variables of the initial state with any certainty, so there the documented rule 
 three quarters of its members. That also finds a misnamed commitment, store or start, which are in no row with the exports (four more cases of `test_a_bad_file_names_its_field`). All seven failed first.
 Of 400 random, rightly named models of unit commitment with lags, the new check rejected none. Of 200 with one misnamed series, it missed three. It takes 0.4 s for 87,000 variables.
 
-**Still open.** A series that is only in rows over many periods, such as a budget, has no date. `delivery_3_1` there could as well be the third contract in period 1, so only the documented rule for names can decide.
-`test_a_misnamed_series_that_is_only_in_a_budget_is_rejected` is expected to fail.
+**A series that is only in a budget** has no date from its rows. It is now rejected if its names run through the periods at another place than the one that was read, and one row adds up three or more of them.
+If a period was read from the names, the other place must match over three quarters of the periods, and the place that was read must not. If none was read, as in `delivery_t3`, it must match all of them, and there must be six or more.
+The seven cases of `test_a_misnamed_series_that_is_only_in_a_budget_is_rejected` failed first. `test_a_budget_may_have_as_many_contracts_as_there_are_periods` has six honest neighbours.
+Files that PyPSA and 13 of Egret's formulations wrote, with as many units as periods, all pass under a pattern that fits their names. The cost is that eight contracts which are only in a budget, in a model of eight periods, must not be numbered just as the periods are.
+The error says so. What is left has the same text as an honest file: `delivery_3_1` with as many contracts as periods, or in only a few of the periods. There the documented rule for names decides.
 
 **A sixth reader** found that a model with a `start` was rejected for a horizon shorter than itself, if it pairs each stop with later starts, as Egret's default formulation does. The check saw only the horizon's periods,
 so a start beyond them had no date. It now judges the whole model, and gives the same verdict for every horizon (`test_a_longer_model_serves_every_horizon_though_it_pairs_stops_with_starts`, of which four cases failed first).

@@ -3,7 +3,6 @@
 import json
 import re
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +12,10 @@ import pytest
 from tieline.area.alone import go_alone
 from tieline.area.engines.own.planner import planner_for
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.tasks.responder import Responder
 from tieline.study import InputError, Study, load_study
+from tieline.v1.border_pb2 import Answer, ConfirmTask, Task
+from tieline.v1.worker_pb2 import GetInputsResponse, Job
 
 from tests.adapter.example import ENGINES, engines_study, faults, patch_file
 
@@ -105,16 +107,48 @@ def test_a_longer_model_serves_every_horizon_though_it_pairs_stops_with_starts(
     assert cost_alone(load_study(tmp_path, only=["valley"])) is not None
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W8: nothing shows the period of a variable that is only in a budget",
+def with_budgets(*bought: list[str]) -> str:
+    gas = " ".join(f"+ gas_{t}" for t in range(8))
+    rows = (f" fuel{k}: {gas} - {' - '.join(names)} <= 0\n" for k, names in enumerate(bought))
+    return MODEL.replace("Bounds", "".join(rows) + "Bounds")
+
+
+@pytest.mark.parametrize(
+    "budgets",
+    [
+        [[f"delivery_{t}_1" for t in range(8)]],
+        [[f"delivery_{t}_1" for t in range(1, 8)]],
+        [[f"delivery_{t}_{contract}" for t in range(8) for contract in (1, 2, 3)]],
+        [[f"delivery_{t}_{contract}" for t in range(8) for contract in range(30)]],
+        [[f"delivery_{t}_2030" for t in range(8)]],
+        [[f"delivery_{t}_1" for t in half] for half in (range(4), range(4, 8))],
+        [[f"delivery_t{t}" for t in range(8)]],
+    ],
+    ids=range(7),
 )
-def test_a_misnamed_series_that_is_only_in_a_budget_is_rejected(tmp_path: Path) -> None:
-    terms = " ".join(f"+ gas_{t} - delivery_{t}_1" for t in range(8))
-    with suppress(InputError):
-        valley(tmp_path, MODEL.replace("Bounds", f" fuel: {terms} <= 0\nBounds"))
-        raise AssertionError("every delivery is taken to be of period 1")
+def test_a_misnamed_series_that_is_only_in_a_budget_is_rejected(
+    tmp_path: Path, budgets: list[list[str]]
+) -> None:
+    with pytest.raises(InputError, match=r"valley.json: period_pattern: .* delivery_.* row fuel"):
+        valley(tmp_path, with_budgets(*budgets))
+
+
+@pytest.mark.parametrize(
+    "budgets",
+    [
+        [[f"delivery_{contract}_{t}" for t in range(8) for contract in range(8)]],
+        [[f"delivery_{contract}_{t}" for t in range(1, 8) for contract in range(8)]],
+        [[f"delivery_{contract}_{t}" for t in (0, 4) for contract in range(1, 6)]],
+        [[f"excess_{unit}_7"] for unit in range(8)],
+        [[f"tier{k}" for k in range(1, 9)]],
+        [[f"tier{k}" for k in range(7)]],
+    ],
+    ids=range(6),
+)
+def test_a_budget_may_have_as_many_contracts_as_there_are_periods(
+    tmp_path: Path, budgets: list[list[str]]
+) -> None:
+    valley(tmp_path, with_budgets(*budgets))
 
 
 def test_a_tie_that_the_grid_has_lost_carries_nothing(tmp_path: Path) -> None:
@@ -159,3 +193,13 @@ def test_a_bad_file_names_its_field(
 ) -> None:
     with pytest.raises(InputError, match=f"valley.json: {message}"):
         valley(tmp_path, model, **changes)
+
+
+def test_a_confirmed_plan_of_an_own_solver_says_that_it_has_no_prices(tmp_path: Path) -> None:
+    """A slow area may be asked only to confirm, and its multipliers are then just the task's."""
+    study = valley(tmp_path)
+    area_json, brief = study.area_json["valley"], study.brief("valley")
+    responder = Responder(GetInputsResponse(area="valley", brief=brief, area_json=area_json))
+    confirm = ConfirmTask(targets_mw=[0] * 16, multipliers=[-50] * 16, premiums=[1000] * 16)
+    answer = responder.answer(Job(task=Task(confirm=confirm, typical_price=50))).answer
+    assert (answer.status, answer.no_prices) == (Answer.STATUS_SOLVED, True)

@@ -30,8 +30,8 @@ def study_of(folder: Path, periods: int) -> Path:
     return folder
 
 
-def file_in_force(rig: Rig) -> Any:
-    with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as gateway:
+def file_in_force(rig: Rig, area: str = NORTH) -> Any:
+    with Gateway(Cluster.open(rig.folder).endpoint(area)) as gateway:
         return json.loads(gateway.area().json)
 
 
@@ -229,20 +229,29 @@ def test_a_revision_outlasts_an_upgrade_and_a_later_change_to_the_study(upgraded
     assert file_in_force(upgraded)["reserves"] == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue L8: an earlier release did not record which files of a study it loaded",
-)
 def test_a_revision_outlasts_a_change_to_the_study_during_an_upgrade(upgraded: Rig) -> None:
+    with (
+        edited(upgraded.study / "grid.json", **{"x-note": "edited"}),
+        edited(upgraded.study / f"areas/{BASIN}.json", reserves=2),
+    ):
+        assert f"{NORTH} keeps its file" in upgraded.up().stderr
+    assert file_in_force(upgraded)["reserves"] == 1
+    assert file_in_force(upgraded, BASIN)["reserves"] == 2
+
+
+def test_a_revision_stays_and_the_load_fails_if_its_file_may_have_changed(upgraded: Rig) -> None:
+    (file := upgraded.study / AREA).touch()
     with edited(upgraded.study / "grid.json", **{"x-note": "edited"}):
-        upgraded.up()
+        doubted = upgraded("load")
+        assert (doubted.status, f"tieline revise {file}" in doubted.stderr) == (4, True)
+        assert upgraded("load").status == 0
     assert file_in_force(upgraded)["reserves"] == 1
 
 
-def test_a_revision_that_is_replaced_unasked_can_be_loaded_again(upgraded: Rig) -> None:
-    with edited(upgraded.study / "grid.json", **{"x-note": "edited"}):
+def test_a_revision_that_is_replaced_in_an_upgrade_can_be_loaded_again(upgraded: Rig) -> None:
+    with edited(upgraded.study / AREA, reserves=2):
         said = upgraded("load").stderr
+    assert file_in_force(upgraded)["reserves"] == 2
     (copy,) = upgraded.folder.glob("credentials/areas/*/revision-*.json")
     assert (str(copy) in said, copy.stat().st_mode & 0o077) == (True, 0)
     assert upgraded("revise", copy, "--area", NORTH).status == 0

@@ -46,6 +46,7 @@ type run struct {
 	backTo publish.Base
 	overtaking
 	holding
+	recalling
 	// calls is kept only for a run that may hold an area.
 	calls map[string]callTimes
 
@@ -185,10 +186,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 func (l *Leader) negotiate(r *run, warmStart []byte) {
 	from, past := int(r.Request.FromPeriod), l.pastOf(r)
 	unknownStart := past.LacksFlowsBefore(r.horizon(), from)
-	if unknownStart && mayTrip(r.submittedGrid, past) {
-		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, publish.ErrCarriedArchived.Error()+": keep a period, or roll the horizon")
-		return
-	}
+	r.unrecalled = nil
 	grid, err := gridAfter(r.submittedGrid, from, past)
 	if err == nil && l.outgrown(grid) {
 		err = errJoinedMeanwhile
@@ -206,6 +204,12 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	} else if err != nil {
 		r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
 		return
+	}
+	if unknownStart {
+		if grid, err = r.withRecalledTrips(grid, past); err != nil {
+			r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, err.Error())
+			return
+		}
 	}
 	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
 	if r.base != l.latest.Version.Number && !l.staysBehind(r) {
@@ -248,6 +252,8 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 		r.inbox = append(r.inbox, arrival{call, report.GetAnswer(), l.leftToNegotiate(r)})
 		l.step(r)
 		return
+	case asksForStartingFlows(open):
+		r.noteStartingFlows(area, open, report.GetStartingFlows())
 	case r.isAboutHolding(area, open, report.GetVote()):
 		r.countHoldVote(area, open, report.GetVote())
 	case order.GetPrepare() != nil:
@@ -266,10 +272,14 @@ func (l *Leader) advance(r *run) {
 		l.followBase(r)
 	}
 	if !l.awaitsGrid(r) {
-		l.reviewHolding(r)
+		if l.recallStartingFlows(r); len(r.unrecalled) == 0 {
+			l.reviewHolding(r)
+		}
 	}
 	if r.asksAreas() && !l.awaitsGrid(r) {
-		l.askAreas(r)
+		if len(r.unrecalled) == 0 {
+			l.askAreas(r)
+		}
 		l.refuseForMismatch(r)
 	}
 	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
@@ -347,7 +357,7 @@ func missedDeadline(progress *pb.Progress, stuck string) string {
 
 // save checkpoints the run if it has moved on and a checkpoint is due. It returns how much it is writing.
 func (l *Leader) save(r *run, interval time.Duration) (bytes int) {
-	if !r.unsaved || !r.saving.Due(l.Host.Now()) {
+	if !r.unsaved || len(r.unrecalled) > 0 || !r.saving.Due(l.Host.Now()) {
 		return 0
 	}
 	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier, Held: r.held}

@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"bytes"
+	"compress/gzip"
 	"errors"
+	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
@@ -162,6 +167,11 @@ func TestARunFromPeriod0DoesNotNeedTheArchive(t *testing.T) {
 // runAfterAnUpgrade has a tie go out in a period, and runs from period 0 without the archive, to which an earlier
 // release has moved the start of the horizon.
 func runAfterAnUpgrade(t *testing.T, outFrom int, hasSeenTheArchive bool) *pb.Run {
+	s := afterAnUpgrade(t, outFrom, hasSeenTheArchive)
+	return s.await(s.submit(startingAt(dawn)))
+}
+
+func afterAnUpgrade(t *testing.T, outFrom int, hasSeenTheArchive bool) *story {
 	s := newStory(t, 1)
 	s.coordinator.shelf = shelf{}
 	s.elect(s.coordinator, 0)
@@ -188,8 +198,8 @@ func runAfterAnUpgrade(t *testing.T, outFrom int, hasSeenTheArchive bool) *pb.Ru
 	unmounted := maps.Clone(s.coordinator.shelf)
 	clear(s.coordinator.shelf)
 	s.kill(s.coordinator.leader())
-	defer maps.Copy(s.coordinator.shelf, unmounted)
-	return s.await(s.submit(startingAt(dawn)))
+	t.Cleanup(func() { maps.Copy(s.coordinator.shelf, unmounted) })
+	return s
 }
 
 func TestAnEarlierReleasesArchiveIsNeededOnlyOnce(t *testing.T) {
@@ -205,11 +215,89 @@ func TestAnOutageThatAnyFlowCanRampDownForDoesNotNeedTheArchive(t *testing.T) {
 }
 
 func TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive(t *testing.T) {
-	run := runAfterAnUpgrade(t, 0, false)
-	if strings.Contains(run.Reason, "archive") {
-		t.Skip("known issue W1: ", run.Reason)
+	if run := runAfterAnUpgrade(t, 0, false); run.Version != 3 {
+		t.Error(run)
 	}
-	t.Fatal("known issue W1 is gone: make this an ordinary test: ", run)
+}
+
+// recordsStart gives an area's plan of version 2 its own record of a flow before the horizon, or with nil loses the plan.
+func (s *story) recordsStart(area, tie string, mw *float64) (undo func()) {
+	const key = "plan/000000000002"
+	var plan *records.Prepared
+	write := func(change store.Change) {
+		s.must(func() error { _, err := s.anyReplica(s.area(area)).Write(ctx, change); return err })
+	}
+	s.wantLatest(2, s.area(area))
+	s.must(func() error { return store.Read(ctx, s.anyReplica(s.area(area)), store.One(key, &plan)) })
+	change := store.Change{Delete: []store.Span{store.Key(key)}}
+	if mw != nil {
+		var packed bytes.Buffer
+		writer, rolled := gzip.NewWriter(&packed), proto.CloneOf(plan)
+		_, _ = fmt.Fprintf(writer, `{"initial": {"carried": true, "flows": {%q: %v}}}`, tie, *mw)
+		_ = writer.Close()
+		rolled.PlanGzip = packed.Bytes()
+		change = store.Change{Put: []store.Entry{store.Record(key, rolled)}}
+	}
+	write(change)
+	return func() { write(store.Change{Put: []store.Entry{store.Record(key, plan)}}) }
+}
+
+// The tie's ramp is as large as its limit, and it is out from period 0. Each end's record is in shares of that ramp.
+func TestWithoutTheArchiveATieTripsOnlyIfAnEndsOwnRecordNeedsThat(t *testing.T) {
+	share := proto.Float64
+	for name, c := range map[string]struct {
+		from, to      *float64
+		whatIf, trips bool
+	}{
+		"in reach":           {from: share(1), to: share(1)},
+		"beyond reach":       {from: share(-1.5), to: share(-1.5), trips: true},
+		"one end beyond":     {from: share(1), to: share(1.002), trips: true},
+		"one plan lost":      {to: share(1.5), trips: true},
+		"lost, and in reach": {from: share(0.5)},
+		"a what-if":          {from: share(1.5), to: share(1.5), whatIf: true, trips: true},
+		"both plans lost":    {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := afterAnUpgrade(t, 0, false)
+			var before publish.Base
+			s.must(func() (err error) { before, err = s.ledger().LatestBase(ctx); return err })
+			tie := before.Basis.Grid.Ties[0]
+			for _, end := range []struct {
+				area string
+				mw   *float64
+			}{{tie.FromArea, c.from}, {tie.ToArea, c.to}} {
+				if end.mw != nil {
+					*end.mw *= tie.RampMw[0]
+				}
+				defer s.recordsStart(end.area, tie.Name, end.mw)()
+			}
+			request := startingAt(dawn)
+			request.WhatIf = c.whatIf
+			run := s.await(s.submit(request))
+			if c.from == nil && c.to == nil {
+				if !strings.Contains(run.Reason, "neither end of "+tie.Name) {
+					t.Error(run)
+				}
+				return
+			}
+			var used *records.Inputs
+			whatIf := map[bool]string{true: run.Id}[c.whatIf]
+			if run.Reason != "" {
+				t.Fatal(run)
+			}
+			s.must(func() (err error) {
+				own := s.gateway(s.area(tie.ToArea))
+				if _, err = own.Latest(ctx); err == nil {
+					used, err = own.Sources(ctx, run.Version, whatIf)
+				}
+				return err
+			})
+			k := slices.IndexFunc(used.Brief.Ties, func(other *pb.Tie) bool { return other.Name == tie.Name })
+			if ramp := used.Brief.Ties[k].RampMw; (ramp[0] > tie.RampMw[0]) != c.trips || !slices.Equal(ramp[1:], tie.RampMw[1:]) {
+				t.Errorf("the ramp of %v became %v", tie.RampMw, ramp)
+			}
+		})
+	}
 }
 
 func TestAWhatIfThatWasQueuedThroughARollDoesNotWaitForTheArchive(t *testing.T) {

@@ -1264,16 +1264,48 @@ class HoldQuestion(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
+    STARTING_FLOWS_FIELD_NUMBER: _builtins.int
+    starting_flows: _builtins.bool
+    """Instead, the gateway is to reply with that plan's StartingFlows. One that has lost the plan replies with a Vote,
+    and so does an earlier release, which would leave another kind of order unanswered.
+    """
     def __init__(
         self,
+        *,
+        starting_flows: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["starting_flows", b"starting_flows"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___HoldQuestion: _TypeAlias = HoldQuestion  # noqa: Y015
+
+@_typing.final
+class StartingFlows(_message.Message):
+    """StartingFlows has, for each tie, one number: the area's own flow in the period before the horizon, which it has
+    sent before in an Answer. A tie is left out if no earlier plan covered it. The coordinator asks only if it cannot
+    read the published flows, and must know whether an outage makes a tie trip.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    FLOWS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]: ...
+    def __init__(
+        self,
+        *,
+        flows: _abc.Iterable[Global___Flow] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___StartingFlows: _TypeAlias = StartingFlows  # noqa: Y015
 
 @_typing.final
 class Prepare(_message.Message):
@@ -1358,6 +1390,7 @@ class Report(_message.Message):
     VOTE_FIELD_NUMBER: _builtins.int
     RECOLLECTION_FIELD_NUMBER: _builtins.int
     DECLINE_FIELD_NUMBER: _builtins.int
+    STARTING_FLOWS_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """The epoch of the Instruction that this replies to, and its sequence."""
     sequence: _builtins.int
@@ -1370,6 +1403,8 @@ class Report(_message.Message):
     def recollection(self) -> Global___Recollection: ...
     @_builtins.property
     def decline(self) -> Global___Decline: ...
+    @_builtins.property
+    def starting_flows(self) -> Global___StartingFlows: ...
     def __init__(
         self,
         *,
@@ -1380,12 +1415,13 @@ class Report(_message.Message):
         vote: Global___Vote.ValueType = ...,
         recollection: Global___Recollection | None = ...,
         decline: Global___Decline | None = ...,
+        starting_flows: Global___StartingFlows | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "receipt", b"receipt", "recollection", b"recollection", "vote", b"vote"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "receipt", b"receipt", "recollection", b"recollection", "starting_flows", b"starting_flows", "vote", b"vote"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "starting_flows", b"starting_flows", "vote", b"vote"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline"]  # noqa: Y015
+    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline", "starting_flows"]  # noqa: Y015
     _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_body) -> _WhichOneofReturnType_body | None: ...
 

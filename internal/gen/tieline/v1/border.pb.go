@@ -345,7 +345,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -395,7 +395,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -445,7 +445,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -2714,7 +2714,10 @@ func (*Order_Hold) isOrder_Want() {}
 // HoldQuestion asks an area whose solver is down whether it could keep its plan of the base version.
 // The gateway replies with a Vote, without a worker, and promises nothing by it.
 type HoldQuestion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Instead, the gateway is to reply with that plan's StartingFlows. One that has lost the plan replies with a Vote,
+	// and so does an earlier release, which would leave another kind of order unanswered.
+	StartingFlows bool `protobuf:"varint,1,opt,name=starting_flows,json=startingFlows,proto3" json:"starting_flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2749,6 +2752,60 @@ func (*HoldQuestion) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
+func (x *HoldQuestion) GetStartingFlows() bool {
+	if x != nil {
+		return x.StartingFlows
+	}
+	return false
+}
+
+// StartingFlows has, for each tie, one number: the area's own flow in the period before the horizon, which it has
+// sent before in an Answer. A tie is left out if no earlier plan covered it. The coordinator asks only if it cannot
+// read the published flows, and must know whether an outage makes a tie trip.
+type StartingFlows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Flows         []*Flow                `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartingFlows) Reset() {
+	*x = StartingFlows{}
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartingFlows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartingFlows) ProtoMessage() {}
+
+func (x *StartingFlows) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartingFlows.ProtoReflect.Descriptor instead.
+func (*StartingFlows) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *StartingFlows) GetFlows() []*Flow {
+	if x != nil {
+		return x.Flows
+	}
+	return nil
+}
+
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
 type Prepare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2768,7 +2825,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2837,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2850,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -2842,7 +2899,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2911,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2924,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -2897,6 +2954,7 @@ type Report struct {
 	//	*Report_Vote
 	//	*Report_Recollection
 	//	*Report_Decline
+	//	*Report_StartingFlows
 	Body          isReport_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2904,7 +2962,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +2974,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +2987,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -2998,6 +3056,15 @@ func (x *Report) GetDecline() *Decline {
 	return nil
 }
 
+func (x *Report) GetStartingFlows() *StartingFlows {
+	if x != nil {
+		if x, ok := x.Body.(*Report_StartingFlows); ok {
+			return x.StartingFlows
+		}
+	}
+	return nil
+}
+
 type isReport_Body interface {
 	isReport_Body()
 }
@@ -3022,6 +3089,10 @@ type Report_Decline struct {
 	Decline *Decline `protobuf:"bytes,12,opt,name=decline,proto3,oneof"`
 }
 
+type Report_StartingFlows struct {
+	StartingFlows *StartingFlows `protobuf:"bytes,21,opt,name=starting_flows,json=startingFlows,proto3,oneof"`
+}
+
 func (*Report_Receipt) isReport_Body() {}
 
 func (*Report_Answer) isReport_Body() {}
@@ -3031,6 +3102,8 @@ func (*Report_Vote) isReport_Body() {}
 func (*Report_Recollection) isReport_Body() {}
 
 func (*Report_Decline) isReport_Body() {}
+
+func (*Report_StartingFlows) isReport_Body() {}
 
 // Decline replies to an Order that the area's operator has not agreed to answer. It depends only on
 // the Brief and on what the operator has accepted, and so says nothing of the area's model.
@@ -3045,7 +3118,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3130,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3143,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -3109,7 +3182,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3194,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3207,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -3196,7 +3269,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3281,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3294,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -3267,7 +3340,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3352,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3365,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -3341,7 +3414,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3426,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3439,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -3428,7 +3501,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3513,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3526,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -3518,7 +3591,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3603,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3616,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -3635,7 +3708,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3720,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3733,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -3730,7 +3803,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3815,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3828,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -3787,7 +3860,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3872,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3885,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -3878,7 +3951,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +3963,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +3976,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -3945,7 +4018,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4030,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4072,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4084,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4097,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -4254,8 +4327,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskH\x00R\x04task\x12/\n" +
 	"\aprepare\x18\x05 \x01(\v2\x13.tieline.v1.PrepareH\x00R\aprepare\x12.\n" +
 	"\x04hold\x18\x14 \x01(\v2\x18.tieline.v1.HoldQuestionH\x00R\x04holdB\x06\n" +
-	"\x04want\"\x0e\n" +
-	"\fHoldQuestion\"\xb4\x01\n" +
+	"\x04want\"5\n" +
+	"\fHoldQuestion\x12%\n" +
+	"\x0estarting_flows\x18\x01 \x01(\bR\rstartingFlows\"7\n" +
+	"\rStartingFlows\x12&\n" +
+	"\x05flows\x18\x01 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\xb4\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12&\n" +
@@ -4265,7 +4341,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"origin_key\x18\x16 \x03(\x06R\toriginKey\"-\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\xba\x02\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\xfe\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
@@ -4273,7 +4349,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06answer\x18\x04 \x01(\v2\x12.tieline.v1.AnswerH\x00R\x06answer\x12&\n" +
 	"\x04vote\x18\x05 \x01(\x0e2\x10.tieline.v1.VoteH\x00R\x04vote\x12>\n" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
-	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adeclineB\x06\n" +
+	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adecline\x12B\n" +
+	"\x0estarting_flows\x18\x15 \x01(\v2\x19.tieline.v1.StartingFlowsH\x00R\rstartingFlowsB\x06\n" +
 	"\x04body\"\xc5\x02\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
@@ -4404,7 +4481,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -4438,22 +4515,23 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*Agenda)(nil),           // 29: tieline.v1.Agenda
 	(*Order)(nil),            // 30: tieline.v1.Order
 	(*HoldQuestion)(nil),     // 31: tieline.v1.HoldQuestion
-	(*Prepare)(nil),          // 32: tieline.v1.Prepare
-	(*Token)(nil),            // 33: tieline.v1.Token
-	(*Report)(nil),           // 34: tieline.v1.Report
-	(*Decline)(nil),          // 35: tieline.v1.Decline
-	(*Receipt)(nil),          // 36: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 37: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 38: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 39: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 40: tieline.v1.Decisions
-	(*Version)(nil),          // 41: tieline.v1.Version
-	(*Origin)(nil),           // 42: tieline.v1.Origin
-	(*Recall)(nil),           // 43: tieline.v1.Recall
-	(*Recollection)(nil),     // 44: tieline.v1.Recollection
-	(*Holding)(nil),          // 45: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 46: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 47: tieline.v1.Decisions.Ending
+	(*StartingFlows)(nil),    // 32: tieline.v1.StartingFlows
+	(*Prepare)(nil),          // 33: tieline.v1.Prepare
+	(*Token)(nil),            // 34: tieline.v1.Token
+	(*Report)(nil),           // 35: tieline.v1.Report
+	(*Decline)(nil),          // 36: tieline.v1.Decline
+	(*Receipt)(nil),          // 37: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 38: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 39: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 40: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 41: tieline.v1.Decisions
+	(*Version)(nil),          // 42: tieline.v1.Version
+	(*Origin)(nil),           // 43: tieline.v1.Origin
+	(*Recall)(nil),           // 44: tieline.v1.Recall
+	(*Recollection)(nil),     // 45: tieline.v1.Recollection
+	(*Holding)(nil),          // 46: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 47: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 48: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -4483,50 +4561,52 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	3,  // 24: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
 	29, // 25: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
 	30, // 26: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	40, // 27: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	43, // 28: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	46, // 29: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	41, // 27: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	44, // 28: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	47, // 29: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
 	9,  // 30: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
 	10, // 31: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	32, // 32: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	33, // 32: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
 	31, // 33: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	27, // 34: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	8,  // 35: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	33, // 36: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
-	36, // 37: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	26, // 38: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 39: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	44, // 40: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	35, // 41: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	4,  // 42: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 43: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	6,  // 44: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	41, // 45: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	47, // 46: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	27, // 47: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	8,  // 48: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	42, // 49: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	33, // 50: tieline.v1.Version.secret:type_name -> tieline.v1.Token
-	45, // 51: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	45, // 52: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	41, // 53: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	41, // 54: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	7,  // 55: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	33, // 56: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
-	27, // 57: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	34, // 58: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	34, // 59: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	37, // 60: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	39, // 61: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	28, // 62: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	28, // 63: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	38, // 64: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	40, // 65: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	62, // [62:66] is the sub-list for method output_type
-	58, // [58:62] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	8,  // 34: tieline.v1.StartingFlows.flows:type_name -> tieline.v1.Flow
+	27, // 35: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	8,  // 36: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	34, // 37: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
+	37, // 38: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	26, // 39: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 40: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	45, // 41: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	36, // 42: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	32, // 43: tieline.v1.Report.starting_flows:type_name -> tieline.v1.StartingFlows
+	4,  // 44: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 45: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	6,  // 46: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	42, // 47: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	48, // 48: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	27, // 49: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	8,  // 50: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	43, // 51: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	34, // 52: tieline.v1.Version.secret:type_name -> tieline.v1.Token
+	46, // 53: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	46, // 54: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	42, // 55: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	42, // 56: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	7,  // 57: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	34, // 58: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
+	27, // 59: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	35, // 60: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	35, // 61: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	38, // 62: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	40, // 63: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	28, // 64: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	28, // 65: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	39, // 66: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	41, // 67: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	64, // [64:68] is the sub-list for method output_type
+	60, // [60:64] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -4562,21 +4642,22 @@ func file_tieline_v1_border_proto_init() {
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[27].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[28].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
 		(*Report_Recollection)(nil),
 		(*Report_Decline)(nil),
+		(*Report_StartingFlows)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[29].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

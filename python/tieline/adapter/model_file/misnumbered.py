@@ -3,27 +3,40 @@
 The exports' periods are certain. A row that has them dates its other variables, and those whose
 names agree date further rows in turn. A family of names is misnumbered if one of its other numbers
 follows those dates better. A few matches prove nothing, since a unit's number can be a period's.
+
+A series that is only in budgets has no such dates. It shows by running through the periods at
+another place in its names, and not at the one that was read.
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import numpy as np
 
 from tieline.adapter.model_file.reading import NamedMatrix
-from tieline.common.arrays import Ints
+from tieline.common.arrays import Bools, Ints
 
 _NUMBER = re.compile("[0-9]+")
 _NEVER = np.iinfo(np.int64).max // 2
 _CONVINCING_SHARE = 0.75
+# Three fuels in three periods are a coincidence. Names without a period need more evidence.
+_FEWEST_IN_BUDGET, _FEWEST_WITHOUT_PERIOD = 3, 6
 
 
-def misnumbered(named: NamedMatrix, numbers: range, exports: Ints) -> tuple[str, int] | None:
-    """A variable of such a series, and the number of the period that its rows are of."""
+def misnumbered(named: NamedMatrix, numbers: range, exports: Ints) -> tuple[str, str] | None:
+    """A variable of such a series, and why its period seems to be another."""
     read = np.full(len(named.variables), _NEVER)
     for series in named.numbered.values():
         read[[*series.values()]] = [n if n in numbers else _NEVER for n in series]
     first, last = _dates(named, read, exports)
+    return _against_dates(named, numbers, read, first, last) or _in_budget(
+        named, numbers, first > last
+    )
+
+
+def _against_dates(
+    named: NamedMatrix, numbers: range, read: Ints, first: Ints, last: Ints
+) -> tuple[str, str] | None:
     # One without a period is never past, which is right if it reaches the last period.
     taken = np.minimum(read, numbers[-1])
     agrees, is_dated = (first <= taken) & (taken <= last), first <= last
@@ -44,7 +57,44 @@ def misnumbered(named: NamedMatrix, numbers: range, exports: Ints) -> tuple[str,
         strays = np.flatnonzero(follows & ~agreeing)
         is_better = follows.sum() > max(agreeing.sum(), _CONVINCING_SHARE * len(family))
         if is_better and len({*found[strays].tolist()}) > 1:
-            return named.variables[variables[strays[0]]], int(found[strays[0]])
+            stray = strays[0]
+            return named.variables[variables[stray]], f"which by its rows is {found[stray]}"
+    return None
+
+
+def _in_budget(named: NamedMatrix, numbers: range, is_undated: Bools) -> tuple[str, str] | None:
+    if not is_undated.any():
+        return None
+    read = {variable: n for series in named.numbered.values() for n, variable in series.items()}
+    families: dict[str, list[int]] = defaultdict(list)
+    for variable, name in enumerate(named.variables):
+        families[_NUMBER.sub("#", name)].append(variable)
+
+    def likeness(found: set[int]) -> float:
+        return len(found.intersection(numbers)) / len(found.union(numbers))
+
+    columns = named.matrix.rows.tocsc()
+    for family in families.values():
+        undated, taken = (
+            [v for v in family if is_undated[v]],
+            {read[v] for v in family if v in read},
+        )
+        if len(undated) < _FEWEST_IN_BUDGET or likeness(taken) > _CONVINCING_SHARE:
+            continue
+        row, member = columns[:, undated].nonzero()
+        in_names = [[*map(int, _NUMBER.findall(named.variables[v]))] for v in undated]
+        for found in zip(*in_names, strict=True):
+            is_series = likeness({*found}) > _CONVINCING_SHARE
+            if not taken:
+                is_series = {*found} == {*numbers} and len(numbers) >= _FEWEST_WITHOUT_PERIOD
+            # A budget adds up a series over its periods, whereas units have a budget each.
+            summed = {(r, found[m]) for r, m in zip(row.tolist(), member.tolist(), strict=True)}
+            counts = Counter(r for r, _ in summed).most_common(1)
+            if is_series and counts and counts[0][1] >= _FEWEST_IN_BUDGET:
+                return named.variables[undated[0]], (
+                    f"whose family runs through the periods' numbers in row "
+                    f"{named.rows[counts[0][0]]}. If those are not periods, number them otherwise"
+                )
     return None
 
 

@@ -159,7 +159,7 @@ class ModelFileSolver(Solver):
         series = [self._named.numbered[name] for name in self._file.exports.values()]
         every_export = np.array([each[n] for each in series for n in numbers], np.int64)
         if found := misnumbered(self._named, numbers, every_export):
-            reason = "does not find the period of {}, which by its rows is {}".format(*found)
+            reason = "does not find the period of {}, {}".format(*found)
             raise FieldError(reason, "period_pattern")
 
     @cached_property

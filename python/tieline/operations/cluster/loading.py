@@ -19,8 +19,9 @@ from tieline.client import Access, BadRequestError, Coordinator, Gateway, accept
 from tieline.client.results import ask_gateways
 from tieline.client.sizes import check_sizes
 from tieline.common import files
-from tieline.operations.cluster import leaving
+from tieline.operations.cluster import leaving, unrecorded
 from tieline.operations.cluster.layout import Cluster
+from tieline.operations.cluster.unrecorded import Verdict
 from tieline.v1.coordinator_pb2 import CheckInputRequest
 
 # tieline.study is slow to import, so the functions that need it import it themselves.
@@ -45,6 +46,7 @@ class _Loaded:
     # operators' own. An empty digest means that the area may have any of the study's.
     patches: dict[str, dict[str, str]] = field(default_factory=dict)
     # By area, the digests of the study's files that were loaded. Operators may have revised them.
+    # An empty digest means that the file is due, and an earlier release recorded none.
     areas: dict[str, str] = field(default_factory=dict)
 
     @classmethod
@@ -112,23 +114,61 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
         # If this is interrupted, no digest may vouch for the mixture that it leaves.
         scenarios, known = dict.fromkeys(loaded.scenarios, ""), sorted({*ties} & {*loaded.ties})
         digests = checked.area_digests()
+        verdicts = _judge_unrecorded(cluster, loaded, checked.study.area_json)
         unchanged = dict(digests.items() & loaded.areas.items())
-        changed = {*loaded.areas} - {*unchanged}
-        partly = loaded.study and _PARTLY_LOADED
-        mixed = replace(loaded, study=partly, scenarios=scenarios, areas=unchanged)
+        changed = {a for a, digest in loaded.areas.items() if digest and a not in unchanged}
+        due = {*loaded.areas, *(a for a in verdicts if verdicts[a] is Verdict.DUE)} - {*unchanged}
+        partly, recorded = loaded.study and _PARTLY_LOADED, unchanged | dict.fromkeys(due, "")
+        mixed = replace(loaded, study=partly, scenarios=scenarios, areas=recorded)
         replace(mixed, ties=known).write(cluster)
         # Until the coordinator has the new grid, a run may be on either.
         accepting.accept(access, {"": checked.study.grid.message()}, keep_earlier=True)
         # The grid goes first, but no run may meet a new tie before its two areas know of it.
         if areas_first := loaded.study and not set(ties) <= set(loaded.ties):
-            _load_areas(cluster, checked.study.area_json, unchanged, changed)
+            kept = _load_areas(cluster, checked.study.area_json, due, changed)
         leaving.agree(cluster, areas)
         _load_grid(cluster, checked.study)
         leaving.record(cluster, areas)
         if not areas_first:
-            _load_areas(cluster, checked.study.area_json, unchanged, changed)
+            kept = _load_areas(cluster, checked.study.area_json, due, changed)
         accept_study(cluster)
         replace(mixed, study=checked.digest, ties=ties, accepted=True, areas=digests).write(cluster)
+    _tell_of_kept(cluster, {area: verdicts[area] for area in kept if area in verdicts})
+
+
+def _judge_unrecorded(
+    cluster: Cluster, loaded: _Loaded, contents: dict[str, bytes]
+) -> dict[str, Verdict]:
+    folder, written = Path(cluster.settings.study), set[Path]()
+    if not (areas := [area for area in contents if area not in loaded.areas]):
+        return {}
+    if not loaded.study:
+        return dict.fromkeys(areas, Verdict.DUE)
+    if loaded.study != _PARTLY_LOADED:
+        written = unrecorded.written_since(cluster.folder / "loaded.json", _files(folder))
+
+    def judge(gateway: Gateway, area: str) -> Verdict:
+        return unrecorded.judge(gateway, folder / f"areas/{area}.json", contents[area], written)
+
+    return ask_gateways(cluster.access(), areas, judge)
+
+
+def _tell_of_kept(cluster: Cluster, verdicts: dict[str, Verdict]) -> None:
+    """A script must not go on to publish from a file that its user may have meant to replace."""
+    doubts = []
+    for area, verdict in verdicts.items():
+        file = Path(cluster.settings.study, f"areas/{area}.json")
+        text = (
+            f"{area} keeps its file, which may be its operator's revision. To replace it with the "
+            f"study's, run `tieline revise {file} --area {area} --dir {cluster.folder}`"
+        )
+        if verdict is Verdict.UNKNOWN:
+            doubts.append(text)
+        else:
+            log.warning("%s", text)
+    if doubts:
+        reason = "an earlier release did not record which of the study's files it had loaded"
+        raise BadRequestError("\n".join([f"{reason}. This is said only once.", *doubts]))
 
 
 def check_grid(cluster: Cluster, study: Study) -> None:
@@ -246,8 +286,8 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
         patches = checked.study.patch_json
         digests = {a: hashlib.sha256(patch).hexdigest() for a, patch in patches.items() if patch}
         # An earlier release did not record which patches it loaded.
-        unrecorded = dict.fromkeys(patches if name in loaded.scenarios else (), "")
-        earlier = loaded.patches.get(name, unrecorded)
+        unknown = dict.fromkeys(patches if name in loaded.scenarios else (), "")
+        earlier = loaded.patches.get(name, unknown)
         due = {area for area in patches if digests.get(area) != earlier.get(area)}
         # If this is interrupted, no digest may vouch for the mixture that it leaves.
         loaded.scenarios[name], loaded.patches[name] = "", earlier | dict.fromkeys(due, "")
@@ -379,18 +419,19 @@ def _is_loaded(cluster: Cluster, scenario: str) -> bool:
 
 
 def _load_areas(
-    cluster: Cluster, contents: dict[str, bytes], unchanged: Container[str], changed: Container[str]
-) -> None:
+    cluster: Cluster, contents: dict[str, bytes], due: Container[str], changed: Container[str]
+) -> list[str]:
     """A file that has not changed in the study must not undo its operator's revision.
 
-    After an upgrade or an interrupted load, a file may not be known to be either.
+    It returns the areas that keep their files. After an upgrade or an interrupted load, a file may
+    be due without being known to have changed.
     """
     from tieline.client import revising
 
-    def load(gateway: Gateway, area: str) -> None:
-        if area in unchanged:
+    def load(gateway: Gateway, area: str) -> bool:
+        if area not in due:
             if not (misfit := revising.misfit(gateway, contents[area])):
-                return
+                return False
             log.warning(
                 "the study's file replaces that of %s, which does not fit: %s", area, misfit
             )
@@ -400,17 +441,23 @@ def _load_areas(
             files.write(copy, held.json, mode=0o600)
             log.warning("the file of %s that is replaced is kept as %s", area, copy)
         revising.load_keeping_outages(gateway, contents[area])
+        return True
 
-    ask_gateways(cluster.access(), [*contents], load)
+    replaced = ask_gateways(cluster.access(), [*contents], load)
+    return [area for area in contents if not replaced[area]]
 
 
 def _digest(study: Path, scenario: str | None = None) -> str:
     """Of the study's own files, or of one scenario's patches."""
     root = study / "scenarios" / scenario if scenario else study
     digest = hashlib.sha256()
-    models = sorted([*root.glob("areas/*.lp"), *root.glob("areas/*.mps")])
-    for path in [*root.glob("grid.json"), *sorted(root.glob("areas/*.json")), *models]:
-        if path.is_file():
-            content = path.read_bytes()
-            digest.update(f"{path.relative_to(root)!r} {len(content)} ".encode() + content)
+    for path in _files(root):
+        content = path.read_bytes()
+        digest.update(f"{path.relative_to(root)!r} {len(content)} ".encode() + content)
     return digest.hexdigest()
+
+
+def _files(root: Path) -> list[Path]:
+    models = sorted([*root.glob("areas/*.lp"), *root.glob("areas/*.mps")])
+    paths = [*root.glob("grid.json"), *sorted(root.glob("areas/*.json")), *models]
+    return [path for path in paths if path.is_file()]

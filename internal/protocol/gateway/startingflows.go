@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+// sayStartingFlows tells the coordinator where the area's workers would start the ramps of a run from period 0.
+func (l *Leader) sayStartingFlows(r *run, b *branch) {
+	instruction := b.order
+	l.stopSolving(b)
+	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
+		reply := &pb.Report{Body: &pb.Report_Vote{Vote: pb.Vote_VOTE_PLAN_LOST}}
+		flows, err := startingFlows(ctx, l.Area, instruction.GetOrder().Brief)
+		if flows != nil {
+			reply.Body = &pb.Report_StartingFlows{StartingFlows: flows}
+		}
+		return func() { l.respond(b, instruction, reply) }, err
+	})
+}
+
+// startingFlows reads them from the plan that a brief continues, or returns nil if there is none.
+func startingFlows(ctx context.Context, area publish.Area, brief *pb.Brief) (*pb.StartingFlows, error) {
+	if publish.PastVersion(brief) == 0 {
+		return nil, nil
+	}
+	read, err := ReadPlan(ctx, area, "", &pb.GetPlanRequest{Of: &pb.GetPlanRequest_Version{Version: publish.PastVersion(brief)}})
+	if err != nil && !errors.Is(err, publish.ErrNotFound) {
+		return nil, err
+	}
+	var plan struct {
+		Initial struct {
+			Carried bool               `json:"carried"`
+			FlowsMW map[string]float64 `json:"flows"`
+		} `json:"initial"`
+	}
+	if err != nil || json.Unmarshal(read.Json, &plan) != nil {
+		return nil, nil
+	}
+	reply := &pb.StartingFlows{}
+	for _, tie := range brief.Ties {
+		if mw, recorded := plan.Initial.FlowsMW[tie.Name]; recorded && plan.Initial.Carried {
+			reply.Flows = append(reply.Flows, &pb.Flow{Tie: tie.Name, Mw: []float64{mw}})
+		}
+	}
+	return reply, nil
+}
