@@ -1,6 +1,6 @@
 # B35: a run needed twelve round trips to the store before it could be refused
 
-**State:** partly fixed. Five round trips are left, and a short run on three overloaded cores was late again. With the fix, `make faults-events` [kept every promise](promise-checks.md#the-third-check) on six cores.
+**State:** fixed, in two steps. A refusal now waits for at most four round trips after its deadline, so it is within 2 s while each takes up to half a second.
 
 **How it showed.** [Twice](promise-checks.md) `make faults-events` broke *prompt*, with no fault at the coordinator. A run with a deadline of under a millisecond was refused
 2.09 s late at baad947, on four cores, and 3.64 s late at b1eb9c5d, on six. The limit is 2 s. In the second, storing the run took 2.63 s, and the leader took it up 0.94 s later.
@@ -24,8 +24,15 @@ have become five. The same conditions guard the write, and one snapshot is stric
 
 **The cost.** The leader reads a new what-if's grid once more. No format or protocol changes.
 
-**What is left.** Round trips of about 0.4 s still make such a refusal 2 s late. `TestARunReachesTheLeaderInTimeToBeRefusedWhenARoundTripTakesHalfASecond` shows that, as an expected failure.
+**That was not enough.** With it, `make faults-events` [kept every promise](promise-checks.md#the-third-check) on six cores, but round trips of about 0.4 s still made such a refusal 2 s late.
 It happened in a short run with the fix, on three cores, which [failed](promise-checks.md#the-second-check): a refusal came 3.52 s late, ten seconds after the start and before any fault. Storing the run took 1.92 s, and the leader
 took it up 2.03 s later. In those seconds etcd logged four reads that had waited over 0.5 s, and late heartbeats. That run had no witness. Five minutes before it, and just after it, the host took 23% of the processors' time.
 
-The replica that is called could refuse a run whose deadline has passed, in the write that stores it. That would leave three round trips, but it changes what a submission returns, and has not been tried.
+**The second fix** (`Ledger.AcceptRefused`). If a run was given less than 5 s, the replica that is called reads the clocks again just before it stores the run. If the deadline has passed, that write
+stores the refusal too, on the condition that the version which it says was kept is still the latest. So a deadline of a millisecond is answered in three round trips, without the leader. The worst case
+is now a deadline that passes just as the write begins. No design can do without the store, so a store that is slower still will make a refusal later still.
+
+**Its tests.** `TestARunIsRefusedInTimeWhateverItsDeadlineWhenARoundTripTakesHalfASecond` replaces the expected failure, and tries deadlines up to 4 s. It and
+`TestARunThatIsOverdueWhenItIsStoredIsRefusedLikeAnyOther` fail without the fix. The first test now stops its clock, so that it still counts the leader's round trips.
+
+**Its cost.** Such a submission asks the clocks twice. It can return a run that is refused already, as a repeated key always could, and the leader's log then has no line for that run. The stored records are those of any refusal.

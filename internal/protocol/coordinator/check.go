@@ -6,11 +6,12 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
 )
 
 // CheckInput returns the error with which a grid or a run would be rejected now, and changes nothing.
 func (d Frontend) CheckInput(ctx context.Context, request *pb.CheckInputRequest) (err error) {
-	d.Ledger.Store = unwritten{d.Ledger.Store}
+	d.Ledger = publish.Ledger{Store: unwritten{d.Ledger.Store}}
 	if trusted := d.TrustedAreas; trusted != nil { // An area that is about to agree to leave is no more in the way than an expelled one.
 		d.TrustedAreas = func() []string { return without(slices.Clone(trusted()), request.LeavingAreas) }
 	}

@@ -27,6 +27,8 @@ const (
 	shapeKey = "shape"
 
 	maxDeadline = 7 * 24 * time.Hour
+	// longestSubmission is more than a replica spends on a call. A later deadline is not worth asking the clocks again.
+	longestSubmission = 5 * time.Second
 )
 
 // Frontend takes grids, runs and cancellations at any replica. It needs no leader: each is one
@@ -188,14 +190,25 @@ func (d Frontend) accept(ctx context.Context, request *pb.SubmitRunRequest, now 
 		return nil, err
 	}
 	if request.Scenario == "" {
-		return d.Ledger.Accept(ctx, work, provided...)
+		return d.storeRun(ctx, work, provided)
 	}
 	// A deletion refuses only the runs that are open by then, so none may be stored after it.
-	run, err := d.Ledger.Accept(ctx, work, append(provided, store.Exists(scenarioPrefix+request.Scenario))...)
+	run, err := d.storeRun(ctx, work, append(provided, store.Exists(scenarioPrefix+request.Scenario)))
 	if errors.Is(err, publish.ErrNotFound) {
 		err = unknownScenario(request.Scenario)
 	}
 	return run, err
+}
+
+// storeRun refuses a run that is overdue already, since the leader would need several more round trips to find it.
+func (d Frontend) storeRun(ctx context.Context, work *publish.Work, provided []store.Condition) (*pb.Run, error) {
+	if given := work.Run.Request.Deadline.AsDuration(); given < longestSubmission {
+		if now, err := d.Clock(ctx); err == nil && now.Latest.Sub(work.Run.Submitted.AsTime()) >= given {
+			refusal := publish.Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: missedDeadline(work.Run.Progress, "")}
+			return d.Ledger.AcceptRefused(ctx, work, refusal, now.Latest, provided...)
+		}
+	}
+	return d.Ledger.Accept(ctx, work, provided...)
 }
 
 // draft checks a request, and returns its run and the grid over its horizon.

@@ -1,13 +1,17 @@
 package coordinator
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
 )
 
@@ -30,12 +34,73 @@ func TestARunReachesTheLeaderInTimeToBeRefusedWhenTheStoreIsSlow(t *testing.T) {
 	}
 }
 
-func TestARunReachesTheLeaderInTimeToBeRefusedWhenARoundTripTakesHalfASecond(t *testing.T) {
-	trips := tripsBeforeRefusal(t, &pb.SubmitRunRequest{Key: "k"})
-	if time.Duration(trips)*500*time.Millisecond > allowedLateness {
-		t.Skip("known issue B35: the refusal must wait for more than four round trips")
+func TestARunIsRefusedInTimeWhateverItsDeadlineWhenARoundTripTakesHalfASecond(t *testing.T) {
+	const roundTrip = 500 * time.Millisecond
+	for deadline := time.Microsecond; deadline < 8*roundTrip; deadline += roundTrip / 2 {
+		for _, whatIf := range []bool{false, true} {
+			d, ctx := loadedFrontend(t), t.Context()
+			latest, now := commitOne(t, d), time.Now()
+			d.Clock = clock.Alone(func() time.Time { return now })
+			d.Ledger.Store = &heldUp{d.Ledger.Store, func(bool) bool { now = now.Add(roundTrip); return false }}
+			run, err := d.Submit(ctx, &pb.SubmitRunRequest{Key: "k", WhatIf: whatIf, Deadline: durationpb.New(deadline)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
+				_, _ = readSnapshot(ctx, d.Ledger, latest, nil)
+				now = now.Add(roundTrip) // As in tripsBeforeRefusal.
+			} else if run.Decided.AsTime().Before(run.Deadline.AsTime()) {
+				t.Errorf("a deadline of %v was not kept: %v", deadline, run)
+			}
+			if late := now.Sub(run.Deadline.AsTime()); late > allowedLateness {
+				t.Errorf("a run with a deadline of %v can be refused only %v after it", deadline, late)
+			}
+		}
 	}
-	t.Fatal("known issue B35 is gone: make this an ordinary test")
+}
+
+// overdue returns a frontend whose clock gains a second with each reading, and the outcomes that it has counted.
+func overdue(t *testing.T) (Frontend, *int) {
+	d, now, counted := loadedFrontend(t), time.Now(), 0
+	commitOne(t, d)
+	d.Clock = clock.Alone(func() time.Time { now = now.Add(time.Second); return now })
+	d.Ledger.Decided = func(*pb.Run) { counted++ }
+	return d, &counted
+}
+
+func TestARunThatIsOverdueWhenItIsStoredIsRefusedLikeAnyOther(t *testing.T) {
+	d, counted := overdue(t)
+	ctx, request := t.Context(), &pb.SubmitRunRequest{Key: "k", Deadline: durationpb.New(time.Millisecond)}
+	if err := d.CheckInput(ctx, &pb.CheckInputRequest{Run: request}); err != nil {
+		t.Fatal(err)
+	}
+	run, err := d.Submit(ctx, request)
+	if err != nil || run.Refusal != pb.Run_REFUSAL_DEADLINE || run.LatestVersion != 1 || *counted != 1 {
+		t.Fatalf("got %v, %v, and %d outcomes", run, err, *counted)
+	}
+	if again, err := d.Submit(ctx, request); !proto.Equal(again, run) {
+		t.Errorf("its key gives %v, %v", again, err)
+	}
+	if agenda, _ := d.Ledger.Agenda(ctx); len(agenda.OpenRuns) > 0 {
+		t.Errorf("it is open: %v", agenda)
+	}
+	_ = d.Ledger.Prune(ctx, 0)
+	if _, err := d.Ledger.Submitted(ctx, request); !errors.Is(err, publish.ErrNotFound) {
+		t.Errorf("it is never pruned: %v", err)
+	}
+}
+
+func TestAnOverdueRunDoesNotSayThatItKeptAVersionThatHadBeenReplaced(t *testing.T) {
+	d, _ := overdue(t)
+	slow := d
+	slow.Ledger.Store = &heldUp{d.Ledger.Store, func(bool) bool {
+		_, err := d.Ledger.Store.Write(t.Context(), store.Change{Put: []store.Entry{store.Counter("latest", 2)}})
+		return err == nil
+	}}
+	run, err := slow.Submit(t.Context(), &pb.SubmitRunRequest{Deadline: durationpb.New(time.Millisecond)})
+	if agenda, _ := d.Ledger.Agenda(t.Context()); err != nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED || len(agenda.OpenRuns) != 1 {
+		t.Errorf("got %v, %v", run, err)
+	}
 }
 
 func tripsBeforeRefusal(t *testing.T, request *pb.SubmitRunRequest) (trips int) {
@@ -44,7 +109,8 @@ func tripsBeforeRefusal(t *testing.T, request *pb.SubmitRunRequest) (trips int) 
 	latest := commitOne(t, d)
 	d.Ledger.Store = &heldUp{d.Ledger.Store, func(bool) bool { trips++; return false }}
 
-	request.Deadline = durationpb.New(time.Millisecond)
+	stopped := time.Now() // So that the run is not overdue when it is stored.
+	d.Clock, request.Deadline = clock.Alone(func() time.Time { return stopped }), durationpb.New(time.Millisecond)
 	if _, err := d.Submit(ctx, request); err != nil {
 		t.Fatal(err)
 	}

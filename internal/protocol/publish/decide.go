@@ -81,14 +81,24 @@ func (l Ledger) Refuse(ctx context.Context, run *pb.Run, refusal Refusal, now cl
 	if err != nil {
 		return nil, err
 	}
+	run, entries := refused(run, refusal, read.Latest)
+	return l.keepLatest(ctx, &records.Run{Run: run}, entries...)
+}
+
+// refused returns the run with its outcome, and what is stored beside that.
+func refused(run *pb.Run, refusal Refusal, now time.Time) (*pb.Run, []store.Entry) {
 	run = proto.CloneOf(run)
-	run.Outcome, run.Decided = pb.Run_OUTCOME_REFUSED, timestamppb.New(read.Latest)
+	run.Outcome, run.Decided = pb.Run_OUTCOME_REFUSED, timestamppb.New(now)
 	run.Refusal, run.Reason, run.AreasAtFault = refusal.Kind, refusal.Reason, refusal.Areas
 	run.CancelledBy = refusal.CancelledBy
 	if run.Request.WhatIf {
-		return l.keepLatest(ctx, &records.Run{Run: run})
+		return run, nil
 	}
-	return l.keepLatest(ctx, &records.Run{Run: run}, store.Entry{Key: refusedPrefix + run.Id})
+	return run, []store.Entry{{Key: refusedPrefix + run.Id}}
+}
+
+func spent(run *pb.Run) store.Entry {
+	return store.Entry{Key: spentPrefix + run.Id, Value: []byte(run.Request.Key)}
 }
 
 // RefuseOpenRuns decides against each undecided run that matches.
@@ -109,7 +119,7 @@ func (l Ledger) RefuseOpenRuns(ctx context.Context, matches func(*pb.Run) bool, 
 // keepLatest records an outcome that adds no version, and with it the version that was kept.
 func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...store.Entry) (*records.Run, error) {
 	run := record.Run
-	also = append(also, store.Entry{Key: spentPrefix + run.Id, Value: []byte(run.Request.Key)})
+	also = append(also, spent(run))
 	for {
 		run.LatestVersion = 0
 		if err := store.Read(ctx, l.Store, store.Count(latestKey, &run.LatestVersion)); err != nil {
@@ -121,7 +131,7 @@ func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...sto
 	}
 }
 
-// decide is the one write that gives a run its outcome. A leader's store adds the epoch to its
+// decide is the one write that gives an open run its outcome. A leader's store adds the epoch to its
 // conditions.
 func (l Ledger) decide(ctx context.Context, record *records.Run, latest uint64, also ...store.Entry) (*records.Run, error) {
 	id := record.Run.Id

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -61,16 +62,37 @@ type Ledger struct {
 // Accept stores a new run and returns it, or returns the run that already has its key. If there is
 // none, and one of the further conditions does not hold, it returns ErrNotFound.
 func (l Ledger) Accept(ctx context.Context, work *Work, provided ...store.Condition) (*pb.Run, error) {
-	run := work.Run
-	change := store.Change{If: append(provided, store.Absent(runPrefix+run.Id)), Put: opening(work), NewWork: true}
+	if accepted, err := l.Store.Write(ctx, acceptance(work.Run, opening(work), provided)); err != nil || accepted {
+		return work.Run, err
+	}
+	return l.Submitted(ctx, work.Run.Request)
+}
+
+// AcceptRefused is Accept and Refuse in one write. If another version has become the latest since the work's grid
+// was read, it only accepts.
+func (l Ledger) AcceptRefused(ctx context.Context, work *Work, refusal Refusal, now time.Time, provided ...store.Condition) (*pb.Run, error) {
+	run, entries := refused(work.Run, refusal, now)
+	run.LatestVersion = work.GridReadAfter
+	change := acceptance(run, append(entries, spent(run), store.Record(runPrefix+run.Id, &records.Run{Run: run})), provided)
+	change.If = append(change.If, store.CounterAt(latestKey, run.LatestVersion))
+	switch stored, err := l.Store.Write(ctx, change); {
+	case err != nil:
+		return nil, err
+	case !stored:
+		return l.Accept(ctx, work, provided...)
+	case l.Decided != nil:
+		l.Decided(run)
+	}
+	return run, nil
+}
+
+func acceptance(run *pb.Run, entries []store.Entry, provided []store.Condition) store.Change {
+	change := store.Change{If: append(slices.Clip(provided), store.Absent(runPrefix+run.Id)), Put: entries, NewWork: true}
 	if key := run.Request.Key; key != "" {
 		change.If = append(change.If, store.Absent(keyPrefix+key))
 		change.Put = append(change.Put, store.Entry{Key: keyPrefix + key, Value: []byte(run.Id)})
 	}
-	if accepted, err := l.Store.Write(ctx, change); err != nil || accepted {
-		return run, err
-	}
-	return l.Submitted(ctx, run.Request)
+	return change
 }
 
 func opening(work *Work) []store.Entry {
