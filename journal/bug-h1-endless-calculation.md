@@ -1,6 +1,6 @@
 # H1: one run's calculation could hang the coordinator's leader for ever
 
-**State:** partly fixed. An endless allocation can be blamed on another run.
+**State:** fixed.
 
 **How it showed.** The leader spun with its lock held, while raft's heartbeats kept it in place. No run got an outcome. It
 happened with an area held beside integer-only engines, and when one area changed its `plans_only` flag during a run.
@@ -46,7 +46,7 @@ and an endless loop after 24 s. Each time the next run committed and all three r
 A leader that was stopped for 62 s in the middle of a step refused nothing. Nor did a lone one that was stopped and continued so that it had 1.5 s of processor time in 100 s of one step.
 
 The limits on memory could refuse a sound run in three ways, which are fixed. The stacks of 4,000 waiting requests counted as its recursion. So did the garbage of a heap of over 2 GB, as its allocation. And if a what-if ran away
-during another run's long step, either was blamed at random; now it is the one that began last, which is still only a guess. Runaway memory is therefore caught later: 64 kB for each goroutine, and the heap's size once more.
+during another run's long step, either was blamed at random; next it was the one that began last, which was still only a guess. Runaway memory is therefore caught later: 64 kB for each goroutine, and the heap's size once more.
 The tests are `TestRequestsThatWaitForALongStep...`, `TestGarbageBesideALargeHeap...` and `TestMemoryThatRunsAwayIsNotBlamed...`, and each failed before.
 
 **A fourth reader** planted a recursion with frames of 8 kB in a real cluster of three replicas. It overflowed within a second, which is before the watchdog's second beat.
@@ -58,6 +58,14 @@ after 1.5 s, an endless allocation. `TestWorkThatRunsAwayAloneIsStuckBeforeTheNe
 over a real stack of 160 MB, and fails without the call. It also showed that a recursion had a sound run refused, if that run's step began later. Each calculation now notes its goroutine, which costs 2 µs, and when the memory
 runs away beside another run, the watchdog reads from the goroutines' traces which one is deep. This was tried in the loop alone, not in a cluster.
 
-**Still open.** Go does not say which goroutine has allocated the heap. So an endless allocation beside another run's step is still blamed, after up to a second more, on the step that began last. If that is the wrong one,
-a sound run is refused, and the next leader meets the runaway again. To refuse neither would restart one leader after another, and to wait for the sound step to end would let the memory run out.
-`TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater` is expected to fail.
+**A heap that runs away beside another run.** Go does not say which goroutine has allocated the heap. So an endless allocation was still blamed on the step that began last, and a sound run could be refused.
+Now neither is refused. The leader marks both as suspects in the store, and restarts. For as long as a suspect is open, later leaders calculate for one run at a time, so the runaway is alone when it next runs away, and is
+refused then. If it does not run away again, nobody is refused.
+
+`TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater` is now a test of real daemons, in which two sound runs try to step beside a what-if that allocates. The old code refuses the first of them, and the test also fails if the marks
+are ignored. Its memory is only reserved, so it does not show how a machine bears the real thing. The test that expected the guess now expects both suspects.
+
+That costs a second restart, and publishing runs wait for each step of a what-if until the suspects have ended. The mark is the new key `work/RUN/suspect`, which goes with the run's outcome. A leader of an earlier build ignores it, and guesses as before.
+
+**The traces.** While the memory had run away beside another run, the watchdog stopped the process and allocated 64 MB at every tick, to look for a recursion. It now looks only if the stacks have grown, and keeps its buffer.
+`TestTheTracesOfAllGoroutinesAreNotWrittenOutAnewAtEachTick` failed before.

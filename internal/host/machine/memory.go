@@ -24,6 +24,9 @@ func memoryInUse() memory {
 // hasRunAwayFrom allows for what is not the work's doing: the other goroutines' stacks, and the garbage by which
 // a heap doubles between two collections.
 func (m memory) hasRunAwayFrom(before memory) bool {
-	others := m.goroutines * usualStack
-	return m.stacks > before.stacks+others+mostStackGrowth || m.total > 2*before.total+others+mostGrowth
+	return m.stacksHaveRunAwayFrom(before) || m.total > 2*before.total+m.goroutines*usualStack+mostGrowth
+}
+
+func (m memory) stacksHaveRunAwayFrom(before memory) bool {
+	return m.stacks > before.stacks+m.goroutines*usualStack+mostStackGrowth
 }

@@ -23,9 +23,15 @@ func goroutineOf(trace []byte) string {
 	return string(name)
 }
 
-// recursingGoroutines stops the whole process while it looks, so it is only for memory that has run away.
-func recursingGoroutines() map[string]bool {
-	traces, found := make([]byte, mostTraceBytes), map[string]bool{}
+// traceBuffer is made when it is first needed, and then kept, since memory is short by then.
+type traceBuffer []byte
+
+// recursingGoroutines stops the whole process while it looks, so it is only for stacks that have run away.
+func (b *traceBuffer) recursingGoroutines() map[string]bool {
+	if *b == nil {
+		*b = make([]byte, mostTraceBytes)
+	}
+	traces, found := *b, map[string]bool{}
 	for trace := range bytes.SplitSeq(traces[:runtime.Stack(traces, true)], []byte("\n\n")) {
 		if thousandsOfFrames.Match(trace) {
 			found[goroutineOf(trace)] = true

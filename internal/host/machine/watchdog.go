@@ -3,6 +3,8 @@ package machine
 import (
 	"cmp"
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -26,9 +28,14 @@ const (
 type Stuck struct {
 	// Subject is what Watch was told, or empty for an event that was at no such work.
 	Subject string
+	// Suspects takes its place if the memory has run away while several subjects were being worked on.
+	Suspects []string
 }
 
 func (s *Stuck) Error() string {
+	if len(s.Suspects) > 0 {
+		return "the memory runs away in the leader's work on " + strings.Join(s.Suspects, " or ")
+	}
 	if s.Subject == "" {
 		return "an event of the leader does not end"
 	}
@@ -42,8 +49,10 @@ func (l *Loop) Watch(subject string, more time.Duration) (done func()) {
 }
 
 type watchdog struct {
-	mu    sync.Mutex
-	works map[*work]struct{}
+	mu       sync.Mutex
+	works    map[*work]struct{}
+	suspects []string
+	traces   traceBuffer
 }
 
 type work struct {
@@ -115,41 +124,53 @@ func (w *watchdog) glance(inUse func() memory) *Stuck {
 	if len(works) == 0 {
 		return nil
 	}
-	now, alone, runaway := inUse(), true, false
+	now, alone, runaway, deep := inUse(), true, false, false
 	for _, each := range works {
 		each.glimpsed = cmp.Or(each.glimpsed, &now)
 		alone, runaway = alone && each.subject == works[0].subject, runaway || now.hasRunAwayFrom(*each.glimpsed)
+		deep = deep || now.stacksHaveRunAwayFrom(*each.glimpsed)
 	}
 	if !runaway {
 		return nil
 	}
 	if alone {
-		return &Stuck{works[0].subject}
+		return &Stuck{Subject: works[0].subject}
 	}
-	recursing := recursingGoroutines()
+	if !deep {
+		return nil
+	}
+	recursing := w.traces.recursingGoroutines()
 	for _, each := range works {
 		if recursing[each.goroutine] {
-			return &Stuck{each.subject}
+			return &Stuck{Subject: each.subject}
 		}
 	}
 	return nil
 }
 
-// noteMemory ends the time of the work under which the memory has run away. If that is true of several subjects,
-// it blames the one that began last, since the memory held still while the others were alone.
+// noteMemory ends the time of the work under which the memory has run away. Go does not say which goroutine has
+// allocated it, so if several subjects are being worked on, they are all suspects and none is blamed.
 func (w *watchdog) noteMemory(now memory) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var blamed *work
+	var subjects []string
+	var under []*work
 	for each := range w.works {
+		if each.subject != "" && !slices.Contains(subjects, each.subject) {
+			subjects = append(subjects, each.subject)
+		}
 		if each.had == 0 {
 			each.found = now
-		} else if now.hasRunAwayFrom(each.found) && (blamed == nil || blamed.subject == "" || each.subject != "" && each.had < blamed.had) {
-			blamed = each
+		} else if now.hasRunAwayFrom(each.found) {
+			under = append(under, each)
 		}
 	}
-	if blamed != nil {
-		blamed.allowed = 0
+	if len(under) > 0 && len(subjects) > 1 {
+		w.suspects = slices.Sorted(slices.Values(subjects))
+		return
+	}
+	for _, each := range under {
+		each.allowed = 0
 	}
 }
 
@@ -170,6 +191,9 @@ func (w *watchdog) lingers() bool {
 func (w *watchdog) beat(used time.Duration, share float64) (stuck *Stuck) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.suspects != nil {
+		return &Stuck{Suspects: w.suspects}
+	}
 	var event *work
 	inTime := false
 	for each := range w.works {
@@ -178,7 +202,7 @@ func (w *watchdog) beat(used time.Duration, share float64) (stuck *Stuck) {
 		case each.subject == "":
 			event = each
 		case each.had >= each.allowed:
-			stuck = &Stuck{each.subject}
+			stuck = &Stuck{Subject: each.subject}
 		default:
 			inTime = true
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -126,7 +127,7 @@ func TestGarbageBesideALargeHeapIsNotMemoryThatRunsAway(t *testing.T) {
 	}
 }
 
-func TestMemoryThatRunsAwayIsNotBlamedOnWorkThatWasSoundBefore(t *testing.T) {
+func TestMemoryThatRunsAwayIsNotBlamedOnEitherOfTwoWorks(t *testing.T) {
 	for range 50 { // The works are in a map.
 		var w watchdog
 		for _, subject := range []string{"a long step", "a what-if"} {
@@ -135,7 +136,7 @@ func TestMemoryThatRunsAwayIsNotBlamedOnWorkThatWasSoundBefore(t *testing.T) {
 			w.beat(watchdogBeat, 1)
 		}
 		w.noteMemory(memory{total: 3 << 30})
-		if stuck := w.beat(watchdogBeat, 1); stuck == nil || stuck.Subject != "a what-if" {
+		if stuck := w.beat(watchdogBeat, 1); stuck == nil || stuck.Subject != "" || !slices.Equal(stuck.Suspects, []string{"a long step", "a what-if"}) {
 			t.Fatalf("got %v", stuck)
 		}
 	}
@@ -201,17 +202,21 @@ func TestARecursionIsCaughtWithinATickWhoeverElseIsAtWork(t *testing.T) {
 	}
 }
 
-// Go does not say which goroutine has allocated the heap.
-func TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater(t *testing.T) {
-	var w watchdog
-	for _, subject := range []string{"runaway", "sound"} {
-		w.begin(subject, 0)
-		w.noteMemory(memory{})
-		w.beat(watchdogBeat, 1)
+func TestTheTracesOfAllGoroutinesAreNotWrittenOutAnewAtEachTick(t *testing.T) {
+	for grown, glancesBefore := range map[memory]int{{total: 3 << 30}: 0, {stacks: 128 << 20}: 1} {
+		var w watchdog
+		w.begin("run 7", 0)
+		w.begin("a what-if", 0)
+		w.glance(func() memory { return memory{} })
+		for range glancesBefore {
+			w.glance(func() memory { return grown })
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		w.glance(func() memory { return grown })
+		runtime.ReadMemStats(&after)
+		if bytes := after.TotalAlloc - before.TotalAlloc; bytes > 1<<20 {
+			t.Errorf("with %v, a glance took %d bytes", grown, bytes)
+		}
 	}
-	w.noteMemory(memory{total: 3 << 30})
-	if stuck := w.beat(watchdogBeat, 1); stuck != nil && stuck.Subject == "sound" {
-		t.Skip("known issue H1: an endless allocation is blamed on the run whose step began last")
-	}
-	t.Fatal("known issue H1 is gone: make this an ordinary test")
 }

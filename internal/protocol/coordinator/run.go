@@ -39,6 +39,8 @@ type run struct {
 	submittedGrid, grid *pb.Grid
 	// longestStep is for the watchdog. It is set when the run is taken up, so effects may read it.
 	longestStep time.Duration
+	// suspected means that it may have made an earlier leader's memory run away: see step.
+	suspected bool
 	// past is the version that the negotiation continues, which for a what-if may no longer be the latest.
 	past          publish.Base
 	startingFlows []*pb.Flow
@@ -138,7 +140,7 @@ func (l *Leader) takeUp(r *run, work *publish.Work) {
 	r.submittedGrid, r.grid, r.backTo = work.Grid, work.Grid, work.BackTo
 	r.gridReadAfter, r.firstBase = work.GridReadAfter, l.latest.Version.Number
 	r.longestStep = method.LongestStep(work.Grid, max(r.Deadline.AsTime().Sub(r.Submitted.AsTime()), 0))
-	r.pagedLines = work.Checkpoint.GetPagedLines()
+	r.pagedLines, r.suspected = work.Checkpoint.GetPagedLines(), work.Suspected
 	l.Log.Info("taking up a run", "run", r.Id, "round", r.progress.GetRound())
 	l.guard(r, func() { l.resume(r, work) })
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -17,7 +18,8 @@ type arrival struct {
 
 // step gives a run's negotiation the answers that have arrived, or else the time, and then advances.
 // For a what-if that is an effect, one for all what-ifs at a time, so that no event of a publishing run
-// waits for a what-if's mathematics.
+// waits for a what-if's mathematics. But while a run is suspected, only one calculates at a time, so that the
+// watchdog can tell whose memory runs away.
 func (l *Leader) step(r *run) {
 	if r.phase != negotiating || r.busy || isWhatIf(r) && !l.steps.Enter(r) {
 		return
@@ -30,8 +32,13 @@ func (l *Leader) step(r *run) {
 		return
 	}
 	r.busy, r.nextStep = true, l.Host.Now().Add(whatIfTickInterval)
+	calculate := func() bool { return l.panics(r, func() { l.feed(r, arrivals, left) }) }
+	if slices.ContainsFunc(l.runs, func(other *run) bool { return other.suspected }) {
+		failed := calculate()
+		calculate = func() bool { return failed }
+	}
 	l.Host.Go(func(context.Context) func() {
-		failed := l.panics(r, func() { l.feed(r, arrivals, left) })
+		failed := calculate()
 		return func() {
 			if r.busy = false; failed {
 				r.refuseForPanic()

@@ -37,6 +37,7 @@ func progressKey(run string) string    { return workPrefix(run) + "progress" }
 func proposalKey(run string) string    { return workPrefix(run) + "signed/proposal" }
 func gridReadKey(run string) string    { return workPrefix(run) + "grid-read" }
 func gridChangedKey(run string) string { return workPrefix(run) + "grid-changed" }
+func suspectKey(run string) string     { return workPrefix(run) + "suspect" }
 func versionKey(number uint64) string  { return numbered("version", number) }
 func basisKey(number uint64) string    { return numbered("basis", number) }
 
@@ -225,6 +226,8 @@ type Work struct {
 	GridReadAfter, GridChangedAfter uint64
 	// GridUnconfirmed means that Grid came from a backup, and that nobody had confirmed it yet.
 	GridUnconfirmed bool
+	// Suspected is set by Suspect.
+	Suspected bool
 	// BackTo is zero unless the run goes back to an earlier version. It is a copy, so that the leader
 	// never waits for the archive.
 	BackTo     Base
@@ -247,7 +250,7 @@ func workQueries(ids []string) (found []storedWork, queries []store.Query) {
 		queries = append(queries,
 			store.One(runPrefix+id, &f.record), store.One(OpenKey(id), &f.Grid), store.One(progressKey(id), &f.progress),
 			store.Count(gridReadKey(id), &f.GridReadAfter), store.Count(gridChangedKey(id), &f.GridChangedAfter),
-			store.Has(workPrefix(id)+unconfirmedKey, &f.GridUnconfirmed),
+			store.Has(workPrefix(id)+unconfirmedKey, &f.GridUnconfirmed), store.Has(suspectKey(id), &f.Suspected),
 			store.One(backToKey(id, "version"), &f.BackTo.Version), store.One(backToKey(id, "basis"), &f.BackTo.Basis),
 			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal),
 			store.One(unsealedProposalKey(id), &f.unsealed), store.One(unsignedProposalKey(id), &f.unsigned))
@@ -297,6 +300,12 @@ func (l Ledger) UpdateGrid(ctx context.Context, work *Work, grid *pb.Grid, revis
 		change.Put = append(change.Put, store.Record(OpenKey(id), grid), store.Counter(gridChangedKey(id), readAfter))
 	}
 	return l.Store.Write(ctx, change)
+}
+
+// Suspect notes that a leader's memory ran away while it was calculating for this run and another, unless the run has been decided.
+func (l Ledger) Suspect(ctx context.Context, id string) error {
+	_, err := l.Store.Write(ctx, store.Change{If: []store.Condition{store.Exists(OpenKey(id))}, Put: []store.Entry{{Key: suspectKey(id)}}})
+	return err
 }
 
 // Save stores where a run stands, with the next page of its trace if one is due, unless it has been decided.

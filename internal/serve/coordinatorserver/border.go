@@ -102,18 +102,25 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 		s.machine.Tick()
 		present.Update(s.attendingAreas())
 	})
-	if stuck := new(machine.Stuck); errors.As(err, &stuck) && stuck.Subject != "" {
-		b.refuseStuck(stuck.Subject)
+	if stuck := new(machine.Stuck); errors.As(err, &stuck) {
+		b.recordStuck(stuck)
 	}
 	return cmp.Or(err, s.loop.Err())
 }
 
-// refuseStuck does not depend on the term, which may be over. If it fails, the next leader gets stuck too and tries again.
-func (b *border) refuseStuck(run string) {
+// recordStuck does not depend on the term, which may be over. If it fails, the next leader gets stuck too and tries again.
+func (b *border) recordStuck(stuck *machine.Stuck) {
 	ctx, cancel := context.WithTimeout(context.Background(), machine.EffectTimeout)
 	defer cancel()
-	if err := (coordinator.Frontend{Ledger: b.ledger, Clock: b.replica.Clocks().Now}).RefuseStuck(ctx, run); err != nil {
-		b.log.Error("cannot refuse a run whose calculation does not end", "run", run, "error", err)
+	if run := stuck.Subject; run != "" {
+		if err := (coordinator.Frontend{Ledger: b.ledger, Clock: b.replica.Clocks().Now}).RefuseStuck(ctx, run); err != nil {
+			b.log.Error("cannot refuse a run whose calculation does not end", "run", run, "error", err)
+		}
+	}
+	for _, run := range stuck.Suspects {
+		if err := b.ledger.Suspect(ctx, run); err != nil {
+			b.log.Error("cannot mark a run under which the memory ran away", "run", run, "error", err)
+		}
 	}
 }
 

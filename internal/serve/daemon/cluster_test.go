@@ -39,8 +39,8 @@ type cluster struct {
 	stop map[[2]string]func()
 	// clocksAhead has a time.Duration, under the same key, for each replica whose clock is wrong.
 	clocksAhead sync.Map
-	// restarts counts the replicas that started again because they were stuck.
-	restarts atomic.Int32
+	// restarts counts the replicas that started again because they were stuck. Each may do so once, and moreRestarts times more.
+	restarts, moreRestarts atomic.Int32
 }
 
 // group has a client for each replica.
@@ -110,7 +110,7 @@ func (c *cluster) serve(members []replicatest.Member, method coordinator.Method,
 		c.stop[key] = c.background(func(ctx context.Context) {
 			serve := func() error { return daemon.Serve(ctx, member.Node, method, slog.New(slog.DiscardHandler), clock) }
 			err := serve()
-			if errors.As(err, new(*machine.Stuck)) {
+			for n := int32(0); errors.As(err, new(*machine.Stuck)) && n <= c.moreRestarts.Load(); n++ {
 				c.restarts.Add(1)
 				err = serve()
 			}

@@ -2,7 +2,11 @@ package daemon_test
 
 import (
 	"context"
+	"errors"
+	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -50,5 +54,74 @@ func TestACalculationWithoutEndCostsItsOwnRunAlone(t *testing.T) {
 				t.Errorf("after %d restarts, got %v", restarts, next)
 			}
 		})
+	}
+}
+
+// hooked calls a function before it takes an answer.
+type hooked struct {
+	coordinator.Negotiation
+	before func()
+}
+
+func (h hooked) Receive(call method.CallName, answer *pb.Answer, left time.Duration) error {
+	h.before()
+	return h.Negotiation.Receive(call, answer, left)
+}
+
+// The heap is the whole process's, so this test runs alone. Its memory is never touched, and so is only reserved.
+func TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater(t *testing.T) {
+	var allocating sync.WaitGroup
+	t.Cleanup(func() { allocating.Wait(); runtime.GC() })
+	var c *cluster
+	var attempts atomic.Int32
+	began, overlaps := make(chan struct{}, 3), make(chan struct{}, 3)
+	runAway := func() {
+		allocating.Add(1)
+		defer allocating.Done()
+		gigabytes, first := 10, attempts.Add(1) == 1 // The first attempt's are still held in the second.
+		if began <- struct{}{}; first {
+			gigabytes = 3
+			select {
+			case <-overlaps:
+			case <-t.Context().Done():
+			}
+		}
+		time.Sleep(2 * time.Second) // The watchdog must have seen the memory before it grows.
+		var held [][]byte
+		for range gigabytes {
+			held = append(held, make([]byte, 1<<30))
+		}
+		<-t.Context().Done()
+		runtime.KeepAlive(held)
+	}
+	longStepBesideIt := func() {
+		if attempts.Load() > c.restarts.Load() && t.Context().Err() == nil {
+			overlaps <- struct{}{}
+			<-t.Context().Done()
+		}
+	}
+	sound, planted := toy.Method(3), toy.Method(3)
+	hooks := []func(){func() {}, runAway, longStepBesideIt}
+	planted.New = func(problem method.Problem) coordinator.Negotiation {
+		return hooked{sound.New(problem), hooks[problem.FromPeriod]}
+	}
+	planted.Restore = func([]byte) (coordinator.Negotiation, error) { return nil, errors.New("it begins again") }
+	c = startCluster(t, planted, 1, toy.Grid("north", "south"))
+	c.moreRestarts.Store(1)
+	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes}))
+
+	runaway := c.submit(&pb.SubmitRunRequest{Key: "runaway", Deadline: fiveMinutes, FromPeriod: 1, WhatIf: true})
+	<-began
+	time.Sleep(time.Second) // So that the sound step begins at a later beat.
+	beside := c.submit(&pb.SubmitRunRequest{Key: "beside", Deadline: fiveMinutes, FromPeriod: 2})
+	<-began
+	later := c.submit(&pb.SubmitRunRequest{Key: "later", Deadline: fiveMinutes, FromPeriod: 2})
+	for _, run := range []*pb.Run{c.outcome(beside), c.outcome(later)} {
+		if run.Outcome != pb.Run_OUTCOME_COMMITTED {
+			t.Fatalf("a sound run: %v", run)
+		}
+	}
+	if run := c.outcome(runaway); run.Refusal != pb.Run_REFUSAL_COORDINATOR_FAILED || c.restarts.Load() != 2 {
+		t.Errorf("after %d restarts, the runaway: %v", c.restarts.Load(), run)
 	}
 }
