@@ -1,5 +1,6 @@
 """A command has no worker to end an engine that cannot be interrupted."""
 
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.adapter.example import example_study
-from tests.waiting import PATIENCE_S
+from tests.waiting import PATIENCE_S, eventually
 
 # The engine shortens the limit itself, just before it hangs, so that no sound step can exceed it.
 ENGINE = """
@@ -59,6 +60,40 @@ def test_conform_ends_though_an_engine_hangs_with_the_interpreters_lock(
     assert done.returncode == 1, done.stderr
     assert done.stderr.startswith("Timeout")
     assert "in hang" in done.stderr
+
+
+# This one lets other threads run, as most compiled code does, but cannot be interrupted.
+DEAF = """
+import signal, threading, types
+from tieline.common import time_limit
+from valley import Valley
+
+class Hangs(Valley):
+    def __init__(self, *_):
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR2])
+        time_limit.math = types.SimpleNamespace(ceil=lambda _: 1, inf=float("inf"))  # one tick
+        time_limit._TICK_S = 1e-6
+        threading.Event().wait()
+"""
+
+
+@pytest.mark.usefixtures("named_engines")
+@pytest.mark.parametrize("holds_the_lock", [True, False])
+def test_a_command_whose_engine_hangs_has_printed_its_error_as_json_when_it_ends(
+    holds_the_lock: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "code").mkdir()
+    engine = ENGINE.format("Hangs.__init__ = lambda *_: hang()") if holds_the_lock else DEAF
+    (tmp_path / "code/hanging.py").write_text(engine)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "code"), prepend=":")
+    study = example_study(tmp_path / "study", solver="hanging:Hangs")
+    program = COMMAND if holds_the_lock else "from tieline.cli import main; main()"
+    command = [sys.executable, "-c", program, "conform", str(study), "valley", "--json"]
+    with (tmp_path / "out").open("w") as out, (tmp_path / "log").open("w") as log:
+        done = subprocess.run(command, stdout=out, stderr=log, timeout=PATIENCE_S, check=False)
+    assert "engine hangs" in json.loads((tmp_path / "out").read_text())["error"]
+    assert done.returncode == 1
+    eventually(lambda: "hanging.py" in (tmp_path / "log").read_text())
 
 
 # A child that inherited a timer would wait for ever to cancel it, as Python does when it exits.

@@ -20,11 +20,13 @@ def main() -> None:
     from tieline.common import time_limit
 
     time_limit.watchers.append(time_limit.exit_unless_heard_within)
+    if as_json := "--json" in sys.argv:
+        time_limit.print_before_such_an_exit(exits.HUNG_AS_JSON)
     try:
         app()
     except Exception as error:
         status = exits.status_of(error)
         if status is None:
             raise
-        exits.report(error, as_json="--json" in sys.argv)
+        exits.report(error, as_json=as_json)
         sys.exit(status)

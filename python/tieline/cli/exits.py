@@ -11,6 +11,10 @@ from tieline.common.engine_error import EngineError
 
 log = logging.getLogger(__name__)
 
+HUNG_AS_JSON = json.dumps(
+    {"error": "an engine hangs, so the command had to be ended. Standard error shows where."}
+)
+
 
 class Status(IntEnum):
     DONE = 0

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from tieline.common.engine_error import EngineError
+from tieline.common.last_words import stderr_after
 
 # An engine must also start, build its model and write its answer, and may overrun a little.
 _HUNG_IN_TIME_LIMITS = 2
@@ -54,6 +55,7 @@ def interrupted_if_hung(time_limit_s: float) -> Iterator[None]:
             signal.pthread_kill(main_thread, signal.SIGUSR2)
             if not ends_within(_GRACE_S):
                 print(f"{fault}, and its process had to be ended", file=sys.stderr, flush=True)
+                _exit_timer.expire()
                 os._exit(HUNG_STATUS)
 
     main_thread, counter = threading.get_ident(), threading.Thread(target=count, daemon=True)
@@ -86,6 +88,7 @@ class _ExitTimer:
 
     def __init__(self) -> None:
         self._due, self._lock = math.inf, threading.RLock()
+        self.last_words, self._file = "", _STDERR
         os.register_at_fork(
             before=self._stop, after_in_parent=self._resume, after_in_child=self._forget
         )
@@ -94,9 +97,17 @@ class _ExitTimer:
         with self._lock:
             self._due = time.monotonic() + limit_s
             if limit_s < threading.TIMEOUT_MAX / 2:
-                faulthandler.dump_traceback_later(limit_s, exit=True, file=_STDERR)
+                if self.last_words:
+                    self._file, self.last_words = stderr_after(self.last_words), ""
+                faulthandler.dump_traceback_later(limit_s, exit=True, file=self._file)
             else:
                 faulthandler.cancel_dump_traceback_later()
+
+    def expire(self) -> None:
+        """Returns only if the timer is not set."""
+        if self._due < math.inf:
+            self.set(_AT_ONCE_S)
+            threading.Event().wait()
 
     def _stop(self) -> None:
         self._lock.acquire()
@@ -112,6 +123,9 @@ class _ExitTimer:
 
     def _forget(self) -> None:
         self._due, self._lock = math.inf, threading.RLock()
+        if self._file != _STDERR:
+            os.close(self._file)
+        self.last_words, self._file = "", _STDERR
 
 
 _exit_timer = _ExitTimer()
@@ -125,6 +139,10 @@ def exit_unless_heard_within(limit_s: float) -> None:
     It goes by the clock, and so leaves the slower count in ticks some time to act first.
     """
     _exit_timer.set(1.1 * limit_s)
+
+
+def print_before_such_an_exit(line: str) -> None:
+    _exit_timer.last_words = line
 
 
 @contextmanager
