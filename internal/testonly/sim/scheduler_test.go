@@ -2,7 +2,6 @@ package sim
 
 import (
 	"container/heap"
-	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -97,11 +96,10 @@ func (s *scheduler) upTo(d time.Duration) time.Duration { return time.Duration(s
 func pick[T any](s *scheduler, choices ...T) T { return choices[s.IntN(len(choices))] }
 
 type task struct {
+	*coroutine
 	process *process
 	body    func()
-	resume  func() (struct{}, bool)
-	yield   func(struct{}) bool
-	stop    func()
+	stopped bool
 	// naps counts the times that it has woken, so that a second alarm for one nap is ignored.
 	naps int
 }
@@ -120,13 +118,13 @@ func (s *scheduler) spawn(p *process, body func()) {
 
 func (s *scheduler) newTask() *task {
 	t := &task{}
-	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
+	t.coroutine = takeCoroutine(func() {
 		defer func() {
 			if cause := recover(); cause != nil && cause != (machine.Abandoned{}) {
 				panic(cause)
 			}
 		}()
-		for t.yield = yield; ; t.suspend() {
+		for ; !t.stopped; t.suspend() {
 			t.body()
 			s.idle = append(s.idle, t)
 		}
@@ -136,7 +134,7 @@ func (s *scheduler) newTask() *task {
 }
 
 func (t *task) suspend() {
-	if !t.yield(struct{}{}) {
+	if t.stopped || !t.yield(struct{}{}) || t.stopped {
 		panic(machine.Abandoned{}) // It was still asleep when the simulation ended.
 	}
 }
@@ -165,6 +163,11 @@ func (s *scheduler) sleep(d time.Duration) {
 
 func (s *scheduler) close() {
 	for _, t := range s.tasks {
-		t.stop()
+		t.stopped = true
+		if _, alive := t.resume(); alive {
+			t.giveBack()
+		}
+		t.coroutine = nil
 	}
+	s.tasks, s.idle = nil, nil
 }
