@@ -1,13 +1,30 @@
 # B19: A majority waits when one replica is dead and another has crashed
 
-**State:** open. After a machine's crash, no fix keeps the promise that one bad disk loses nothing. For a crash of the process alone, one is conceivable, and has not been built.
+**State:** partly fixed. After a crash of the process alone the group now goes on, as a rule. After a machine's crash, no fix keeps the promise that one bad disk loses nothing.
 
 **How it shows.** [Network faults](../docs/partitions.md) promises that a run can commit as long as a majority of every group can reach each other (P65). Let one replica of three be dead, and a second crash and
 start again with a good disk. The two reach each other, and yet the group answers nothing until the first is back or replaced, or an operator runs `tielined override`. Nothing is lost, and no answer is wrong.
 
 **Cause.** The restarted replica cannot know that its disk is not an older copy, and the dead one may be the only other to have had a write.
 
-**Why there is no fix.** The two survivors have the same disks and memory in a history in which going on loses an acknowledged write. [Limits that have no fix](limits-without-a-fix.md) has the argument, and the ways out
-that were considered. `TestBareEtcdLosesAnAcknowledgedWrite` shows what going on costs. A group of five goes on after these two faults, and so does a group of three if the second replica was stopped in order.
+**Fix, for a process.** A running replica keeps a *mark* in `/dev/shm`: its life, its term, and where its log ends. It updates that around each write to the log, before it acts on the write. An older copy
+of a disk does not bring back an older mark. The next life takes the mark away, and may keep its own log if all of this holds (`rejoin/mark.go`):
 
-**Test.** `TestAMajorityGoesOnAfterACrashWhileOneMemberIsDead`, an expected failure. The page keeps its promise, and states this exception beside it.
+- The disk names the marked life, and its log ends exactly at the mark.
+- Enough others to make a majority have run since before the crash, and have been called by no other life of this replica.
+- Nor has any of those logged an entry by which a leader let another life rejoin. Such an entry now names the life. One of an earlier build does not, and nor does a snapshot, so those must come before the mark.
+
+The last two are there because a mark is out of date if the replica has since run on another machine, or under an earlier build. No witnesses are chosen beforehand, as they are for [an orderly stop](orderly-restart.md), since a mark can be used only once.
+
+**Tests.** `TestAMajorityGoesOnAfterAProcessIsKilledWhileOneMemberIsDead` kills the leader and the follower in turn under writes, and fails without the fix. In `TestAProcessThatWasKilledRejoinsThoughTheOthersWentOnBeforeTheLeaderDied` the faults come the other way round. `TestAProcessThatIsKilledAndGetsAnOlderDiskWaitsForTheDeadMember`
+rolls the disk back on the same machine, once with the earlier life's mark too. `TestRestartsByAMarkKeepRaftSafeAndLive` gives each simulated member two machines, and `TestAMemberThatCrashedGetsAnOlderDisk` loses a write for each of seven steps that it leaves out.
+
+A first version accounted for a witness's later entries as an orderly stop does, by who had led. That waited whenever the third replica died after the crash, and so the entries now name the life.
+
+**Cost.** Up to two writes to memory for each write to the log, one for each probe of a peer, one more private field of etcd, and a page of `/dev/shm`. A crashed replica's page stays until it or, a day later, another replica starts. Reports and probes have new
+fields. A replica of an earlier build sends none, and so is no witness. A machine's memory must not go back in time, as it does when a virtual machine is resumed from a snapshot. That was already so, since the running process would go back with it.
+
+**What remains.** After a machine's crash, the two survivors have the same disks and memory in a history in which going on loses an acknowledged write. [Limits that have no fix](limits-without-a-fix.md) has the argument, and the ways out
+that were considered. `TestBareEtcdLosesAnAcknowledgedWrite` shows what going on costs. `TestAMajorityGoesOnAfterACrashWhileOneMemberIsDead` is the expected failure. A crashed process also still waits in
+[a few cases](../docs/nodes.md#restarting-and-lost-disks), chiefly if its witness has restarted too, or if it crashes again before it has rejoined.
+A group of five goes on after these two faults.

@@ -1,6 +1,6 @@
 # H3: one hung disk stopped a group
 
-**State:** partly fixed. The group always goes on, but a replica that waits for a page of its database, which it could not lock in memory, cannot refuse a call.
+**State:** fixed.
 
 **How it showed.** With the disk of a leader hung, every run was refused (a, b) or no slot opened (c), while `status` exited 0.
 A read waited for as long as the disk did (d).
@@ -28,11 +28,9 @@ taking 0.4, 2.5 or 6 s, for 40 s each under writes, no leader changed.
 **Cost.** An idle replica syncs one byte a second, and each call on the store takes a goroutine. A position has a new field. A peer of an
 earlier build does not send it, and is taken to have a prompt disk. A follower that takes over 4 s to defragment counts as hung meanwhile.
 
-**What remains.** The database is mapped into memory. If a page of it cannot be read in, Go's next garbage collection stops the whole
-process. The group then treats it as paused and goes on, but that replica cannot even refuse a call.
-`TestAReplicaAnswersThoughAPageOfItsDatabaseCannotBeReadIn` shows that. No timer helps, since no goroutine runs. We tried having etcd lock the database in
-memory. Under the usual limit of 8 MB that failed at the first 27 MB, and without a limit it would need as much memory as the quota. A fix needs the database in
-a process of its own.
+**A page fault** needed more. The database is mapped into memory. If a page of it cannot be read in, Go's next garbage collection stops the whole
+process. The group then treats it as paused and goes on, but that replica could not even refuse a call. No timer helps, since no goroutine runs. We tried having etcd lock the database in
+memory. Under the usual limit of 8 MB that failed at the first 27 MB, and without a limit it would need as much memory as the quota.
 
 **So the database is now locked as far as that is allowed,** up to 512 MiB, and a refusal is ignored (`disk/pin.go`). The systemd unit raises the limit.
 `TestADatabaseIsKeptInMemorySoThatNoPageHasToBeReadIn` fails without that. It checks the kernel's account of the mapping, and not a disk that really hangs. The cost is memory
@@ -51,3 +49,15 @@ A replica now locks 1 MiB at a time, and stops once all locked memory reaches a 
 `TestNoDatabaseIsLockedInMemoryThatIsScarce` checks this against made-up accounts of the kernel. No replica was run under a real limit.
 The backlog's limit has one more cost: if the databases of a majority each stall for 64 MiB of writes, as two large defragmentations might, the group waits for one of them.
 With that limit cut to 64 KiB, 16 writers and 13 stalls of up to 3 s in random members' databases, every member had all 6,944 acknowledged writes, and none restarted. The replaced test of the backlog is stricter than the one that showed the bug.
+
+**A page that is not locked** is now dealt with by one thread that stands outside Go's scheduler (`replica/frozen.go`). If no goroutine has run for 3 s of that thread's own time, and Linux says that some thread is in
+a page fault, it shuts down every TCP connection of the process, and closes each new one. Callers then fail at once, and the replica carries on without a restart if the page arrives. A pause does not count, and nor does a lack of processors.
+`TestAReplicaAnswersThoughAPageOfItsDatabaseCannotBeReadIn` was the expected failure, and now also limits a later call to 4 s. It and `TestAReplicaCarriesOnOnceThePageHasArrived` fail without the fix. Both withhold the page with `userfaultfd`. No real disk was hung.
+
+| Not done | Why |
+|---|---|
+| Kill or restart the process from outside | Its sockets stay open while any thread waits for a write, and on a hung disk one soon does ([H4](bug-h4-one-bad-disk-at-a-restart.md)). A disk that is merely slow would cause restarts. |
+| Read each page in by a system call first | bbolt has no hook for it, so it would have to be forked. |
+
+It costs a thread and five wake-ups a second, and it uses the runtime's `entersyscallblock`, which Go keeps for such users. The caller sees a closed connection, and not the reason. The 3 s count from the freeze, which
+may come some time after the fault. A machine that swaps so badly that the process stands still for 3 s has its connections closed too. The thread's own code could itself have to be read in, if the program is on the hung disk.

@@ -27,13 +27,16 @@ rejoined their group, and it cannot be made true of B without breaking the promi
 - *B and C could record that A is away, and count on each other alone until both have seen it return.* C would then have every write. But A may only be cut off, and return just as C is cut off in turn. The promise
   has A and B go on then, which brings back history 1. This trades one wait for another.
 - *B could keep the end of its log in `/dev/shm`,* which an older copy of a disk does not bring back. The two histories then differ if only B's process died, so the argument is one about machines that crash. The mark would be
-  stale once B had run on another machine or under an earlier build, so it would need witnesses that are chosen anew throughout B's life. This was not built. It would shorten some waits, and a mistake in it would lose writes.
+  stale once B had run on another machine or under an earlier build, so it needs witnesses too. This [has since been built](bug-b19-dead-and-crashed.md).
 
 ## A worker whose gateway has gone
 
-A gateway of one loses its machine, and is set up again at another address ([B15](bug-b15-three-small-gaps.md)). A worker opens no port, and talks to its own gateway alone. So it sees the same, a dead address, whichever the new
+A gateway of one loses its machine, and is set up again at another address ([B15](bug-b15-three-small-gaps.md)). A worker accepts no instructions, and talks to its own gateway alone. So it sees the same, a dead address, whichever the new
 address is, and cannot dial the right one in every such history. Something that it already knows must change: its files, or what a host name resolves to. Both work today. To ask the coordinator would need a way through the
 firewall from the machines that hold an area's model, and would tell another party where the area's machines are. Both are promised not to be needed. A broadcast does not cross a router.
+
+**A second reader** tried to break this, and could not. A worker can open a port after all, for its metrics. But that is optional, the table of ports lets nobody reach it, and only the lost machine knew where
+the workers are. So no way that must work leads from the new machine to a worker, either. Giving a second address in advance works today, by `gateways` in the worker's configuration, but presumes that it is known.
 
 ## A backup of an earlier founding
 

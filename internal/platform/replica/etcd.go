@@ -47,6 +47,7 @@ func (r *Replica) startEtcd(databaseBytes int64, opened func()) (*etcd, error) {
 	}
 	disk.Guard(server, r.fail)
 	disk.TimeLog(server, r.delays.begin)
+	disk.WatchLog(server, r.logWatcher())
 	opened()
 	boundBacklog(server, r.settings.backlogBytes)
 	routeEtcd(server, r.node)
@@ -105,9 +106,9 @@ func (e *etcd) cancelWhenDeposed(ctx context.Context, cancel context.CancelFunc)
 }
 
 // commitNothing passes an entry through the log that changes no key, and that
-// etcd accepts even when it is over its quota.
-func (e *etcd) commitNothing(ctx context.Context) error {
-	_, err := e.client.Delete(ctx, "replica/never-written")
+// etcd accepts even when it is over its quota. The key begins with neverWritten.
+func (e *etcd) commitNothing(ctx context.Context, key string) error {
+	_, err := e.client.Delete(ctx, key)
 	return err
 }
 

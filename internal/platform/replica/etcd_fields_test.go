@@ -36,6 +36,7 @@ func TestEtcdsPrivateFields(t *testing.T) {
 		{"routeEtcd", transport, "streamRt", "http.RoundTripper"},
 		{"boundBacklog", server, "r.Node", "raft.Node"},
 		{"disk.TimeLog", server, "r.storage", "storage.Storage"},
+		{"disk.WatchLog", server, "r.raftStorage", "*raft.MemoryStorage"},
 		{"disk.Guard", server, "kv", "mvcc.WatchableKV"},
 		{"disk.Guard", server, "uberApply", "apply.UberApplier"},
 		{"disk.Guard", server, "beHooks.indexer", "cindex.ConsistentIndexer"},

@@ -15,6 +15,7 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/platform/probe"
 	"tieline/internal/platform/replica/disk"
+	"tieline/internal/platform/replica/rejoin"
 	"tieline/internal/protocol/placement"
 )
 
@@ -119,8 +120,15 @@ func (r *Replica) LeaderUnfit() error {
 	return fmt.Errorf("%s is unfit to lead, and no replica has taken over: %s", leader, why)
 }
 
-func (r *Replica) servePosition(w http.ResponseWriter, _ *http.Request) error {
-	return json.NewEncoder(w).Encode(r.Position())
+// probeAnswer also keeps the caller's mark up with the restarts of the others.
+type probeAnswer struct {
+	placement.Position
+	Sighting rejoin.Sighting `json:"sighting"`
+}
+
+func (r *Replica) servePosition(w http.ResponseWriter, request *http.Request) error {
+	count, _ := r.countCaller(request.URL.Query())
+	return json.NewEncoder(w).Encode(probeAnswer{r.Position(), rejoin.Sighting{Life: r.life, Count: count}})
 }
 
 // keepPlacement probes the other members, and hands over to one that should lead, until ctx ends.
@@ -132,7 +140,13 @@ func (r *Replica) keepPlacement(ctx context.Context) {
 	defer lasting.route.transport.CloseIdleConnections()
 	for _, name := range lasting.others() {
 		probing.Go(func() {
-			r.candidacy.peers.Keep(ctx, name, func(ctx context.Context) (placement.Position, error) { return lasting.position(ctx, name) })
+			r.candidacy.peers.Keep(ctx, name, func(ctx context.Context) (placement.Position, error) {
+				answer, err := lasting.position(ctx, name, r.signed(positionPath))
+				if err == nil {
+					r.see(name, answer.Sighting)
+				}
+				return answer.Position, err
+			})
 		})
 	}
 	for e := r.awaitEtcd(ctx); e != nil && machine.AwaitBeat(ctx, heartbeat); {
@@ -181,8 +195,8 @@ func (r *Replica) handOver(ctx context.Context, e *etcd, lasting peers, successo
 	}
 }
 
-func (p peers) position(ctx context.Context, member string) (position placement.Position, err error) {
-	body, err := p.post(ctx, member, positionPath)
+func (p peers) position(ctx context.Context, member, path string) (position probeAnswer, err error) {
+	body, err := p.post(ctx, member, path)
 	if err != nil {
 		return position, err
 	}

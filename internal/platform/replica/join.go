@@ -49,14 +49,18 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 		if err := r.inspectDisk(); err != nil {
 			return nil, r.wait(err)
 		}
+		evidence.Mark = r.dir.TakeMark()
 	}
 	r.inspectAgain()
 	if r.foreign != nil {
 		return nil, r.wait(r.foreign)
 	}
 	own := *r.held.Load()
-	evidence.Self, evidence.Stop = r.reportHeld(own), r.dir.RecordedStop()
+	evidence.Self, evidence.Stop, evidence.DiskOf = r.reportHeld(own), r.dir.RecordedStop(), r.dir.RecordedLife()
 	survey, failedCalls := r.survey(ctx, *evidence)
+	for name, report := range survey {
+		r.see(name, rejoin.Sighting{Life: report.Life, Count: report.Callers})
+	}
 	evidence.Override = r.override.Load()
 	evidence.Previous, evidence.Latest = evidence.Latest, survey
 	plan, err := rejoin.Decide(*evidence)
@@ -196,6 +200,7 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	r.identity.Store(nil)
 	r.landmarks.Store(&landmarks)
 	r.forked.Store(forked)
+	r.beginMark(image.Log)
 	e, err := r.startEtcd(database.Size(), opened)
 	if err != nil {
 		r.fail(err)

@@ -58,7 +58,7 @@ func TestReplicasWaitInsteadOfLosingIt(t *testing.T) {
 	g.expect("version", "2", b, c, a)
 }
 
-// The other two cannot tell this story from the one above, in which they must wait.
+// This crash is the machine's, and leaves no mark. The other two cannot tell this story from the one above, in which they must wait.
 func TestAMajorityGoesOnAfterACrashWhileOneMemberIsDead(t *testing.T) {
 	g := startGroup(t, 3)
 	dead, crashed, third := g.members[0], g.members[1], g.members[2]
@@ -77,7 +77,7 @@ func TestAMajorityGoesOnAfterACrashWhileOneMemberIsDead(t *testing.T) {
 		}
 		return err
 	})
-	t.Skip("known issue B19: with one replica of three dead and another restarted after a crash, the group waits for the dead one, although a majority can reach each other")
+	t.Skip("known issue B19: with one replica of three dead and another restarted after a crash of its machine, the group waits for the dead one, although a majority can reach each other")
 }
 
 type bareNode struct {

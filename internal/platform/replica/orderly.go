@@ -11,10 +11,11 @@ import (
 	"tieline/internal/platform/replica/rejoin"
 )
 
-// witness is this replica's memory of the others' orderly stops: see rejoin.Stop.
+// witness is this replica's memory of the others' orderly stops and lives: see rejoin.Stop and rejoin.Mark.
 type witness struct {
-	mu    sync.Mutex
-	stops rejoin.Witness
+	mu      sync.Mutex
+	stops   rejoin.Witness
+	callers rejoin.Callers
 }
 
 // signed adds to a path of the peer port the name and the life of this replica. A life lasts from one start
@@ -62,6 +63,10 @@ func (r *Replica) othersCanGoOn() bool {
 
 // recordStop follows etcd's stop. Without the record, the next start is like one after a crash.
 func (r *Replica) recordStop(e *etcd) {
+	if err := r.endMark(); err != nil { // Two later lives could otherwise rejoin, one by the mark and one by the record.
+		r.log.Warn("the stop is not recorded", "cause", err)
+		return
+	}
 	noted := r.announceStop()
 	log, err := r.dir.ReadLog()
 	leader, vote := r.group.NameOf(e.server.Lead()), r.group.NameOf(log.Vote())

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -59,10 +61,67 @@ func TestAReplicaAnswersThoughAPageOfItsDatabaseCannotBeReadIn(t *testing.T) {
 		t.Skip(err)
 	}
 	eventually(t, func() error { return group[1].create("later", "1") })
-	if os.IsTimeout(err) {
-		t.Skip("known issue H3: a replica whose database is not locked in memory, and cannot be read in, stops answering, as if it were paused")
+	if err == nil || os.IsTimeout(err) {
+		t.Fatalf("the call that met the page did not fail: %v", err)
 	}
-	t.Fatalf("known issue H3 is gone: the replica answered %v", err)
+	if _, err := group[0].callWithin(4*time.Second, "/get/version", ""); err == nil || os.IsTimeout(err) {
+		t.Fatalf("a later call did not fail: %v", err)
+	}
+}
+
+func TestAReplicaCarriesOnOnceThePageHasArrived(t *testing.T) {
+	only := damageable(t, "version", "GODEBUG=asyncpreemptoff=1", "GOMAXPROCS=4")[0]
+	_, err := only.callWithin(time.Minute, "/wait-for-a-late-page", "")
+	if err != nil && strings.Contains(err.Error(), noUserFaults) {
+		t.Skip(err)
+	}
+	if err == nil || os.IsTimeout(err) {
+		t.Fatalf("the call that met the page did not fail: %v", err)
+	}
+	joined := only.timesJoined()
+	holder, err := os.ReadFile(filepath.Join(only.DataDir, "holder"))
+	must(t, err)
+	pid, err := strconv.Atoi(string(holder))
+	must(t, err)
+	must(t, syscall.Kill(pid, syscall.SIGKILL))
+	eventually(t, func() error { return only.create("later", "1") })
+	if only.timesJoined() != joined {
+		t.Error("it has restarted")
+	}
+}
+
+// waitForALatePage collects garbage while a goroutine waits for a page. That arrives when a child ends, which alone
+// holds the file that tells of the faults. The child ends with this process too, since its input is then closed.
+func waitForALatePage(dataDir string) error {
+	name := filepath.Join(dataDir, "late-page")
+	file, err := os.Create(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	page, err := unix.Mmap(int(file.Fd()), 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	faults, err := hangPages(name)
+	if err != nil {
+		return err
+	}
+	holder := exec.Command("cat")
+	holder.ExtraFiles = []*os.File{faults}
+	_, err = holder.StdinPipe()
+	if err = errors.Join(err, holder.Start(), faults.Close()); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dataDir, "holder"), fmt.Append(nil, holder.Process.Pid), 0o600); err != nil {
+		return err
+	}
+	read := make(chan byte, 1)
+	go func() { read <- page[0] }()
+	for len(read) == 0 {
+		runtime.GC()
+	}
+	return holder.Wait()
 }
 
 // readFromHungPages collects garbage while one read waits for a page, and then gives another read a second.

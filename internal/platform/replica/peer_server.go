@@ -121,11 +121,14 @@ func (r *Replica) serveOverride(http.ResponseWriter, *http.Request) error {
 }
 
 func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) error {
+	callers, unread := r.countCaller(request.URL.Query())
 	if r.unopened.Load() || r.disownIfOverdue() || r.isUnreadable() {
 		return json.NewEncoder(w).Encode(r.reportLost())
 	}
 	if held := r.held.Load(); held != nil {
-		return json.NewEncoder(w).Encode(r.reportHeld(*held))
+		report := r.reportHeld(*held)
+		report.Callers = callers
+		return json.NewEncoder(w).Encode(report)
 	}
 	if r.retired.Load() {
 		return json.NewEncoder(w).Encode(r.reportRetired())
@@ -139,7 +142,7 @@ func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) erro
 		ctx, cancel := context.WithTimeout(request.Context(), 2*electionTimeout)
 		defer cancel()
 		go e.cancelWhenDeposed(ctx, cancel)
-		if committed := e.commitNothing(ctx) == nil; e.leads() {
+		if committed := e.commitNothing(ctx, keyFor(request)) == nil; e.leads() {
 			if state = rejoin.Leading; !committed {
 				return errors.New("leading without a majority")
 			}
@@ -151,6 +154,7 @@ func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) erro
 	}
 	report := r.report(state, log)
 	report.VouchesFor, report.Vote = vouchesFor, r.group.NameOf(log.Vote())
+	report.Callers, report.Unread = callers, unread
 	return json.NewEncoder(w).Encode(report)
 }
 

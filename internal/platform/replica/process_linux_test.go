@@ -66,6 +66,7 @@ func serve(file string) error {
 			return err
 		}
 	}
+	replica.RefuseCallsWhileFrozen()
 	options := []replica.Option{replica.RestartInPlace}
 	if os.Getenv(hurryVariable) != "" {
 		options = append(options, replica.Hurried)
@@ -127,6 +128,7 @@ func serve(file string) error {
 		return nil, r.ReadStorageVersionAfter(func() error { return flipRootPageNumber(node.DataDir) })
 	})
 	handle("/read-from-hung-pages", func(ctx context.Context, _ string, _ []byte) ([]byte, error) { return nil, readFromHungPages(ctx, r) })
+	handle("/wait-for-a-late-page", func(context.Context, string, []byte) ([]byte, error) { return nil, waitForALatePage(node.DataDir) })
 	handle("/flip/{key...}", func(_ context.Context, key string, part []byte) ([]byte, error) {
 		return nil, r.BetweenCommits(func() error { return disktest.Flip(node.DataDir, key, disktest.Part(part)) })
 	})

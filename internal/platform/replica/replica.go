@@ -44,6 +44,7 @@ type Replica struct {
 	etcd         atomic.Pointer[etcd]
 	override     atomic.Bool
 	witness      witness
+	marker       marker
 	identity     atomic.Pointer[[]byte] // see storedIdentity
 	foreign      error                  // what checkOwnDisk said, which is set before held
 	landmarks    atomic.Pointer[rejoin.Landmarks]
@@ -135,6 +136,7 @@ func (r *Replica) run(ctx context.Context) {
 	if e == nil {
 		return
 	}
+	background.Go(disk.SweepMarks)
 	background.Go(func() { r.watchDatabase(ctx, e) })
 	background.Go(func() { r.answerSuspicions(ctx, e) })
 	background.Go(func() { r.keepRepaired(ctx, e) })

@@ -49,6 +49,6 @@ def restarts(group: str, members: Collection[str], ready: Collection[str]) -> It
             f"{group} has no replica to spare while {' and '.join(missing)} "
             f"{'is' if len(missing) == 1 else 'are'} away. An orderly restart (SIGTERM) of "
             f"{' or '.join(sorted(ready))}, one at a time, pauses it until that replica is back. "
-            "A kill, a crash, a changed disk or two restarts at once would stop it "
-            f"until {' and '.join(missing)} can be started"
+            "A power cut, a changed disk or two restarts at once would stop it "
+            f"until {' and '.join(missing)} can be started, and so might a kill or a crash"
         )

@@ -58,8 +58,10 @@ func (w Witness) Vouch(member, life string) string {
 	return s.stopped
 }
 
-// Vouched reports whether a survey shows the member's disk to be as it was left at its latest stop.
-func (e Evidence) Vouched(survey Survey) bool {
+// Vouched reports whether a survey shows the member's disk to be as its last life left it.
+func (e Evidence) Vouched(survey Survey) bool { return e.stoppedLast(survey) || e.crashedLast(survey) }
+
+func (e Evidence) stoppedLast(survey Survey) bool {
 	stop := e.Stop
 	if stop == nil || len(stop.Witnesses) < (len(e.Others)+1)/2 ||
 		e.Self.Generation != stop.Generation || e.Self.Term < stop.Term || e.Self.Last.Compare(stop.Last) < 0 {

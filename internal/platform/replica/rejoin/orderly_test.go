@@ -43,10 +43,11 @@ func runOrderly(seed uint64, cut shortcut) (_ tally, err error) {
 	return w.tally, err
 }
 
-func (w *world) runMoves() (err error) {
+func (w *world) runMoves(more ...func(*member)) (err error) {
 	defer catch(&err)
 	w.amnesia = 0
 	moves := []func(*member){w.stopInOrder, w.swapForAStop, w.swapForAStop, w.noteLate, w.write, w.write, w.write, w.tryToRejoin}
+	moves = append(moves, more...)
 	for range 100 {
 		if w.IntN(2) == 0 {
 			w.cutLinks()
@@ -207,6 +208,11 @@ func (w *world) stopInOrder(m *member) {
 		return
 	}
 	life, leader := strconv.Itoa(m.life), strconv.FormatUint(m.node.BasicStatus().Lead, 10)
+	for i, mark := range m.marks {
+		if mark == m.mark && w.cut != markAndRecord {
+			m.marks[i] = nil
+		}
+	}
 	var noted []string
 	for _, other := range w.members {
 		if other == m || other.node == nil {

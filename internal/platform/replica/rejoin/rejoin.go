@@ -6,7 +6,8 @@
 // cannot tell. So no start trusts its own disk: each recovers those promises
 // from the group, much as in Viewstamped Replication (Liskov and Cowling 2012,
 // section 4.3). This is safe while the members that have lost state and not yet
-// rejoined are a minority. Only after an orderly stop can others vouch for a disk.
+// rejoined are a minority. Others can vouch for a disk only after an orderly stop,
+// or after a crash that has spared the machine.
 // journal/rejoining.md has the argument.
 package rejoin
 
@@ -61,6 +62,9 @@ type Report struct {
 	Vote string `json:",omitempty"`
 	// VouchesFor is the asker's earlier life that stopped in order, if any: see Witness.
 	VouchesFor string `json:",omitempty"`
+	// Callers counts the asker's lives that have called it, except in the log up to Unread: see Callers. Earlier releases do not say.
+	Callers uint64   `json:",omitempty"`
+	Unread  Position `json:",omitzero"`
 }
 
 // Survey holds the reports of the other members that answered, by name.
@@ -79,6 +83,9 @@ type Evidence struct {
 	Previous, Latest Survey
 	// Stop is the disk's record of an orderly stop, if it has one.
 	Stop *Stop
+	// Mark is what an earlier life left in the machine's memory, if anything, and DiskOf the life that the disk names.
+	Mark   *Mark
+	DiskOf string
 	// Override is an operator's word that the silent members are gone for good,
 	// and that no disk among the others is old.
 	Override bool

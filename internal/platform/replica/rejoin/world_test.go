@@ -32,7 +32,7 @@ const (
 	keepOwnTerm  shortcut = "keeping the term of its own log"
 )
 
-type tally struct{ commits, elections, badDisks, viaLeader, viaEveryone, viaWitnesses int }
+type tally struct{ commits, elections, badDisks, viaLeader, viaEveryone, viaWitnesses, viaMark int }
 
 func (t *tally) add(other tally) {
 	t.commits += other.commits
@@ -41,6 +41,7 @@ func (t *tally) add(other tally) {
 	t.viaLeader += other.viaLeader
 	t.viaEveryone += other.viaEveryone
 	t.viaWitnesses += other.viaWitnesses
+	t.viaMark += other.viaMark
 }
 
 // disk is replaced, never changed, so any earlier one can come back. nil is blank.
@@ -48,6 +49,7 @@ type disk struct {
 	term, vote uint64
 	entries    []*raftpb.Entry // from index 2
 	stop       *rejoin.Stop
+	life       string // that last ran on it
 }
 
 func (d *disk) last() rejoin.Position {
@@ -66,6 +68,7 @@ type member struct {
 	life    int
 	stops   []*disk // as it left them at its orderly stops
 	witness rejoin.Witness
+	machines
 
 	// While it waits:
 	evidence rejoin.Evidence
@@ -90,6 +93,7 @@ type world struct {
 	stalled   [6][6]bool // by sender's and receiver's ID
 	amnesia   float64    // the chance that a member forgets what it has just saved
 	orderly   bool       // whether members also stop in order
+	marking   bool       // whether they keep marks
 	lateNotes []func()
 	tally
 
@@ -130,6 +134,11 @@ func (w *world) run() (err error) {
 	if w.orderly {
 		for _, step := range []func(*member){w.stopInOrder, w.swapForAStop, w.noteLate} {
 			steps = append(steps, slices.Repeat([]func(*member){step}, 1+w.IntN(6))...)
+		}
+	}
+	if w.marking {
+		for _, step := range []func(*member){w.crash, w.move, w.swapForACrash, w.probeAll} {
+			steps = append(steps, slices.Repeat([]func(*member){step}, 1+w.IntN(4))...)
 		}
 	}
 	for range 3000 {
@@ -233,11 +242,12 @@ func (w *world) settle(m *member) {
 		ready := m.node.Ready()
 		must(m.storage.Append(ready.Entries))
 		status := m.node.BasicStatus()
-		saved := &disk{term: status.GetTerm(), vote: status.GetVote(), entries: m.disk.entries}
+		saved := &disk{term: status.GetTerm(), vote: status.GetVote(), entries: m.disk.entries, life: m.disk.life}
 		if len(ready.Entries) > 0 {
 			saved.entries = slices.Concat(saved.entries[:ready.Entries[0].GetIndex()-2], ready.Entries)
 		}
 		m.save(saved)
+		w.keepMark(m, ready.Entries)
 		w.inFlight = append(w.inFlight, ready.Messages...)
 		for _, entry := range ready.CommittedEntries {
 			w.checkCommitted(entry)
@@ -250,7 +260,7 @@ func (w *world) settle(m *member) {
 }
 
 func (m *member) save(d *disk) {
-	if m.disk == nil || d.term != m.disk.term || d.vote != m.disk.vote || d.last() != m.disk.last() || m.disk.stop != nil {
+	if m.disk == nil || d.term != m.disk.term || d.vote != m.disk.vote || d.last() != m.disk.last() || m.disk.stop != nil || d.life != m.disk.life {
 		m.disk, m.history = d, append(m.history, d)
 	}
 }
@@ -309,6 +319,7 @@ func (w *world) restart(m *member) {
 			m.evidence.Others = append(m.evidence.Others, other.name())
 		}
 	}
+	w.takeMark(m)
 	w.beginSurvey(m)
 }
 
@@ -338,11 +349,11 @@ func (w *world) ask(m, other *member) bool {
 	if w.stalled[m.id][other.id] || w.stalled[other.id][m.id] {
 		return w.IntN(4) == 0
 	}
-	vouchesFor := w.vouch(other, m)
+	vouchesFor, callers := w.vouch(other, m), other.callers.Count(m.name(), strconv.Itoa(m.life))
 	if other.leads() && w.cut != skipCommit {
 		barrier, begun := m.barriers[other]
 		if !begun {
-			w.propose(other)
+			w.proposeFor(other, m)
 			m.barriers[other] = other.disk.last()
 			return false
 		}
@@ -351,7 +362,8 @@ func (w *world) ask(m, other *member) bool {
 		}
 	}
 	reply := report(other)
-	reply.VouchesFor = vouchesFor
+	reply.VouchesFor, reply.Callers, reply.Unread = vouchesFor, callers, other.callers.Unread
+	m.mark.See(other.name(), rejoin.Sighting{Life: reply.Life, Count: callers})
 	m.evidence.Latest[other.name()] = reply
 	return true
 }
@@ -378,9 +390,9 @@ func (w *world) decide(m *member) {
 		m.evidence.Previous = m.evidence.Latest
 	}
 	if m.disk != nil {
-		m.evidence.Stop = m.disk.stop
+		m.evidence.Stop, m.evidence.DiskOf = m.disk.stop, m.disk.life
 	}
-	plan, err := rejoin.Decide(w.bend(m.evidence))
+	plan, err := rejoin.Decide(w.bendMark(w.bend(m.evidence)))
 	i := slices.IndexFunc(w.members, func(other *member) bool { return other.name() == plan.Source })
 	if err != nil || w.members[i].disk == nil || w.members[i].disk.last().Compare(plan.Last) < 0 {
 		w.beginSurvey(m)
@@ -388,6 +400,9 @@ func (w *world) decide(m *member) {
 	}
 	source := w.members[i].disk
 	adopted := &disk{term: max(plan.Term, source.term), vote: m.id, entries: source.entries}
+	if w.marking {
+		adopted.life = m.mark.Life
+	}
 	switch w.cut {
 	case forgetVote:
 		adopted.vote = raft.None
@@ -396,6 +411,8 @@ func (w *world) decide(m *member) {
 	}
 	if m.evidence.Latest[plan.Source].State == rejoin.Leading {
 		w.viaLeader++
+	} else if len(m.evidence.Latest) < len(m.evidence.Others) && m.evidence.Mark != nil && m.evidence.Stop == nil {
+		w.viaMark++
 	} else if len(m.evidence.Latest) < len(m.evidence.Others) {
 		w.viaWitnesses++
 	} else {
@@ -423,6 +440,8 @@ func (w *world) vote(m *member, d *disk) {
 		HeartbeatTick: 1, ElectionTick: 10, MaxSizePerMsg: math.MaxUint64, MaxInflightMsgs: 16,
 	})
 	must(err)
+	m.callers.Skip(d.last())
+	w.keepMark(m, nil)
 }
 
 func catch(err *error) {
