@@ -29,3 +29,20 @@ With 1,000 seeds for each of six faults with 25% loss, the medians were 2.1 to 2
 
 None was kept. The last helps, but doubles the probes of every idle leader, which are [most of what it does](processor-time.md#probing-less), and still misses the aim.
 No rate can meet it always: sixteen probes in a row pass such a link once in a hundred times, and until one is lost the link looks sound.
+
+## A second attempt
+
+We ran the hardest fault, a gateway's leader that loses packets to its one worker, 3,000 times for each variant. The needless changes of leader are summed over nine cases of equal loss, each of 20 minutes.
+
+| Pause between a leader's probes | Patience | Round trips that are left out | Trials over 5 s | Worst | Needless changes |
+|---|---|---|---|---|---|
+| 200 ms, as it is | 1 s | A tenth, and at least two | 94 | 9.3 s | 1 |
+| 100 ms | 1 s | The same | 16 | 7.6 s | Not counted |
+| 50 ms | 1 s | The same | 11 | 7.1 s | Not counted |
+| 200 ms | 0.5 s | The same | 34 | 8.8 s | 14 |
+| 200 ms | 1 s | Two | 76 | 7.5 s | 57 |
+| 200 ms | 0.5 s | Two | 24 | 6.6 s | 93 |
+| 100 ms | 0.5 s | Two | 0 | 4.2 s | 110 |
+
+None was kept. As it is, one trial in a hundred sends no probe that is lost for 3.1 s, and one in a hundred needs 4.2 s from that probe on. Only more probes shorten the first part, and only a hastier judgement
+the second. The one variant that met the aim needs both, and changed a leader needlessly every 100 s.
