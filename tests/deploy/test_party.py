@@ -270,6 +270,14 @@ def test_a_renewal_keeps_the_operators_monitoring_token(north: Party, tmp_path: 
     assert (node / "monitor.token").read_text() == "the operator's own"
 
 
+def test_a_replica_is_not_enrolled_over_a_worker(north: Party, tmp_path: Path) -> None:
+    north.enrol(node := tmp_path / "node", "worker", "w")
+    before = contents(node)
+    with pytest.raises(BadRequestError, match="belongs to a worker"):
+        north.enrol(node, "gateway", "north-gateway-0")
+    assert contents(node) == before
+
+
 def test_an_enrolment_that_must_fail_issues_nothing(north: Party, coordination: Party) -> None:
     before = contents(north.folder.parent)
     with pytest.raises(BadRequestError, match="belongs to"):

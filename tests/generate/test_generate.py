@@ -99,10 +99,19 @@ def test_trade_pays_and_every_scenario_costs(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    "changes", [{"areas": 0}, {"generators": (5, 4)}, {"ties": -1}, {"periods": 0}, {"seed": -1}]
+    "changes",
+    [
+        {"areas": 0},
+        {"generators": (5, 4)},
+        {"ties": -1},
+        {"periods": 0},
+        {"seed": -1},
+        {"period_minutes": 1e-9},
+        {"period_minutes": 1e15},
+    ],
 )
 def test_a_bad_option_is_named(changes: dict[str, Any]) -> None:
-    with pytest.raises(InputError, match=f"^--{next(iter(changes))}: "):
+    with pytest.raises(InputError, match=f"^--{next(iter(changes)).replace('_', '-')}: "):
         Settings(**changes)
 
 

@@ -140,6 +140,18 @@ def test_a_missed_slot_is_an_alarm(room: Room, page: Page) -> None:
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_a_gap_bound_is_rounded_up(room: Room, page: Page) -> None:
+    def narrow(route: Route) -> None:
+        detail = route.fetch().json()
+        route.fulfill(json=detail | {"run": detail["run"] | {"gapBound": 0.4}})
+
+    page.route("**/GetDetail", narrow)
+    page.goto(room.links()[0])
+    expect(region(page, "Runs")).to_contain_text("gap ≤")
+    assert re.search(r"gap ≤ 1\b", region(page, "Runs").inner_text())
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_versions_of_different_days_are_compared_hour_by_hour(room: Room, page: Page) -> None:
     page.goto(room.links()[0])
     changes = page.evaluate("""async () => {

@@ -1,5 +1,6 @@
 """A run's outcome, as JSON for a program and as text for a person."""
 
+import math
 from collections.abc import Sequence
 
 from tieline.client.coordinator import seconds_taken, what_is_in_force
@@ -60,9 +61,16 @@ def summary_of(run: Run) -> str:
         if run.version
         else f"Evaluated. Nothing was published; {what_is_in_force(run)}."
     )
-    bound = f"The schedule costs at most {run.gap_bound:,.2f} more than the central optimum."
-    gap = [None if gap_bound_of(run) is None else bound, gap_note_of(run)]
+    gap = [_bound_note(gap_bound_of(run)), gap_note_of(run)]
     return "\n".join(filter(None, [headline, held_note(run.held), *gap, effort]))
+
+
+def _bound_note(bound: float | None) -> str | None:
+    """Rounded up, so that it stays true, unless the excess is only that of binary fractions."""
+    if bound is None:
+        return None
+    most = math.ceil(round(100 * bound, 6)) / 100
+    return f"The schedule costs at most {most:,.2f} more than the central optimum."
 
 
 def held_note(held: Sequence[str]) -> str | None:

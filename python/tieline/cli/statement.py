@@ -59,12 +59,17 @@ def _show_gain(report: Report) -> None:
         print(why + where if mwh else "Its own solver finds no plan without the ties.")
     else:
         print(f"No plan for going alone was found, though one may exist.{where}")
-        _line("Gain, at least", report.least_gain)
+        _line("Gain, at least", _rounded_down(report.least_gain))
 
 
 def _line(label: str, money: float | None, least: float | None = None) -> None:
-    proof = "" if least is None else f"   (proven: at least {_whole(least)})"
+    proof = "" if least is None else f"   (proven: at least {_whole(_rounded_down(least))})"
     print(f"{label:<28}{_whole(money):>15}{proof}", flush=True)
+
+
+def _rounded_down(least: float | None) -> float | None:
+    """So that a lower bound stays true."""
+    return math.floor(round(least, 6)) if least and math.isfinite(least) else least
 
 
 def _whole(amount: float | None) -> str:

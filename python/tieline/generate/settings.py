@@ -1,6 +1,5 @@
 """What kind of study to generate."""
 
-import math
 from dataclasses import dataclass
 from enum import StrEnum
 
@@ -74,7 +73,7 @@ class Settings:
             ("--ties", self.ties is None or self.ties >= 0, "must not be negative"),
             ("--periods", 1 <= self.periods <= MOST_PERIODS, f"must be 1 to {MOST_PERIODS}"),
             ("--seed", self.seed >= 0, "must not be negative"),
-            ("--period-minutes", 0 < self.period_minutes < math.inf, "must be positive"),
+            ("--period-minutes", 1e-3 <= self.period_minutes <= 1e5, "must be 0.001 to 100,000"),
             ("--buses", self.buses is None or self.buses >= 2, "must be at least 2"),
             ("--money-scale", 0 < self.money_scale <= 1e6, "must be above 0 and at most 1e6"),
             ("--generators", fewest > 0 or self.day is Day.ORDINARY, "must be above 0 with --day"),

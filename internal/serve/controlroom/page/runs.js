@@ -74,7 +74,7 @@ function runView(run) {
 }
 
 const gap = ({ gapBound }) =>
-  html`· <abbr title="It costs at most this much more than the central optimum">gap</abbr> ≤ ${whole(gapBound)}`;
+  html`· <abbr title="It costs at most this much more than the central optimum">gap</abbr> ≤ ${whole(Math.ceil(gapBound))}`;
 
 const title = (run) => withScenario(sentence(runKind(run)), run);
 

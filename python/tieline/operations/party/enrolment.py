@@ -102,6 +102,9 @@ def check_folder(folder: Path, trust: Trust, role: str, name: str) -> dict[str, 
     # Only a replica's node.json has a role. A running replica would take up any certificate.
     if role in NODE_ROLES and "role" in config and config.get("name") != name:
         raise BadRequestError(f"{folder}: belongs to {config.get('name')}, not to {name}")
+    is_workers = config and "role" not in config and (folder / "node.key").exists()
+    if is_workers and role in ("coordinator", "gateway"):
+        raise BadRequestError(f"{folder}: belongs to a worker, not to {name}")
     return config
 
 

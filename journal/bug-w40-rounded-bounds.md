@@ -1,0 +1,16 @@
+# W40: bounds were rounded the wrong way
+
+**State:** fixed.
+
+**How it showed.** The page gave a gap bound of 0.4 as "≤ 0", and `run` one of 0.004 as "at most 0.00 more". `report` called a proven gain of 0.6 "at least 1". That matters where money is in millions.
+The figures in JSON were exact.
+
+**Cause.** They were rounded to the nearest.
+
+**Fix.** A gap bound is rounded up, and a proven cost or gain down.
+
+**Tests.** `test_a_bound_is_still_true_when_it_is_rounded` and `test_a_gap_bound_is_rounded_up`, which failed first.
+
+**Cost.** None.
+
+Found with it: `generate --period-minutes 1e-9` ended in a traceback. So did 1e15. A period outside 0.001 to 100,000 minutes is now bad input (`test_a_bad_option_is_named`).
