@@ -42,7 +42,7 @@ def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(ri
         "--area",
         NORTH,
         "--start",
-        "2030-01-01T00:00Z",
+        "2090-01-01T00:00Z",
     )
     document = rig(*export).stdout
 

@@ -16,11 +16,11 @@ def test_a_ramp_goes_on_from_the_flow_before_the_roll(tmp_path: Path) -> None:
     TINY["pair"].study.write(study)
     tie = {"from": "north", "to": "south", "limit_mw": 500, "ramp_mw": 2, "flow_t0_mw": 0}
     grid = json.loads((study / "grid.json").read_bytes())
-    write_json(study / "grid.json", grid | {"ties": {"one": tie}, "start": "2030-01-01T00:00:00Z"})
+    write_json(study / "grid.json", grid | {"ties": {"one": tie}, "start": "2090-01-01T00:00:00Z"})
     for file in study.glob("areas/*.json"):
         area = json.loads(file.read_bytes())
         longer = {"time_periods": 2 * grid["periods"], "demand": 100, "reserves": 0}
-        write_json(file, area | longer | {"start": "2030-01-01T00:00:00Z"})
+        write_json(file, area | longer | {"start": "2090-01-01T00:00:00Z"})
 
     def flows_mw(*options: str) -> list[float]:
         tieline(
@@ -32,7 +32,7 @@ def test_a_ramp_goes_on_from_the_flow_before_the_roll(tmp_path: Path) -> None:
     try:
         assert flows_mw() == pytest.approx([2, 4, 6, 8], abs=0.1)
         for _ in range(2):  # The second run has only the first to tell it of the roll.
-            later_mw = flows_mw("--start", "2030-01-01T03:00:00Z")
+            later_mw = flows_mw("--start", "2090-01-01T03:00:00Z")
             assert later_mw == pytest.approx([8, 10, 12, 14], abs=0.1)
     finally:
         tieline("down", "--dir", cluster)

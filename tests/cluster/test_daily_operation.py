@@ -17,7 +17,7 @@ from tieline.study import read_result
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
 from tests.waiting import eventually
 
-DAWN, LATER = "2030-01-01T00:00:00Z", "2030-01-01T04:00:00Z"
+DAWN, LATER = "2090-01-01T00:00:00Z", "2090-01-01T04:00:00Z"
 
 pytestmark = pytest.mark.xdist_group("daily-operation")
 
@@ -56,12 +56,12 @@ def test_the_horizon_rolls_once_every_area_has_a_forecast(rig: Rig, tmp_path: Pa
     unit = min((name for name in plan if plan[name]["on"][6]), key=lambda n: plan[n]["mw"][6])
     out = rig("outage", unit, "--from", 6, "--until", 7, "--area", NORTH, "--json").json()
     assert out["outages"] == {
-        unit: [{"from": "2030-01-01T06:00:00Z", "until": "2030-01-01T07:00:00Z"}]
+        unit: [{"from": "2090-01-01T06:00:00Z", "until": "2090-01-01T07:00:00Z"}]
     }
 
     extend(NORTH)
     late = rig.run("--start", LATER, "--from-period", 2)
-    late.assert_bad_input(f"areas/{BASIN}.json", "do not cover 2030-01-01T06:00:00Z")
+    late.assert_bad_input(f"areas/{BASIN}.json", "do not cover 2090-01-01T06:00:00Z")
     assert rig.schedule()["version"] == version
 
     extend(BASIN)
