@@ -20,6 +20,8 @@ and any error still fails it. The hand-over waits for its precondition, and its 
 But the change to `test_outages.py` was wrong. A horizon must start at a multiple of its period, so the test passed only between 12:00 and 13:00 UTC. Its next form had whole days
 only before noon, which was less strict. It has whole days again, and never needed a change: with the clocks of the nodes and the commands shifted, it passed with midnight falling before each of six of its commands.
 
+`test_carried_flows.py` failed with the clocks set to 2031, since its horizon was in 2030. It and two others are now in 2090, as the chains are.
+
 **One more** failed once on a busy machine. `test_a_dispatcher_can_narrow_a_tie_but_not_widen_it` compares the calls that an area has answered with those that the run has used, and found 34 and 33.
 The run had been ended by its 3 s for improvement, which can leave an answer on its way. It now takes its first agreement, and the comparison is as exact as before. On one core both counts were then 22 in each of 12 runs.
 

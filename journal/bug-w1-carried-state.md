@@ -63,11 +63,17 @@ a guess could drop a tie needlessly: a run from period 0 that does not roll, wit
 (`TestAnOutageThatAnyFlowCanRampDownForDoesNotNeedTheArchive`). The replaced test is as strict: it still checks the record once the archive is back, and
 the refusal that it expected broke a promise.
 
-**The ends are asked.** In what remained, whether the tie must trip depends on a flow that the coordinator has never been able to read. Before it negotiates, the leader now asks the gateways at both ends of such a tie
-for the flows in their plans' `initial` (`coordinator/startingflows.go`). Those are the very figures that the workers will ramp from, so the tie trips if and only if one of its ends could not ramp down in time.
-They decide nothing else, and no bound or proof rests on them. `TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive` and `TestWithoutTheArchiveATieTripsOnlyIfAnEndsOwnRecordNeedsThat` failed first.
+**The ends are asked.** In what remained, whether the tie must trip depends on a flow that the coordinator has never been able to read. Before it negotiates a run from period 0 on such a store, the leader now asks the gateways at
+both ends of each tie with a ramp for the flows in their plans' `initial` (`coordinator/startingflows.go`). If the horizon has never rolled, that says so, and `flow_t0_mw` applies exactly. Otherwise the mean of the two stands in for the published flow, in that
+run alone, and is never stored as such. It is within 0.25 MW of the published flow, and the run's bound and proofs are true for it.
+`TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive` and `TestWithoutTheArchiveATiesRampStartsFromItsEndsOwnRecords` failed first.
+
+The first attempt asked only about ties that might trip, and left the method without starting flows. A chain that began under 5489f1a, and lost its archive at the upgrade, then priced until its deadline with a mismatch of 0.00 MW.
+So every such run asks: `TestWithoutTheArchiveTheMethodKnowsWhereARampStarts`.
+
 It costs one round trip in such a run, and `HoldQuestion.starting_flows` and `Report.starting_flows` on the border. An area has sent those flows before, in an answer. An earlier gateway replies with a vote, so nothing hangs.
-One end's record is enough. The run is still refused, at once, if neither end can say: each has lost its plan, or has yet to upgrade its gateway. An end that lies can have its own tie trip for an outage that is recorded anyway.
+One end's record is enough. If neither end of a tie can say, because each has lost its plan or has yet to upgrade its gateway, or if the records contradict each other, all is as before:
+the ends keep their own ramps, and a run in which a tie might trip is refused at once.
 
 **Two hundred chains on one build.** At 4204ead8, `python -m tests.chains --seeds 0:200 --jobs 6` passed all 200, on four cores. They had 2,045 runs, 1,841 judged bounds, 130 proofs, 498 forced trips and 122 restores.
 Eight runs were refused at their deadline, and one what-if got no processor time.

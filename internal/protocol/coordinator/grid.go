@@ -119,8 +119,8 @@ func shapeOf(grid *pb.Grid) *pb.Grid {
 	return &pb.Grid{Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Areas: slices.Sorted(slices.Values(grid.Areas))}
 }
 
-// withoutStartingFlows is the method's grid if those are in an archive that cannot be read. Each end then keeps the
-// ramp from its own record, and no bound or proof rests on a guess.
+// withoutStartingFlows is the method's grid if those are in an archive that cannot be read, and the ends cannot say.
+// Each end then keeps the ramp from its own record, and no bound or proof rests on a guess.
 func withoutStartingFlows(grid *pb.Grid) *pb.Grid {
 	grid = proto.CloneOf(grid)
 	for _, tie := range grid.Ties {

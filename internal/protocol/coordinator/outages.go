@@ -208,18 +208,21 @@ func withOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 	return grid
 }
 
-// tiesThatMayTrip returns those for which it takes the starting flow to say what an outage does to the ramp. It does
-// not if the tie can ramp down in time from any flow that it may have had.
-func tiesThatMayTrip(grid *pb.Grid, base publish.Base) (ties []*pb.Tie) {
-	for _, tie := range grid.Ties {
-		tripsFrom := func(mw float64) bool {
-			return !slices.Equal(rampFrom([]*pb.Flow{{Tie: tie.Name, Mw: []float64{mw}}}, tie, grid, base), tie.RampMw)
+// mayTrip reports whether it takes a tie's starting flow to say what an outage does to its ramp. It does not if the
+// tie can ramp down in time from any flow that it may have had.
+func mayTrip(grid *pb.Grid, base publish.Base) bool {
+	for _, sign := range []float64{-1, 1} {
+		worst := proto.CloneOf(grid)
+		for _, tie := range worst.Ties {
+			tie.FlowT0Mw = proto.Float64(sign * mostStartingMW(tie, base))
 		}
-		if mostMW := mostStartingMW(tie, base); len(grid.Outages) > 0 && (tripsFrom(mostMW) || tripsFrom(-mostMW)) {
-			ties = append(ties, tie)
+		for k, tie := range withOutages(worst, 0, base).Ties {
+			if !slices.Equal(tie.RampMw, grid.Ties[k].RampMw) {
+				return true
+			}
 		}
 	}
-	return ties
+	return false
 }
 
 // mostStartingMW bounds a tie's flow before a version's horizon by its limits, and by the version's first flow and ramp.

@@ -187,8 +187,14 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 // negotiate starts a negotiation from the latest version, in place of any earlier one.
 func (l *Leader) negotiate(r *run, warmStart []byte) {
 	from, past := int(r.Request.FromPeriod), l.pastOf(r)
+	if r.unrecalled = nil; past.LacksFlowsBefore(r.horizon(), from) {
+		past = r.withRecalledFlows(past)
+	}
 	unknownStart := past.LacksFlowsBefore(r.horizon(), from)
-	r.unrecalled = nil
+	if unknownStart && len(r.unrecalled) == 0 && mayTrip(r.submittedGrid, past) {
+		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, publish.ErrCarriedArchived.Error()+", and the ties' ends cannot say: keep a period, or roll the horizon")
+		return
+	}
 	grid, err := gridAfter(r.submittedGrid, from, past)
 	if err == nil && l.outgrown(grid) {
 		err = errJoinedMeanwhile
@@ -206,12 +212,6 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	} else if err != nil {
 		r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
 		return
-	}
-	if unknownStart {
-		if grid, err = r.withRecalledTrips(grid, past); err != nil {
-			r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, err.Error())
-			return
-		}
 	}
 	r.earlier = &pb.Progress{Round: max(r.progress.GetRound(), r.nextRound), Solves: r.progress.GetSolves()}
 	if r.base != l.latest.Version.Number && !l.staysBehind(r) {

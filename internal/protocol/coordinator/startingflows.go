@@ -1,19 +1,18 @@
 package coordinator
 
 import (
-	"fmt"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/publish"
 )
 
-// An earlier release may have left the flows before a horizon only in the archive. While that cannot be read, each end
-// ramps from its own record. If an outage may then make a tie trip, the leader asks the tie's ends for those records
-// before it negotiates. See journal/bug-w1-carried-state.md.
+// An earlier release may have left the flows before a horizon only in the archive. While that cannot be read, the leader
+// asks the ends of each tie with a ramp for their own records, before it negotiates a run from period 0. Those stand in
+// for the published flows in that run alone. See journal/bug-w1-carried-state.md.
 
 // recalling is the part of a run that asks for them.
 type recalling struct {
@@ -24,44 +23,56 @@ type recalling struct {
 	recalledOf uint64
 }
 
-// withRecalledTrips gives each tie that may trip the ramp that both its ends need, or notes which ends have yet to say.
-func (r *run) withRecalledTrips(grid *pb.Grid, past publish.Base) (*pb.Grid, error) {
+// withRecalledFlows returns a version with the ends' records in place of the one that it lacks. It returns it as it
+// is if they cannot say, or have yet to.
+func (r *run) withRecalledFlows(past publish.Base) publish.Base {
 	if r.recalledOf != past.Version.Number {
 		r.recalled, r.recalledOf = map[string]*pb.StartingFlows{}, past.Version.Number
 	}
-	grid, unrecalled := proto.CloneOf(grid), map[string]bool{}
-	for _, tie := range tiesThatMayTrip(r.submittedGrid, past) {
-		k := slices.IndexFunc(grid.Ties, func(other *pb.Tie) bool { return other.Name == tie.Name })
-		if k < 0 {
-			continue
-		}
-		ramp, known, awaited := slices.Clone(tie.RampMw), false, false
-		for _, area := range []string{tie.FromArea, tie.ToArea} {
-			if reply, replied := r.recalled[area]; !replied {
-				unrecalled[area], awaited = true, true
-			} else if reply != nil {
-				known = true
-				for period, mw := range rampFrom(reply.Flows, tie, r.submittedGrid, past) {
-					ramp[period] = max(ramp[period], mw)
-				}
+	ties := slices.DeleteFunc(slices.Clone(r.submittedGrid.Ties), func(tie *pb.Tie) bool { return len(tie.RampMw) == 0 })
+	for k, tie := range ties {
+		for _, was := range past.Basis.GetGrid().GetTies() {
+			if was.Name == tie.Name && was.FromArea == tie.ToArea && was.ToArea == tie.FromArea {
+				ties[k] = was // A plan's flows have the signs of its own version's ties.
 			}
 		}
-		if !known && !awaited {
-			return nil, fmt.Errorf("%w, and neither end of %s can say what it carried: keep a period, or roll the horizon", publish.ErrCarriedArchived, tie.Name)
+		for _, area := range []string{tie.FromArea, tie.ToArea} {
+			if _, replied := r.recalled[area]; !replied && !slices.Contains(r.unrecalled, area) {
+				r.unrecalled = append(r.unrecalled, area)
+			}
 		}
-		grid.Ties[k].RampMw = ramp
 	}
-	r.unrecalled = slices.Sorted(maps.Keys(unrecalled))
-	return grid, nil
+	if carried := recalledRecord(ties, r.recalled); carried != nil && len(r.unrecalled) == 0 && len(ties) > 0 {
+		past.Basis = proto.CloneOf(past.Basis)
+		past.Basis.Carried = carried
+	}
+	return past
 }
 
-// rampFrom returns a tie's ramp under its outages, for an end that has this record. One that lacks the tie starts from flow_t0_mw.
-func rampFrom(record []*pb.Flow, tie *pb.Tie, grid *pb.Grid, past publish.Base) []float64 {
-	grid = &pb.Grid{Start: grid.Start, Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Outages: grid.Outages, Ties: []*pb.Tie{proto.CloneOf(tie)}}
-	if flows := publish.FlowsOn(grid.Ties, record); len(flows) > 0 {
-		grid.Ties[0].FlowT0Mw = &flows[0].Mw[0]
+// recalledRecord takes the mean of each tie's two ends, which is as near to both as the published flow was. It returns
+// nil if neither end of a tie can say, or if the replies differ by more than records of one schedule do.
+func recalledRecord(ties []*pb.Tie, replies map[string]*pb.StartingFlows) *records.Carried {
+	carried := &records.Carried{}
+	for _, reply := range replies {
+		carried.Rolled = carried.Rolled || reply.GetRolled()
 	}
-	return withOutages(grid, 0, past).Ties[0].RampMw
+	for _, tie := range ties {
+		var endsMW []float64
+		for _, area := range []string{tie.FromArea, tie.ToArea} {
+			if reply := replies[area]; reply != nil && reply.Rolled != carried.Rolled {
+				return nil
+			} else if reply != nil {
+				flows := append(publish.FlowsOn([]*pb.Tie{tie}, reply.Flows), &pb.Flow{Mw: []float64{0}})
+				endsMW = append(endsMW, flows[0].Mw[0])
+			}
+		}
+		if len(endsMW) == 0 || slices.Max(endsMW)-slices.Min(endsMW) > 2*publish.ToleranceMW {
+			return nil
+		}
+		mw := (slices.Max(endsMW) + slices.Min(endsMW)) / 2
+		carried.Ties = append(carried.Ties, &records.Carried_Tie{Name: tie.Name, FromArea: tie.FromArea, ToArea: tie.ToArea, Mw: mw})
+	}
+	return carried
 }
 
 func asksForStartingFlows(order *pb.Instruction) bool {

@@ -41,7 +41,7 @@ func startingFlows(ctx context.Context, area publish.Area, brief *pb.Brief) (*pb
 	if err != nil || json.Unmarshal(read.Json, &plan) != nil {
 		return nil, nil
 	}
-	reply := &pb.StartingFlows{}
+	reply := &pb.StartingFlows{Rolled: plan.Initial.Carried}
 	for _, tie := range brief.Ties {
 		if mw, recorded := plan.Initial.FlowsMW[tie.Name]; recorded && plan.Initial.Carried {
 			reply.Flows = append(reply.Flows, &pb.Flow{Tie: tie.Name, Mw: []float64{mw}})

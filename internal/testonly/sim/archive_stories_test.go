@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -17,8 +18,10 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/method"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/testonly/toy"
 )
 
 // archivedSinceBackup commits 40 versions after a backup of some groups, and archives all but the last.
@@ -243,19 +246,20 @@ func (s *story) recordsStart(area, tie string, mw *float64) (undo func()) {
 }
 
 // The tie's ramp is as large as its limit, and it is out from period 0. Each end's record is in shares of that ramp.
-func TestWithoutTheArchiveATieTripsOnlyIfAnEndsOwnRecordNeedsThat(t *testing.T) {
+func TestWithoutTheArchiveATiesRampStartsFromItsEndsOwnRecords(t *testing.T) {
 	share := proto.Float64
 	for name, c := range map[string]struct {
-		from, to      *float64
-		whatIf, trips bool
+		from, to               *float64
+		whatIf, trips, refused bool
 	}{
 		"in reach":           {from: share(1), to: share(1)},
 		"beyond reach":       {from: share(-1.5), to: share(-1.5), trips: true},
-		"one end beyond":     {from: share(1), to: share(1.002), trips: true},
+		"a little apart":     {from: share(0.5), to: share(0.5002)},
+		"far apart":          {from: share(0.5), to: share(0.9), refused: true},
 		"one plan lost":      {to: share(1.5), trips: true},
 		"lost, and in reach": {from: share(0.5)},
 		"a what-if":          {from: share(1.5), to: share(1.5), whatIf: true, trips: true},
-		"both plans lost":    {},
+		"both plans lost":    {refused: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := afterAnUpgrade(t, 0, false)
@@ -274,8 +278,8 @@ func TestWithoutTheArchiveATieTripsOnlyIfAnEndsOwnRecordNeedsThat(t *testing.T) 
 			request := startingAt(dawn)
 			request.WhatIf = c.whatIf
 			run := s.await(s.submit(request))
-			if c.from == nil && c.to == nil {
-				if !strings.Contains(run.Reason, "neither end of "+tie.Name) {
+			if c.refused {
+				if !strings.Contains(run.Reason, "ends cannot say") {
 					t.Error(run)
 				}
 				return
@@ -296,7 +300,34 @@ func TestWithoutTheArchiveATieTripsOnlyIfAnEndsOwnRecordNeedsThat(t *testing.T) 
 			if ramp := used.Brief.Ties[k].RampMw; (ramp[0] > tie.RampMw[0]) != c.trips || !slices.Equal(ramp[1:], tie.RampMw[1:]) {
 				t.Errorf("the ramp of %v became %v", tie.RampMw, ramp)
 			}
+			meanMW := (*cmp.Or(c.from, c.to) + *cmp.Or(c.to, c.from)) / 2
+			if told := publish.FlowsOn([]*pb.Tie{tie}, used.Brief.StartingFlows); !used.Brief.Rolled || told[0].Mw[0] != meanMW {
+				t.Errorf("the ends were told to start from %v", told)
+			}
+			s.must(func() (err error) { before, err = s.ledger().LatestBase(ctx); return err })
+			if !before.LacksCarried() || len(before.Basis.CarriedFlows) > 0 {
+				t.Error("the ends' records have been stored as the published flows: ", before.Basis)
+			}
 		})
+	}
+}
+
+// A method that does not know where a ramp starts can seek other flows than the ends can have, until the deadline.
+func TestWithoutTheArchiveTheMethodKnowsWhereARampStarts(t *testing.T) {
+	s := afterAnUpgrade(t, 2, false)
+	var latest publish.Base
+	s.must(func() (err error) { latest, err = s.ledger().LatestBase(ctx); return err })
+	tie := latest.Basis.Grid.Ties[0]
+	defer s.recordsStart(tie.FromArea, tie.Name, proto.Float64(7))()
+	defer s.recordsStart(tie.ToArea, tie.Name, proto.Float64(7))()
+	var startMW float64
+	s.method.New = func(problem method.Problem) coordinator.Negotiation {
+		startMW = problem.Grid.Ties[0].GetFlowT0Mw()
+		return toy.Method(1).New(problem)
+	}
+	s.elect(s.coordinator, 1)
+	if s.wantCommitted(s.submit(startingAt(dawn)), 3); startMW != 7 {
+		t.Error("the method started from ", startMW)
 	}
 }
 

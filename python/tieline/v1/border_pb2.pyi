@@ -1284,24 +1284,29 @@ Global___HoldQuestion: _TypeAlias = HoldQuestion  # noqa: Y015
 
 @_typing.final
 class StartingFlows(_message.Message):
-    """StartingFlows has, for each tie, one number: the area's own flow in the period before the horizon, which it has
-    sent before in an Answer. A tie is left out if no earlier plan covered it. The coordinator asks only if it cannot
-    read the published flows, and must know whether an outage makes a tie trip.
+    """StartingFlows is the area's record of the period before the horizon. The coordinator asks only if it cannot read
+    the published flows.
     """
 
     DESCRIPTOR: _descriptor.Descriptor
 
     FLOWS_FIELD_NUMBER: _builtins.int
+    ROLLED_FIELD_NUMBER: _builtins.int
+    rolled: _builtins.bool
+    """As in the Brief of that earlier roll."""
     @_builtins.property
-    def flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]: ...
+    def flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]:
+        """For each tie that an earlier plan covered, one number: the area's own flow, which it has sent before in an Answer."""
+
     def __init__(
         self,
         *,
         flows: _abc.Iterable[Global___Flow] | None = ...,
+        rolled: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "rolled", b"rolled"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -2759,12 +2759,14 @@ func (x *HoldQuestion) GetStartingFlows() bool {
 	return false
 }
 
-// StartingFlows has, for each tie, one number: the area's own flow in the period before the horizon, which it has
-// sent before in an Answer. A tie is left out if no earlier plan covered it. The coordinator asks only if it cannot
-// read the published flows, and must know whether an outage makes a tie trip.
+// StartingFlows is the area's record of the period before the horizon. The coordinator asks only if it cannot read
+// the published flows.
 type StartingFlows struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Flows         []*Flow                `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each tie that an earlier plan covered, one number: the area's own flow, which it has sent before in an Answer.
+	Flows []*Flow `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
+	// As in the Brief of that earlier roll.
+	Rolled        bool `protobuf:"varint,2,opt,name=rolled,proto3" json:"rolled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2804,6 +2806,13 @@ func (x *StartingFlows) GetFlows() []*Flow {
 		return x.Flows
 	}
 	return nil
+}
+
+func (x *StartingFlows) GetRolled() bool {
+	if x != nil {
+		return x.Rolled
+	}
+	return false
 }
 
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
@@ -4329,9 +4338,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04hold\x18\x14 \x01(\v2\x18.tieline.v1.HoldQuestionH\x00R\x04holdB\x06\n" +
 	"\x04want\"5\n" +
 	"\fHoldQuestion\x12%\n" +
-	"\x0estarting_flows\x18\x01 \x01(\bR\rstartingFlows\"7\n" +
+	"\x0estarting_flows\x18\x01 \x01(\bR\rstartingFlows\"O\n" +
 	"\rStartingFlows\x12&\n" +
-	"\x05flows\x18\x01 \x03(\v2\x10.tieline.v1.FlowR\x05flows\"\xb4\x01\n" +
+	"\x05flows\x18\x01 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x16\n" +
+	"\x06rolled\x18\x02 \x01(\bR\x06rolled\"\xb4\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12&\n" +
