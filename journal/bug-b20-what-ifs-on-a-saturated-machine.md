@@ -29,8 +29,8 @@ It was **interrupted** after ten minutes, before its read-back, and so counts as
 | e861da4, one trial | 1.14 times as long | All six were still in round 1 at their deadline. |
 | Now, two trials | 1.06 and 1.09 | They ended after 33 to 83 s. |
 
-The first row shows how noisy the ratio is, so it is not shown that the cost stays under a twelfth. Nor was it measured at full size. A starved solver's call and warm models are lost once. A busy worker reads `/proc` twenty times a second. The thirteenth is on top of the second in thirteen that
-a worker without pauses gives to what-ifs. Workers of an earlier build on the same machine are not counted among those who share it.
+The first row shows how noisy the ratio is, so it is not shown that the cost stays under a twelfth. Nor was it measured at full size. A starved solver's call and warm models are lost once. A busy worker reads `/proc` twenty times a second. The thirteenth was on top of the second in thirteen that
+a worker without pauses gives to what-ifs, which is [B40](bug-b40-two-shares-added-up.md). Workers of an earlier build on the same machine are not counted among those who share it.
 
 **A second reader** found two faults, each with a test that fails without its fix. A solver that was replaced while it loaded, and whose call was then withdrawn, was never forgotten. With an operator's engine, its worker would after eleven minutes have sent
 SIGKILL each second to whichever process group had its id by then (`test_a_solver_that_is_dismissed_while_it_loads_is_forgotten`). And a program that ended during a look could be charged twice, which could pause

@@ -17,6 +17,9 @@ were recovering from flipped bits. No solver was replaced for [B20](bug-b20-what
 replaced earlier may have added to the load: they have the foreground's niceness of 5, against the replicas' 0. The machine is a virtual one, and its other cores were busy. Ten minutes later
 its host took 23% of all its processors' time, but that was not measured during the run.
 
+**The ration was not the cause.** We later compared the two runs' records. While bits were being flipped, all what-ifs' calls together took 24 s of every 30 in the slow run, and 21 s in the quick one. That is by the clock, so they had at most 0.8 and 0.7 of the six cores.
+And in the slow run's last minute no worker had any job, yet the median read still took 75 and 26 ms in its two halves, against 7 ms at the end of the quick run. So the cores were slow without any solver. That fits the host's taking their time, but does not prove it.
+
 **The fix** (`store.Prefetch`). A submission reads all that can change in one snapshot, then the latest version, and then writes. The leader reads the open runs, and then up to four new ones whole. So twelve round trips
 have become five. The same conditions guard the write, and one snapshot is stricter than the order of reads that it replaces.
 

@@ -72,6 +72,9 @@ func (p *Pool) start(w *worker, r *Branch) {
 	p.hear(w.name, r.job.Id)
 	response := p.response(w)
 	response.Job, response.Background = r.job, r != w.owner
+	if now := p.Now(); w.inSlice(now) && w.owner != nil && w.owner == p.runs[0] {
+		response.SliceLeftS = w.share.sliceEnds.Sub(now).Seconds()
+	}
 	deliver(response)
 }
 

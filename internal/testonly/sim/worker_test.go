@@ -35,6 +35,8 @@ type worker struct {
 	coldStarts int
 	// started has the jobs that it has begun to solve.
 	started []*pb.Job
+	// sliceEnds has the end of each time slice that it has been told of.
+	sliceEnds []time.Duration
 	// solving is the id of the job that it is working on, if any.
 	solving string
 	// tamper, unless nil, may change a result.
@@ -89,6 +91,9 @@ func (k *worker) take() (job *pb.Job) {
 		job, k.warm = reply.Job, slices.DeleteFunc(slices.Clone(k.warm), func(run string) bool {
 			return run != reply.Job.GetRun() && !slices.Contains(reply.KeepWarm, run)
 		})
+		if reply.SliceLeftS > 0 {
+			k.sliceEnds = append(k.sliceEnds, (w.now + time.Duration(reply.SliceLeftS*float64(time.Second))).Round(ms))
+		}
 		wake(w.latency())
 	})
 	w.sleep(time.Second)

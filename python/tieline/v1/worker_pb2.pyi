@@ -94,10 +94,13 @@ class TakeJobResponse(_message.Message):
     BACKGROUND_FIELD_NUMBER: _builtins.int
     KEEP_WARM_FIELD_NUMBER: _builtins.int
     DROP_PAUSED_JOB_FIELD_NUMBER: _builtins.int
+    SLICE_LEFT_S_FIELD_NUMBER: _builtins.int
     background: _builtins.bool
     """The job is to use only processor time that nothing else wants, and may be pre-empted."""
     drop_paused_job: _builtins.bool
     """The request's `paused_job` is no longer wanted, although its run may be."""
+    slice_left_s: _builtins.float
+    """Unless it is zero, the most urgent publishing run is held back for the what-ifs for so much longer."""
     @_builtins.property
     def job(self) -> Global___Job:
         """Unset if there was no work."""
@@ -113,10 +116,11 @@ class TakeJobResponse(_message.Message):
         background: _builtins.bool = ...,
         keep_warm: _abc.Iterable[_builtins.str] | None = ...,
         drop_paused_job: _builtins.bool = ...,
+        slice_left_s: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["job", b"job"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["background", b"background", "drop_paused_job", b"drop_paused_job", "job", b"job", "keep_warm", b"keep_warm"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["background", b"background", "drop_paused_job", b"drop_paused_job", "job", b"job", "keep_warm", b"keep_warm", "slice_left_s", b"slice_left_s"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -11,7 +11,7 @@ import pytest
 from tieline.area.worker import lane, ration
 from tieline.area.worker.priority import Priority
 from tieline.area.worker.solver_process import CrashedError, SolverProcess
-from tieline.operations.cluster.processes import is_alive
+from tieline.operations.cluster.processes import is_alive, is_paused
 from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2 import GetInputsResponse, Job
 
@@ -156,3 +156,24 @@ def test_a_solver_that_is_dismissed_while_it_loads_is_forgotten(
     starved.share([], ration.Demand(1, True, 1))
     call.solved.result(PATIENCE_S)
     assert not starved.loading()
+
+
+@pytest.mark.usefixtures("named_engines")
+def test_a_solver_at_idle_priority_is_paused_beyond_its_ration(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(ration.Ration, "is_exceeded_at_idle_priority", lambda _, d: d.crowded)
+    solver, room = "tests.area.worker.scripted:Scripted", list(os.sched_getaffinity(0))
+    idle = lane.Lane(solver, Priority.BACKGROUND, lambda _: GetInputsResponse())
+    idle.start(Job(id=f"compute 1000 {tmp_path / 'begun'}", state=b"any"), [])
+    eventually((tmp_path / "begun").exists)
+    process = idle._process
+    assert process
+    try:
+        for crowded in (True, False):
+            idle.share(room, ration.Demand(1, True, 1, crowded=crowded))
+            assert process.awaits_ration() == crowded
+            eventually(lambda: is_paused(psutil.Process(process._process.pid)) == crowded)  # noqa: B023
+    finally:
+        idle.abandon()
+        process.dismiss()

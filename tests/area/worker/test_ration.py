@@ -49,3 +49,33 @@ def test_a_program_that_is_counted_twice_does_not_cost_minutes_of_pause() -> Non
     for step, used_s in enumerate([60, 0, *[60] * round(15 / STEP_S)]):
         ration.count(Use(step * STEP_S, used_s, None), demand)
     assert not ration.is_spent()
+
+
+@pytest.mark.parametrize("wait_s", [12, 20, 40])
+def test_time_slices_and_the_ration_together_slow_a_publishing_run_by_a_twelfth(
+    wait_s: int,
+) -> None:
+    """On one processor, a worker is never idle, and another has an endless what-if."""
+    ration, used_s, published_s = Ration(), 0.0, 0.0
+    cycle, slice_steps = round((wait_s + 1) / STEP_S), round(1 / STEP_S)
+    for step in range(10 * cycle):
+        since_slice_s = (step % cycle - slice_steps) * STEP_S
+        publishing = not -0.5 <= since_slice_s < 0  # A worker counts as busy for a while longer.
+        ration.count(Use(step * STEP_S, used_s, "call"), Demand(1, publishing, 1, since_slice_s))
+        used_s += 0 if ration.is_spent() else STEP_S
+        published_s += STEP_S if ration.is_spent() and since_slice_s >= 0 else 0
+    total_s = 10 * cycle * STEP_S
+    assert total_s / published_s - 1 <= 1 / 12 + 1e-9
+    assert used_s / total_s == pytest.approx(1 / 13, rel=0.04)
+
+
+@pytest.mark.parametrize(
+    ("share", "crowded", "paused"), [(0.2, True, True), (0.2, False, False), (0.01, True, False)]
+)
+def test_a_solver_at_idle_priority_is_held_to_its_ration_only_at_a_publishing_runs_cost(
+    share: float, crowded: bool, paused: bool
+) -> None:
+    ration, demand = Ration(), Demand(1, True, 1, since_slice_s=5, crowded=crowded)
+    for step in range(10):
+        ration.count(Use(step * STEP_S, share * step * STEP_S, "call"), demand)
+    assert ration.is_exceeded_at_idle_priority(demand) == paused

@@ -299,6 +299,15 @@ def test_a_what_if_gets_its_share_of_a_processor_that_another_solver_keeps_busy(
     eventually(lambda: used_s(solver) > paused_at_s + 0.3)
 
 
+def test_a_worker_tells_its_machine_of_a_time_slice(rig: Rig, tmp_path: Path) -> None:
+    neighbour, began = ActivityFiles(tmp_path / "beacons"), time.time()
+    assert neighbour.demand().since_slice_s == math.inf
+    job = pb.Job(id="what-if", run="w", inputs="w")
+    rig.gateway.jobs.put(pb.TakeJobResponse(job=job, background=True, slice_left_s=1))
+    eventually(lambda: neighbour.demand().since_slice_s <= time.time() - began - 1)
+    assert neighbour.demand().since_slice_s >= -1
+
+
 def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     gateway = rig.gateway
     gateway.give("first", "w", background=True)
@@ -401,3 +410,14 @@ def test_stopping_a_worker_waits_for_a_background_solver_that_needs_a_processor_
     monkeypatch.setattr(processes, "_outliving", without_time_for_solvers)
     processes.stop([rig.worker])
     assert not processes.is_alive(solver)
+
+
+def test_a_machine_is_crowded_once_each_processor_has_a_publishing_solver(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+    monkeypatch.setattr("tieline.area.worker.activity._BUSY_S", 30)
+    for crowded in (False, True):
+        worker = ActivityFiles(tmp_path / "beacons")
+        worker.mark_busy()
+        assert worker.demand().crowded == crowded

@@ -176,6 +176,8 @@ type TakeJobResponse struct {
 	KeepWarm []string `protobuf:"bytes,3,rep,name=keep_warm,json=keepWarm,proto3" json:"keep_warm,omitempty"`
 	// The request's `paused_job` is no longer wanted, although its run may be.
 	DropPausedJob bool `protobuf:"varint,4,opt,name=drop_paused_job,json=dropPausedJob,proto3" json:"drop_paused_job,omitempty"`
+	// Unless it is zero, the most urgent publishing run is held back for the what-ifs for so much longer.
+	SliceLeftS    float64 `protobuf:"fixed64,5,opt,name=slice_left_s,json=sliceLeftS,proto3" json:"slice_left_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *TakeJobResponse) GetDropPausedJob() bool {
 		return x.DropPausedJob
 	}
 	return false
+}
+
+func (x *TakeJobResponse) GetSliceLeftS() float64 {
+	if x != nil {
+		return x.SliceLeftS
+	}
+	return 0
 }
 
 type GetInputsRequest struct {
@@ -687,14 +696,16 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x1b\n" +
 	"\twarm_runs\x18\x02 \x03(\tR\bwarmRuns\x12\x1d\n" +
 	"\n" +
-	"paused_job\x18\x03 \x01(\tR\tpausedJob\"\x99\x01\n" +
+	"paused_job\x18\x03 \x01(\tR\tpausedJob\"\xbb\x01\n" +
 	"\x0fTakeJobResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.tieline.v1.JobR\x03job\x12\x1e\n" +
 	"\n" +
 	"background\x18\x02 \x01(\bR\n" +
 	"background\x12\x1b\n" +
 	"\tkeep_warm\x18\x03 \x03(\tR\bkeepWarm\x12&\n" +
-	"\x0fdrop_paused_job\x18\x04 \x01(\bR\rdropPausedJob\"<\n" +
+	"\x0fdrop_paused_job\x18\x04 \x01(\bR\rdropPausedJob\x12 \n" +
+	"\fslice_left_s\x18\x05 \x01(\x01R\n" +
+	"sliceLeftS\"<\n" +
 	"\x10GetInputsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xe5\x01\n" +

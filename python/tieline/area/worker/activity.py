@@ -5,6 +5,7 @@ for the caches, the memory bus and the second thread of each core: see journal/s
 So each such worker keeps touching a file in a shared folder, and background solvers keep to what
 those workers leave of half the processors. They always have a few, or a stream of publishing runs
 would starve them. Those touch files too, so that each knows how many share a ration.
+A third kind of file is dated at the end of a time slice that its worker has given to what-ifs.
 """
 
 import math
@@ -24,7 +25,9 @@ _BUSY_S = 0.5
 _STALE_S = 60.0
 # Background solvers may always use this share of the processors, whenever those are idle.
 _LEAST_SHARE = 1 / 8
-_PUBLISHING, _BACKGROUND = ".beacon", ".background"
+# A slice that seems to end later than this was dated before the clock was set back.
+_LONGEST_SLICE_S = 2.0
+_PUBLISHING, _BACKGROUND, _SLICE = ".beacon", ".background", ".slice"
 
 
 class ActivityFiles:
@@ -43,8 +46,16 @@ class ActivityFiles:
     def mark_busy_in_background(self) -> None:
         self._touch(_BACKGROUND)
 
+    def mark_slice(self, left_s: float) -> None:
+        self._touch(_SLICE)
+        with suppress(OSError):
+            os.utime(self._folder / (self._name + _SLICE), (time.time(), time.time() + left_s))
+
     def demand(self) -> Demand:
-        return Demand(len(self._processors), self._count(_PUBLISHING) > 0, self._count(_BACKGROUND))
+        since = (age_s for age_s in self._ages_s(_SLICE) if age_s > -_LONGEST_SLICE_S)
+        count, busy = len(self._processors), self._count(_PUBLISHING)
+        since_slice_s = min(since, default=math.inf)
+        return Demand(count, busy > 0, self._count(_BACKGROUND), since_slice_s, busy >= count)
 
     def room(self) -> list[int]:
         """The processors that a background solver may use just now."""
@@ -61,18 +72,21 @@ class ActivityFiles:
             (self._folder / (self._name + suffix)).touch()
 
     def _count(self, suffix: str) -> int:
+        return sum(abs(age_s) < _BUSY_S for age_s in self._ages_s(suffix))
+
+    def _ages_s(self, suffix: str) -> list[float]:
         with suppress(OSError):
-            return sum(map(_is_busy, self._folder.glob(f"*{suffix}")))
-        return 0
+            return list(map(_age_s, self._folder.glob(f"*{suffix}")))
+        return []
 
 
-def _is_busy(file: Path) -> bool:
+def _age_s(file: Path) -> float:
     with suppress(OSError):
-        age_s = abs(time.time() - file.stat().st_mtime)
-        if age_s > _STALE_S:
+        age_s = time.time() - file.stat().st_mtime
+        if abs(age_s) > _STALE_S:
             file.unlink()
-        return age_s < _BUSY_S
-    return False
+        return age_s
+    return math.inf
 
 
 def _core_of(processor: int) -> tuple[int, int]:

@@ -1,6 +1,7 @@
 """A worker's solver calls of one priority."""
 
 import logging
+import math
 import signal
 import threading
 import time
@@ -124,6 +125,8 @@ class Lane:
         """Keeps a background solver to its room and its ration, and replaces one that starves."""
         if (process := self._process) is None or process.has_ended():
             return
+        if not process.ready:  # It would take minutes to load in time slices.
+            demand = demand._replace(since_slice_s=math.inf)
         process.count_use(self._last, demand)
         if process.priority == Priority.RATIONED:
             process.confine([] if process.ration.is_spent() else room)
@@ -131,7 +134,8 @@ class Lane:
             log.warning("replacing the background solver, which starves at idle priority")
             self._change_priority(Priority.RATIONED)
         else:
-            process.confine(room)
+            process.held_to_ration = process.ration.is_exceeded_at_idle_priority(demand)
+            process.confine([] if process.held_to_ration else room)
 
     def look_after(self, idle_limit_s: float) -> None:
         """One whose call has been abandoned is being stopped anyway."""

@@ -79,6 +79,8 @@ class Worker:
         # A call that was pre-empted is kept for as long as it may be given to us again.
         may_return = [] if taken.drop_paused_job else [*taken.keep_warm, taken.job.run]
         self._background.abandon(unless_for=may_return)
+        if taken.slice_left_s:
+            self._activity.mark_slice(taken.slice_left_s)
         if taken.background:
             self._do(taken, self._background)
         elif taken.HasField("job"):

@@ -4,6 +4,7 @@ At idle priority it gets next to nothing there. One that starves is therefore re
 foreground's priority, which its worker pauses whenever it has had its ration.
 """
 
+import math
 from typing import NamedTuple
 
 # The part of the processors that all background solvers together are due while any worker solves
@@ -19,6 +20,8 @@ _SAVED_S = 2.0
 # Far more than a solver can overdraw between two looks. A program that ends during a look is
 # counted twice, which would otherwise cost minutes of pause.
 _MOST_OWED_S = 0.5
+# A gateway's time slice of a second takes the place of the ration, until so long after its end.
+_SLICE_LASTS_FOR_S = 12.0
 
 
 class Demand(NamedTuple):
@@ -27,6 +30,10 @@ class Demand(NamedTuple):
     processors: int
     publishing: bool
     background_solvers: int
+    # Since the end of the last time slice on the machine, and negative during one.
+    since_slice_s: float = math.inf
+    # Whether as many workers solve for publishing runs as there are processors.
+    crowded: bool = False
 
     def due(self) -> float:
         """To each background solver, in processors."""
@@ -58,6 +65,9 @@ class Ration:
         due = demand.due()
         credit_s = max(self._credit_s + due * passed_s - used_s, -_MOST_OWED_S)
         self._credit_s = min(credit_s, due * _SAVED_S) if demand.publishing else due * _SAVED_S
+        if demand.publishing and demand.since_slice_s < _SLICE_LASTS_FOR_S:
+            # Afterwards it begins with the debt that it may leave unpaid at the next slice.
+            self._credit_s = 0.0 if demand.since_slice_s < 0 else -passed_s
 
         self._shortfall_s -= used_s
         # Between two calls it wanted nothing. Nor is a pause of the whole machine held against it.
@@ -73,3 +83,10 @@ class Ration:
 
     def is_spent(self) -> bool:
         return self._credit_s < 0
+
+    def is_exceeded_at_idle_priority(self, demand: Demand) -> bool:
+        """Where Linux shares among sessions, even such a solver takes 4% from a foreground one.
+
+        One that gets less than half of its due is left running, so that we can see it starve.
+        """
+        return demand.crowded and self.is_spent() and self._shortfall_s <= 0

@@ -72,6 +72,7 @@ class SolverProcess:
         self._socket = socket.socket(fileno=os.dup(self._pipe.fileno()))
         threading.Thread(target=self._clear_up_when_ended, daemon=True).start()
         self.priority, self.ration, self._dismissed = priority, Ration(), False
+        self.held_to_ration = priority == Priority.RATIONED
         self.is_operators, self._loading_s = ":" in solver, 0.0
         # For each run that the process is warm for, the name of its inputs.
         self.warm: dict[str, str] = {}
@@ -130,7 +131,7 @@ class SolverProcess:
         return any(thread.state == "R" for thread in threads_of(self._process.pid))
 
     def awaits_ration(self) -> bool:
-        return self.priority == Priority.RATIONED and self._processors == []
+        return self.held_to_ration and self._processors == []
 
     def count_use(self, call: object, demand: Demand) -> None:
         use = Use(time.monotonic(), self.used_s(), call if self.is_runnable() else None)
