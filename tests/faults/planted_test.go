@@ -3,6 +3,7 @@ package main
 import (
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -16,8 +17,9 @@ func TestEveryBugCanStillBePlanted(t *testing.T) {
 		t.Fatal("there are no bugs to plant")
 	}
 	for _, bug := range bugs {
-		patch := exec.Command("patch", "--dry-run", "--force", "--strip=1", "--directory=../..", "--input=tests/faults/"+bug)
-		if output, err := patch.CombinedOutput(); err != nil {
+		build := exec.Command("tests/faults/planted/build", strings.TrimSuffix(filepath.Base(bug), ".patch"))
+		build.Dir = "../.."
+		if output, err := build.CombinedOutput(); err != nil {
 			t.Errorf("%s: %v\n%s", bug, err, output)
 		}
 	}
