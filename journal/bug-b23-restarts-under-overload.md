@@ -39,5 +39,15 @@ On three cores of a busy machine, a first what-if was answered 0.8 to 1.3 s afte
 That costs every worker 92 MB of its own (194 MB resident) and over a second of idle processor time, even if it never gets a what-if. A process at idle priority is also slow to die: stopping a worker took 4 s with two busy programs
 for each core, and 18 s with eight. So it now waits up to five minutes more for a solver than for a node, which `test_stopping_a_worker_waits_for_a_background_solver_that_needs_a_processor_to_die` tests.
 
+**The same kind of run failed a fourth time,** at 5d972531, with this fix. A what-if had 21 rounds after 150 s, in which there were 106 faults. The solver for what-ifs was now ready 0.5 to 1.4 s after the foreground one, where it had been 3.7 to 6.7 s.
+By the record and the logs, P65's condition did not hold for most of that time:
+
+- For 129 s, some area's only worker was killed, stopped or paused. For 8 s more, one was loading its foreground solver.
+- The other 12 s came in ten spells, of which seven lasted a second or less.
+- In the spell of 3.4 s, a gateway's pause cost the 2.0 s of an election (P66). In that of 2.7 s, a gateway's death cost 1.2 s. For the rest of both, that area's only worker was nearly always solving for publishing runs, which come first.
+- In the spell of 2.3 s, one replica of the coordinator was stopped, and two gateways logged that its leader was cut off or slow.
+
+Such a what-if needs 5 to 7 s for 27 rounds when everything is up. The check was not changed, and the run counts as failed.
+
 **Another reader** finds the changed tests as strict as before. The test of a call that waits for a processor had no bound on its grace, and now has that of its own wait. The test of the interpreter's lock
 still looks at the hung solver as often, and only spares its successor, whose loading has a test of its own.

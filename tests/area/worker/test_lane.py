@@ -8,9 +8,10 @@ from pathlib import Path
 
 import psutil
 import pytest
-from tieline.area.worker import lane, ration
+from tieline.area.worker import lane, ration, solver_process
 from tieline.area.worker.priority import Priority
 from tieline.area.worker.solver_process import CrashedError, SolverProcess
+from tieline.area.worker.watchdog import Thread
 from tieline.operations.cluster.processes import is_alive, is_paused
 from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2 import GetInputsResponse, Job
@@ -177,3 +178,24 @@ def test_a_solver_at_idle_priority_is_paused_beyond_its_ration(
     finally:
         idle.abandon()
         process.dismiss()
+
+
+@pytest.mark.usefixtures("named_engines")
+def test_our_own_solver_is_killed_too_if_it_hangs_while_loading(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Or its worker would never ask for a job, or never get a what-if done."""
+    monkeypatch.setenv("SLOW_TO_LOAD", str(tmp_path))
+    monkeypatch.setattr(solver_process, "threads_of", lambda pid: [Thread(pid, "S", 7)])
+    (tmp_path / "loading").touch()
+    solver = "tests.area.worker.slow_to_load:SlowToLoad"
+    hanging = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    call = hanging.start(Job(id="wanted"), [])
+    try:
+        eventually((tmp_path / "begun").exists)
+        monkeypatch.setattr(hanging._process, "is_operators", False)
+        for _ in range(100):
+            hanging.look_after(5)
+    finally:
+        (tmp_path / "loading").unlink()
+    assert isinstance(call.solved.exception(PATIENCE_S), CrashedError)

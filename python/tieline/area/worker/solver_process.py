@@ -36,7 +36,8 @@ _KEEP_FREED_MEMORY = {
 }
 _EXIT_S = 1.0
 # While it loads, an operator's engine may be idle for so long unless `idle_limit_s` is set, and
-# may take so much more in all. Our own solvers may be waiting for another worker to compile.
+# may take so much more in all. Our own solvers have only the first limit. They may be waiting for
+# another worker to compile, but then lose little by starting again.
 LOADING_IDLE_S, LOADING_S = 60.0, 600.0
 
 ReadInputs = Callable[[pb.Job], pb.GetInputsResponse]
@@ -190,8 +191,10 @@ class SolverProcess:
     def _is_wedged(self, idle_s: float, idle_limit_s: float) -> bool:
         if self.ready:
             return idle_s >= idle_limit_s
+        if not self.is_operators:
+            return idle_s >= LOADING_IDLE_S
         limit_s = idle_limit_s if idle_limit_s < math.inf else LOADING_IDLE_S
-        return self.is_operators and (idle_s >= limit_s or self._loading_s >= LOADING_S + limit_s)
+        return idle_s >= limit_s or self._loading_s >= LOADING_S + limit_s
 
     def _clear_up_when_ended(self) -> None:
         """An engine's children may hold the other end of the pipe, which then never closes."""
