@@ -59,16 +59,19 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 		return l.keepLatest(ctx, &records.Run{Run: run, Key: proposal.Key}, store.Record(evaluatedPrefix+run.Id, basis))
 	}
 	origin := originOf(run)
-	return l.commit(ctx, run, Base{Basis: proposal.Basis, Version: &pb.Version{
+	version := &pb.Version{
 		Number: proposal.Key.BaseVersion + 1, Key: proposal.Key, Flows: proposal.Flows,
 		Secret: proposal.Secret, Origin: origin, OriginSignature: signOrigin(proposal.Signer, origin),
-	}})
+	}
+	version.Voucher = l.Identity.vouch(version, proposal.Basis.GetGrid().GetTies())
+	return l.commit(ctx, run, Base{Basis: proposal.Basis, Version: version})
 }
 
 func (l Ledger) commit(ctx context.Context, run *pb.Run, next Base) (*records.Run, error) {
 	version, number := next.Version, next.Version.Number
 	run.Outcome, run.Version, run.LatestVersion = pb.Run_OUTCOME_COMMITTED, number, number
-	return l.decide(ctx, &records.Run{Run: run, Key: version.Key, Secret: version.Secret, OriginSignature: version.OriginSignature}, number-1,
+	record := &records.Run{Run: run, Key: version.Key, Secret: version.Secret, OriginSignature: version.OriginSignature, Voucher: version.Voucher}
+	return l.decide(ctx, record, number-1,
 		store.Record(versionKey(number), version),
 		store.Record(basisKey(number), next.Basis),
 		store.Counter(latestKey, number), store.Counter(UnheardKey, number))

@@ -58,6 +58,8 @@ type Ledger struct {
 	Store store.Store
 	// Decided, if set, is told of each outcome that is stored through this value.
 	Decided func(*pb.Run)
+	// Identity is needed to publish and to recover.
+	Identity Identity
 }
 
 // Accept stores a new run and returns it, or returns the run that already has its key. If there is

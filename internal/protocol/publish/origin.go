@@ -93,6 +93,6 @@ func rebuiltRun(base Base) []store.Entry {
 func sameVersion(a, b *pb.Version) bool {
 	a, b = proto.CloneOf(a), proto.CloneOf(b)
 	a.Origin, b.Origin, a.Secret, b.Secret = nil, nil, nil, nil
-	a.OriginSignature, b.OriginSignature = nil, nil
+	a.OriginSignature, b.OriginSignature, a.Voucher, b.Voucher = nil, nil, nil, nil
 	return proto.Equal(a, b)
 }

@@ -46,7 +46,7 @@ func (t Recollections) newest(after uint64) (uint64, error) {
 
 // version returns the version with a number that `newest` has covered. The versions before it are
 // in the ledger, and `known` is the last of those that is not void. `members` are from membersAfter.
-func (t Recollections) version(number uint64, known Base, members []string) (Base, error) {
+func (t Recollections) version(number uint64, known Base, members []string, id Identity) (Base, error) {
 	areas := t.areas()
 	first := slices.IndexFunc(areas, func(area string) bool { return installed(t[area], number) != nil })
 	if first < 0 { // Only areas that have it unread know of it.
@@ -61,14 +61,16 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 	claim := heading(installed(t[witness], number).Version)
 	var parts []*pb.Holding
 	var holders, present []string
-	unaware := 0
+	unaware, replaced := 0, 0
 	unsure := 0 // areas that may have had a part, and cannot describe it
 	for _, area := range areas {
 		part, agrees := corroborate(t[area], claim, known.Version)
 		member, absent := slices.Contains(members, area) && !t[area].Leaving, part.GetVersion().GetAbsent()
 		switch {
 		case !agrees && !member && installed(t[area], number) == nil: // Only a member must know of it.
-			unaware++
+			if unaware++; slices.Contains(members, area) { // It may have voted with an earlier store.
+				replaced++
+			}
 			continue
 		case !member && unread(t[area], number):
 			continue
@@ -86,9 +88,16 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 			unsure++
 		}
 	}
-	if (len(members) == 0 || number == 1) && byVote(claim) && unaware > 0 && unaware == len(areas)-1 {
-		return Base{}, fmt.Errorf("%w: only %s knows of version %d. If it is true, and another area has a new store, back that store up and restore it",
-			ErrContradiction, witness, number)
+	// If the coordinator vouched for the version before, it did so for this one. Otherwise it may have been of an earlier
+	// release, and only the first needs a second witness.
+	alone := byVote(claim) && unaware > 0 && unaware == len(areas)-1
+	needsVoucher := alone && (len(members) == 0 || known.Version.Key == nil || id.committed(known.Version))
+	if needsVoucher {
+		if !id.committed(installed(t[witness], number).Version) || number != claim.Key.BaseVersion+1 {
+			return Base{}, fmt.Errorf("%w: only %s knows of version %d, and has no voucher for it. If it is true, and another area "+
+				"has a new store, back that store up and restore it", ErrContradiction, witness, number)
+		}
+		replaced = unaware
 	}
 	if claim.Void {
 		return void(number), nil
@@ -110,10 +119,13 @@ func (t Recollections) version(number uint64, known Base, members []string) (Bas
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
 	case whole:
 		base.Version.Secret, base.Version.Origin, base.Version.OriginSignature = proof.Secret, proof.Origin, proof.OriginSignature
+		if base.Version.Voucher = t.voucher(id, base); needsVoucher && base.Version.Voucher == nil {
+			return Base{}, fmt.Errorf("%w: %s describes other ties than version %d had", ErrContradiction, witness, number)
+		}
 		// Only a flow tells the number of periods, and the version may have no ties.
 		base.Basis.Grid.Periods = cmp.Or(base.Basis.Grid.Periods, known.Basis.GetGrid().GetPeriods())
 		return base, nil
-	case unsure < 2:
+	case unsure+replaced < 2:
 		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest", ErrContradiction, number)
 	}
 	return void(number), nil // Both ends of a tie have lost their disks too.

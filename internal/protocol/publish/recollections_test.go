@@ -37,21 +37,21 @@ func TestHonestAreasDoNotContradictEachOther(t *testing.T) {
 		"both ends have lost their plans":    {Recollections{"a": has(second, nil), "b": has(second, nil)}, givenUp},
 		"one has not heard of a void number": {Recollections{"a": has(givenUp, nil), "b": voted}, givenUp},
 	} {
-		if got, err := c.areas.version(2, Base{Version: first}, members); err != nil || !proto.Equal(got.Version, c.want) {
+		if got, err := c.areas.version(2, Base{Version: first}, members, nil); err != nil || !proto.Equal(got.Version, c.want) {
 			t.Errorf("%s: got %v, %v", name, got.Version, err)
 		}
 	}
 
 	invented := Recollections{"a": has(first, ties), "b": {}, "c": {}}
-	if _, err := invented.version(1, Base{Version: &pb.Version{}}, nil); !errors.Is(err, ErrContradiction) {
+	if _, err := invented.version(1, Base{Version: &pb.Version{}}, nil, nil); !errors.Is(err, ErrContradiction) {
 		t.Errorf("a first version on one area's word, when the backup knows no members: got %v", err)
 	}
 
 	afterVoid := Recollections{"a": has(again, ties), "b": voted}
-	if got, err := afterVoid.version(3, Base{Version: first}, members); err != nil || !proto.Equal(got.Version, again) {
+	if got, err := afterVoid.version(3, Base{Version: first}, members, nil); err != nil || !proto.Equal(got.Version, again) {
 		t.Errorf("one has not heard of a repeat: got %v, %v", got.Version, err)
 	}
-	if _, err := afterVoid.version(3, Base{Version: second}, members); !errors.Is(err, ErrContradiction) {
+	if _, err := afterVoid.version(3, Base{Version: second}, members, nil); !errors.Is(err, ErrContradiction) {
 		t.Errorf("a repeat that would undo version 2: got %v", err)
 	}
 }
@@ -61,7 +61,7 @@ func TestAnAreaThatHadNoPartInAVersionCanProveIt(t *testing.T) {
 	key, secret := &pb.PlanKey{Run: "second", Digest: Digest(flows), BaseVersion: 1}, &pb.Token{Low: 7}
 	voted := &pb.Recollection{InstalledVersion: 1, Prepared: []*pb.Holding{{Version: &pb.Version{Key: key, Flows: flows}, Ties: ties, Seal: SealOf(secret)}}}
 	told := &pb.Recollection{InstalledVersion: 2, Installed: []*pb.Holding{{Version: &pb.Version{Number: 2, Key: key, Absent: true, Secret: secret}}}}
-	got, err := Recollections{"a": voted, "b": voted, "c": told}.version(2, Base{Version: &pb.Version{Number: 1}}, []string{"a", "b"})
+	got, err := Recollections{"a": voted, "b": voted, "c": told}.version(2, Base{Version: &pb.Version{Number: 1}}, []string{"a", "b"}, nil)
 	if err != nil || !proto.Equal(got.Version, &pb.Version{Number: 2, Key: key, Flows: flows, Secret: secret}) {
 		t.Errorf("got %v, %v", got.Version, err)
 	}
@@ -79,15 +79,15 @@ func TestAContradictionOverAProofNamesTheAreaThatIsAtFault(t *testing.T) {
 		"another origin": told(secret, 2),
 		"another seal":   {InstalledVersion: 1, Prepared: []*pb.Holding{{Version: &pb.Version{Key: key}, Seal: &pb.Token{}}}},
 	} {
-		_, err := Recollections{"honest": told(secret, 1), "rogue": lie}.version(2, Base{Version: &pb.Version{Number: 1}}, []string{"honest", "rogue"})
+		_, err := Recollections{"honest": told(secret, 1), "rogue": lie}.version(2, Base{Version: &pb.Version{Number: 1}}, []string{"honest", "rogue"}, nil)
 		if !errors.Is(err, ErrContradiction) || !strings.Contains(err.Error(), "rogue") || !strings.Contains(err.Error(), "honest") {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }
 
-// The coordinator is told the same as by an area that has invented version 1, beside one that has yet to see a run.
-func TestTheFirstVersionIsRecoveredThoughItsOtherAreaHasANewStore(t *testing.T) {
+// An earlier release gave no vouchers. The coordinator is then told the same as by an area that has invented version 1.
+func TestAFirstVersionWithoutAVoucherNeedsASecondAreaThatMayHaveForgottenIt(t *testing.T) {
 	ties, flows := []*pb.Tie{{Name: "tie", FromArea: "kept", ToArea: "new"}}, []*pb.Flow{{Tie: "tie", Mw: []float64{7}}}
 	first := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest(flows)}, Flows: flows}
 	kept := &pb.Recollection{InstalledVersion: 1, Installed: []*pb.Holding{{Version: first, Ties: ties}}}
@@ -95,12 +95,11 @@ func TestTheFirstVersionIsRecoveredThoughItsOtherAreaHasANewStore(t *testing.T) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	none, founders := Base{Version: &pb.Version{}}, []string{"kept", "new"}
-	if got, err := (Recollections{"kept": kept, "new": {Restored: true}}).version(1, none, founders); err != nil || !proto.Equal(got.Version, first) {
+	none, founders, id := Base{Version: &pb.Version{}}, []string{"kept", "new"}, Identity("random")
+	if got, err := (Recollections{"kept": kept, "new": {Restored: true}}).version(1, none, founders, id); err != nil || !proto.Equal(got.Version, first) {
 		t.Fatalf("once the new store has been restored: got %v, %v", got.Version, err)
 	}
-	if _, err := (Recollections{"kept": kept, "new": empty}).version(1, none, founders); !errors.Is(err, ErrContradiction) {
-		t.Fatalf("known issue L19 is gone: %v", err)
+	if _, err := (Recollections{"kept": kept, "new": empty}).version(1, none, founders, id); !errors.Is(err, ErrContradiction) {
+		t.Fatalf("before that: got %v", err)
 	}
-	t.Skip("known issue L19: a restore from before version 1 waits for a person if every area but one has a new store")
 }

@@ -151,7 +151,7 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	if err != nil {
 		return err
 	}
-	base, err := areas.version(number, known, membersAfter(known, founders))
+	base, err := areas.version(number, known, membersAfter(known, founders), l.Identity)
 	if err != nil {
 		return err
 	}
@@ -227,7 +227,8 @@ func membersAfter(known Base, founders []string) []string {
 
 func repeat(known Base, number uint64) Base {
 	old := known.Version
-	return Base{Version: &pb.Version{Number: number, Key: old.Key, Flows: old.Flows, Repeats: old.Number, Origin: old.Origin}, Basis: known.Basis}
+	version := &pb.Version{Number: number, Key: old.Key, Flows: old.Flows, Repeats: old.Number, Origin: old.Origin, Voucher: old.Voucher}
+	return Base{Version: version, Basis: known.Basis}
 }
 
 func void(number uint64) Base {

@@ -158,7 +158,7 @@ func News(record *records.Run, ties []*pb.Tie) *pb.Decisions {
 	if run.Outcome == pb.Run_OUTCOME_COMMITTED {
 		news.Versions = []*pb.Version{{
 			Number: run.Version, Key: record.Key, Flows: FlowsOn(ties, run.Flows),
-			Secret: record.Secret, Origin: originOf(run), OriginSignature: record.OriginSignature,
+			Secret: record.Secret, Origin: originOf(run), OriginSignature: record.OriginSignature, Voucher: record.Voucher,
 		}}
 	}
 	return news

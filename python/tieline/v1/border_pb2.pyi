@@ -1775,6 +1775,7 @@ class Version(_message.Message):
     ORIGIN_FIELD_NUMBER: _builtins.int
     SECRET_FIELD_NUMBER: _builtins.int
     ORIGIN_SIGNATURE_FIELD_NUMBER: _builtins.int
+    VOUCHER_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     void: _builtins.bool
     """The number may have been used before the coordinator was restored. It has no content."""
@@ -1802,6 +1803,10 @@ class Version(_message.Message):
     def origin_signature(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """In eight words. With it, one area can prove the origin too."""
 
+    @_builtins.property
+    def voucher(self) -> Global___Token:
+        """Only the coordinator can check this. With it, one area can prove the version though all the others have new stores."""
+
     def __init__(
         self,
         *,
@@ -1815,10 +1820,11 @@ class Version(_message.Message):
         origin: Global___Origin | None = ...,
         secret: Global___Token | None = ...,
         origin_signature: _abc.Iterable[_builtins.int] | None = ...,
+        voucher: Global___Token | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "origin", b"origin", "secret", b"secret"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "origin", b"origin", "secret", b"secret", "voucher", b"voucher"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "origin_signature", b"origin_signature", "repeats", b"repeats", "secret", b"secret", "unread", b"unread", "void", b"void"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "origin_signature", b"origin_signature", "repeats", b"repeats", "secret", b"secret", "unread", b"unread", "void", b"void", "voucher", b"voucher"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

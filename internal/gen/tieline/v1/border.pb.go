@@ -3594,8 +3594,10 @@ type Version struct {
 	Secret *Token `protobuf:"bytes,23,opt,name=secret,proto3" json:"secret,omitempty"`
 	// In eight words. With it, one area can prove the origin too.
 	OriginSignature []uint64 `protobuf:"fixed64,24,rep,packed,name=origin_signature,json=originSignature,proto3" json:"origin_signature,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only the coordinator can check this. With it, one area can prove the version though all the others have new stores.
+	Voucher       *Token `protobuf:"bytes,25,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -3694,6 +3696,13 @@ func (x *Version) GetSecret() *Token {
 func (x *Version) GetOriginSignature() []uint64 {
 	if x != nil {
 		return x.OriginSignature
+	}
+	return nil
+}
+
+func (x *Version) GetVoucher() *Token {
+	if x != nil {
+		return x.Voucher
 	}
 	return nil
 }
@@ -4421,7 +4430,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aleaving\x18\x15 \x01(\bR\aleaving\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xd0\x02\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xfd\x02\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
@@ -4432,7 +4441,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06unread\x18\x15 \x01(\bR\x06unread\x12*\n" +
 	"\x06origin\x18\x16 \x01(\v2\x12.tieline.v1.OriginR\x06origin\x12)\n" +
 	"\x06secret\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
-	"\x10origin_signature\x18\x18 \x03(\x06R\x0foriginSignature\"\xbd\x02\n" +
+	"\x10origin_signature\x18\x18 \x03(\x06R\x0foriginSignature\x12+\n" +
+	"\avoucher\x18\x19 \x01(\v2\x11.tieline.v1.TokenR\avoucher\"\xbd\x02\n" +
 	"\x06Origin\x12&\n" +
 	"\x0fkey_digest_high\x18\x01 \x01(\x06R\rkeyDigestHigh\x12$\n" +
 	"\x0ekey_digest_low\x18\x02 \x01(\x06R\fkeyDigestLow\x12\x1f\n" +
@@ -4597,26 +4607,27 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	8,  // 50: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
 	43, // 51: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
 	34, // 52: tieline.v1.Version.secret:type_name -> tieline.v1.Token
-	46, // 53: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	46, // 54: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	42, // 55: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	42, // 56: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	7,  // 57: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	34, // 58: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
-	27, // 59: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	35, // 60: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	35, // 61: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	38, // 62: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	40, // 63: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	28, // 64: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	28, // 65: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	39, // 66: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	41, // 67: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	64, // [64:68] is the sub-list for method output_type
-	60, // [60:64] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	34, // 53: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
+	46, // 54: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	46, // 55: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	42, // 56: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	42, // 57: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	7,  // 58: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	34, // 59: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
+	27, // 60: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	35, // 61: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	35, // 62: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	38, // 63: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	40, // 64: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	28, // 65: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	28, // 66: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	39, // 67: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	41, // 68: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	65, // [65:69] is the sub-list for method output_type
+	61, // [61:65] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }

@@ -14,11 +14,12 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
 
+	"tieline/internal/host/store"
 	"tieline/internal/platform/replica/rejoin"
 )
 
 // IdentityKey has the group's identity. It is written once, and never changes.
-const IdentityKey = "replica/identity"
+const IdentityKey = store.IdentityKey
 
 // Identity returns what a member with this log reports, given what its database has under IdentityKey. An
 // identity that is only in the log may never be committed, so it counts neither for nor against.

@@ -132,6 +132,7 @@ type Run struct {
 	// As in the version, if the run committed.
 	Secret          *v1.Token `protobuf:"bytes,21,opt,name=secret,proto3" json:"secret,omitempty"`
 	OriginSignature []uint64  `protobuf:"fixed64,22,rep,packed,name=origin_signature,json=originSignature,proto3" json:"origin_signature,omitempty"`
+	Voucher         *v1.Token `protobuf:"bytes,23,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -190,6 +191,13 @@ func (x *Run) GetSecret() *v1.Token {
 func (x *Run) GetOriginSignature() []uint64 {
 	if x != nil {
 		return x.OriginSignature
+	}
+	return nil
+}
+
+func (x *Run) GetVoucher() *v1.Token {
+	if x != nil {
+		return x.Voucher
 	}
 	return nil
 }
@@ -1131,12 +1139,13 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"6\n" +
 	"\bPresence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xa5\x01\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"\xd2\x01\n" +
 	"\x03Run\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12)\n" +
 	"\x06secret\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
-	"\x10origin_signature\x18\x16 \x03(\x06R\x0foriginSignature\"x\n" +
+	"\x10origin_signature\x18\x16 \x03(\x06R\x0foriginSignature\x12+\n" +
+	"\avoucher\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\avoucher\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
 	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xba\x02\n" +
@@ -1262,31 +1271,32 @@ var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	16, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
 	17, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
 	18, // 2: tieline.records.v1.Run.secret:type_name -> tieline.v1.Token
-	19, // 3: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	20, // 4: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	21, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	22, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	23, // 7: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
-	23, // 8: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
-	5,  // 9: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	15, // 10: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	17, // 11: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	23, // 12: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	4,  // 13: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	24, // 14: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	18, // 15: tieline.records.v1.Proposal.secret:type_name -> tieline.v1.Token
-	18, // 16: tieline.records.v1.Proposal.signer:type_name -> tieline.v1.Token
-	24, // 17: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	25, // 18: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	20, // 19: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	26, // 20: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	27, // 21: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	28, // 22: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 3: tieline.records.v1.Run.voucher:type_name -> tieline.v1.Token
+	19, // 4: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	20, // 5: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	21, // 6: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	22, // 7: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	23, // 8: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	23, // 9: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
+	5,  // 10: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
+	15, // 11: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	17, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	23, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	4,  // 14: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	24, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	18, // 16: tieline.records.v1.Proposal.secret:type_name -> tieline.v1.Token
+	18, // 17: tieline.records.v1.Proposal.signer:type_name -> tieline.v1.Token
+	24, // 18: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	25, // 19: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	20, // 20: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	26, // 21: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	27, // 22: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	28, // 23: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
