@@ -1,6 +1,6 @@
 # W13a: an old version was served from a disk that was damaged after its inspection, or old
 
-**State:** partly fixed. A coordinator of one on a disk from before version 1 believes an area that has no version either.
+**State:** fixed.
 
 **How it showed.** A bit of the key `latest` flipped while its replica waited to rejoin. The replica then answered that there was no version.
 
@@ -38,15 +38,25 @@ took a change, and refused a run with exit status 3. Each named the latest versi
   `latest_version_unconfirmed`. The command line and the Python API then name no version (`TestARefusalOnAnOldDiskDoesNotNameAnOldVersionAsTheLatest`).
   The number stays in the message, since an earlier client would take its absence to mean that there is no version.
 - A copy from before the first start was taken for a new founding. The two are the same, so a new coordinator of one now asks the areas too
-  (`TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart`). One that has seen no run is enough, unless another knows better.
-
-**Cost.** A new coordinator of one that has admitted an area lists no runs until a gateway is up.
+  (`TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart`).
 
 **A fourth reader** ran a coordinator of one with real processes. Its refusals named the version in force while one of two areas was paused, also after a restart. But its first question had cost every gateway
 the right to say alone that there is no version yet, which an area that has joined the first run had before. An area that has seen no run and no epoch after the first now keeps that right
 (`TestAFounderAnswersAloneThoughANewCoordinatorOfOneHasAskedIt`). A refusal's `latest_version` is still null while no area has confirmed the disk, since a good disk and an old one then look the same.
 
-**What is left.** If a coordinator of one is back on a disk from before version 1, and the first area to reply has lost its store too, or has never had a version, the coordinator says that there is no version.
-It sees just what a new one sees while an area has yet to start. `TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn` shows it. A fifth reader tried waiting for every area, with real processes.
-A new system with one area paused could then not say that it had no version, and the gap stayed: once a run was submitted, the one area that had joined it confirmed the disk alone, as a blank store would.
-To refuse that too would take the version from every refusal before version 1 while an area is away. That was not tried.
+## A disk from before version 1
+
+The coordinator still said that there was no version if the first area to reply had lost its store too, or had never had a version. It sees just what a new one sees while an area has yet to start, so it cannot be sure in either case.
+A first attempt only waited for every area, and failed: once a run was submitted, the area that had joined it confirmed the disk alone. The fix has four parts, and a test failed with each taken out.
+
+- An area that has seen no run is no witness. Only all of them together are.
+- Orders say that the disk is `unconfirmed`, and such a run makes no area a founder. So a founder's word is sound, and is still enough after a restart.
+- Replies to inquiries say so too. A gateway that cannot answer alone then gives versions by number only. It used to repeat the old disk's version, whatever its number.
+- Nor does it drop a prepared plan on such a reply. By the old disk's word that an unknown run was over, it would have lost its vote, and then confirmed that very disk, though an absent area had the version.
+
+**Tests.** `TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn`, `TestAnAreaKeepsItsVoteUntilTheCoordinatorsDiskIsConfirmed` and `TestAnUnconfirmedCoordinatorGivesANewAreaVersionsByNumberOnly`.
+`TestANewLoneCoordinatorKnowsThatItHasNoVersionThoughAnAreaHasSinceGone` shows what a new system keeps. A test which asserted that one blank area is enough encoded the bug, and was replaced.
+
+**Cost.** Only a coordinator of one pays. Until every admitted area has been up once since it started, or one that joined an earlier run, a system without a version does not say so, lists no runs, and its refusals name no version.
+Files can be loaded, and runs submitted and followed. After a restart at which every area that is up has a vote outstanding, it waits for the others, or for the next version. `Order` and `Decisions` each have a new flag,
+which gateways of earlier builds ignore.

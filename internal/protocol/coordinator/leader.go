@@ -55,6 +55,8 @@ type Term struct {
 	Random func() uint64
 	// Secret is drawn for this term, and no area can guess it. See publish.SecretOf.
 	Secret string
+	// Unconfirmed, if set, reports whether the ledger may still be an older copy. See publish.Doubt.
+	Unconfirmed func() bool
 
 	// The rest is for a Recovery. TrustedAreas returns those that have been admitted.
 	TrustedAreas func() []string

@@ -54,6 +54,7 @@ func (l *Leader) orderTasks(r *run) {
 
 func (l *Leader) order(r *run, area string, want *pb.Order) {
 	want.DeadlineUnixMs = r.rankedDeadline().UnixMilli()
+	want.Unconfirmed = l.Unconfirmed != nil && l.Unconfirmed()
 	ties := publish.TiesOf(area, r.grid)
 	want.Brief = &pb.Brief{
 		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base, BackToVersion: r.backTo.Version.GetNumber(),

@@ -154,7 +154,7 @@ func (l *Leader) join(r *run, b *branch) {
 		if unconfirmed, err := l.cannotPublish(ctx, brief); err != nil || unconfirmed {
 			return decline(pb.Decline_CAUSE_FILES_UNCONFIRMED), err
 		}
-		results, err := joinRun(ctx, l.Area.Store, brief)
+		results, err := joinRun(ctx, l.Area.Store, instruction.GetOrder())
 		if errors.Is(err, store.ErrFull) {
 			return decline(pb.Decline_CAUSE_STORE_FULL), nil
 		}

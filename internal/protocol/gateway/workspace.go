@@ -45,7 +45,8 @@ func filesInForce(scenario string, into *records.Inputs) []store.Query {
 
 // joinRun copies the area's files for a brief, unless an earlier leader has, and returns the run's
 // results so far. The run keeps these copies, whatever the operator loads later, until it is overtaken.
-func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Result, error) {
+func joinRun(ctx context.Context, s store.Store, order *pb.Order) ([]*records.Result, error) {
+	brief := order.Brief
 	var inputs records.Inputs
 	var joined, copied bool
 	var results []*records.Result
@@ -56,6 +57,9 @@ func joinRun(ctx context.Context, s store.Store, brief *pb.Brief) ([]*records.Re
 		return results, err
 	}
 	change := publish.JoinAs(brief)
+	if order.Unconfirmed { // This may not be the first run, so it makes no founder.
+		change = publish.Join(brief.Run)
+	}
 	change.NewWork = true
 	if joined {
 		change = store.Change{If: []store.Condition{member}}

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -178,6 +179,11 @@ func (a Area) resolve(ctx context.Context, number uint64) (uint64, error) {
 	installed, err := a.Installed(ctx)
 	if err == nil && installed < number {
 		_, err = a.Latest(ctx)
+	}
+	if errors.Is(err, errUnconfirmed) { // What is found by its number is true on any disk.
+		if installed, unread := a.Installed(ctx); unread != nil || installed >= number {
+			err = unread
+		}
 	}
 	return number, err
 }

@@ -1,12 +1,16 @@
 package publish
 
 import (
+	"errors"
 	"slices"
 	"sync"
 )
 
 // A group of one cannot tell that it has been started on an older copy of its disk, since it has no other member to
 // ask. So after each start it asks another group, before it says which version is the latest.
+
+// errUnconfirmed is a gateway's answer while such a coordinator is still asking.
+var errUnconfirmed = errors.New("the coordinator has one replica, and since it started the areas have not confirmed that its disk has the latest version")
 
 // Doubt keeps such a gateway from answering alone. It must be kept in memory, where an older copy cannot bring
 // back a settled one. A nil Doubt is settled.
@@ -51,16 +55,16 @@ func (d *Doubt) mayEnd(open []string) bool {
 
 // Confirm reports whether the areas' replies show that no client has been told of a version after `latest`, whose
 // areas are `members`. The next would need a plan from each of them, and is told only once some area has installed it.
+// A new store says that it may be leaving, so before the first run every area must reply.
 func (areas Recollections) Confirm(latest uint64, members []string) bool {
-	all, later := true, false
+	all := true
 	for _, member := range members {
 		reply := areas[member]
 		knowsNoLater := reply != nil && !reply.Restored && reply.InstalledVersion <= latest
 		if knowsNoLater && !reply.Leaving && reply.InstalledVersion == latest && len(reply.Prepared) == 0 {
 			return true
 		}
-		all, later = all && knowsNoLater, later || reply != nil && (!knowsNoLater || len(reply.Prepared) > 0)
+		all = all && knowsNoLater
 	}
-	// Before the first run no area can say more than that it has seen none, and a new system must not wait for them all.
-	return all || latest == 0 && !later && slices.ContainsFunc(members, func(member string) bool { return areas[member] != nil })
+	return all
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -43,13 +44,66 @@ func TestWhichRepliesConfirmTheLatestVersion(t *testing.T) {
 	}
 }
 
-func TestAnAreaThatHasSeenNoRunConfirmsAnEmptyLedgerUnlessAnotherKnowsBetter(t *testing.T) {
-	blank, members := &pb.Recollection{Leaving: true}, []string{"a", "b"}
-	if !(Recollections{"a": blank}).Confirm(0, members) {
-		t.Error("a new system must wait for all its areas")
+func TestAnEmptyLedgerIsConfirmedByAllTheAreasOrByAFounder(t *testing.T) {
+	blank, founder := &pb.Recollection{Leaving: true}, &pb.Recollection{}
+	for name, c := range map[string]struct {
+		replies Recollections
+		want    bool
+	}{
+		"all, who have seen no run": {Recollections{"a": blank, "b": blank}, true},
+		"a founder":                 {Recollections{"a": founder}, true},
+		"one that has seen no run":  {Recollections{"a": blank}, false},
+		"one of them has a version": {Recollections{"a": blank, "b": {InstalledVersion: 1}}, false},
+	} {
+		if got := c.replies.Confirm(0, []string{"a", "b"}); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
 	}
-	if (Recollections{"a": blank, "b": {InstalledVersion: 1}}).Confirm(0, members) {
-		t.Error("an area that has just been admitted outweighs one that has a version")
+}
+
+// asking is an area whose coordinator has one replica, which gives this reply.
+func asking(reply *pb.Decisions) Area {
+	return Area{
+		Store:   storetest.Memory{},
+		Inquire: func(context.Context, *pb.Inquiry) (*pb.Decisions, error) { return reply, nil },
+		Poll: func(_ context.Context, _ *pb.Inquiry, agrees func(*pb.Decisions) bool) error {
+			if !agrees(reply) {
+				return errors.New("no majority")
+			}
+			return nil
+		},
+	}
+}
+
+func TestAnUnconfirmedCoordinatorGivesANewAreaVersionsByNumberOnly(t *testing.T) {
+	area := asking(&pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{{Number: 1, Absent: true}}, Unconfirmed: true})
+	if _, err := area.Schedule(t.Context(), 1); err != nil {
+		t.Error(err)
+	}
+	for _, number := range []uint64{0, 2} {
+		if seen, err := area.Schedule(t.Context(), number); !errors.Is(err, errUnconfirmed) {
+			t.Errorf("asked for version %d, it gives %v and %v", number, seen, err)
+		}
+	}
+	if err := area.Leave(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+// The run committed, and another area has its version. The coordinator's disk is from before the run.
+func TestAnAreaKeepsItsVoteUntilTheCoordinatorsDiskIsConfirmed(t *testing.T) {
+	reply, brief := &pb.Decisions{Endings: []*pb.Decisions_Ending{{Run: "first"}}, Unconfirmed: true}, &pb.Brief{Run: "first"}
+	area := asking(reply)
+	_, joined := area.Store.Write(t.Context(), JoinAs(brief))
+	if err := errors.Join(joined, area.Prepare(t.Context(), brief, &pb.Prepare{Key: &pb.PlanKey{Run: "first"}}, []byte("plan"))); err != nil {
+		t.Fatal(err)
+	}
+	for _, reply.Unconfirmed = range []bool{true, false} {
+		followed := area.Follow(t.Context(), &pb.Agenda{})
+		memory, err := area.Recall(t.Context(), 0)
+		if confirms := (Recollections{"a": memory}).Confirm(0, []string{"a", "b"}); errors.Join(followed, err) != nil || confirms == reply.Unconfirmed {
+			t.Errorf("after %v it recalls %v (%v, %v)", reply, memory, followed, err)
+		}
 	}
 }
 

@@ -29,6 +29,12 @@ func (a Area) Latest(ctx context.Context) (uint64, error) {
 	if err == nil {
 		decisions, err = a.confirmPresent(ctx, decisions)
 	}
+	if err == nil && decisions.Unconfirmed {
+		if now, alone, err := a.answersAlone(ctx); err != nil || alone { // The reply may have settled the area's own doubt.
+			return now.installed, err
+		}
+		err = errUnconfirmed
+	}
 	if err != nil {
 		return 0, fmt.Errorf("a version after %d may have been committed: %w", s.installed, err)
 	}

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -20,8 +21,10 @@ func (a Area) Leave(ctx context.Context) error {
 	if err := audit.Put(ctx, a.Store, store.Counter(leavingKey, 1), note); err != nil {
 		return err
 	}
-	_, err := a.Latest(ctx)
-	return err
+	if _, err := a.Latest(ctx); !errors.Is(err, errUnconfirmed) {
+		return err
+	}
+	return nil
 }
 
 // AskWhetherLeaving comes before a vote for the first version, which would make the store a member. It may have replaced

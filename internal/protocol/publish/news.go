@@ -103,7 +103,9 @@ func (a Area) confirmEndings(ctx context.Context, endings []*pb.Decisions_Ending
 		return runs
 	}
 	agrees := func(other *pb.Decisions) bool {
-		return other.LatestVersion <= installed && !slices.ContainsFunc(runs, func(run string) bool { return slices.Contains(other.OpenRuns, run) })
+		// Without its plan, the area would go on to confirm the very disk that may lack the run's version.
+		return !other.Unconfirmed && other.LatestVersion <= installed &&
+			!slices.ContainsFunc(runs, func(run string) bool { return slices.Contains(other.OpenRuns, run) })
 	}
 	ctx, cancel := context.WithTimeout(ctx, doubtfulPatience)
 	defer cancel()

@@ -17,8 +17,8 @@ import (
 // longestDoubt is how long a read waits for the areas. It leaves time to say why the replica is unavailable.
 const longestDoubt = 2500 * time.Millisecond
 
-var errInDoubt = fmt.Errorf("%w: this coordinator has one replica, and since it started no area has confirmed that its disk "+
-	"has the latest version. If the disk is an older copy, restore it as a backup", store.ErrUnavailable)
+var errInDoubt = fmt.Errorf("%w: this coordinator has one replica, and since it started the areas have not confirmed that its disk "+
+	"has the latest version. Before the first version, every admitted area must be heard. If the disk is an older copy, restore it as a backup", store.ErrUnavailable)
 
 // doubt keeps a coordinator of one replica from naming the latest version until the areas have confirmed it: see
 // publish.Doubt. It lasts from the start of the process.
@@ -35,8 +35,10 @@ func newDoubt(replicas int) doubt {
 	return doubt{settled, settle}
 }
 
+func (d doubt) stands() bool { return d.settled.Err() == nil }
+
 func (d doubt) await(ctx context.Context) error {
-	if d.settled.Err() != nil {
+	if !d.stands() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestDoubt)
@@ -89,9 +91,17 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 	if _, reconciled := s.machine.(*coordinator.Leader); !reconciled {
 		return
 	}
-	for pause := machine.TickInterval; b.doubt.settled.Err() == nil && machine.AwaitBeat(s.ctx, pause); {
+	var asked time.Time
+	for last := [2]int{}; b.doubt.stands() && machine.AwaitBeat(s.ctx, machine.TickInterval); {
 		var replies publish.Recollections
-		s.loop.Do(func() { replies = maps.Clone(s.recollections) }) // first, or they could know of a version since the read
+		var attending int
+		s.loop.Do(func() { replies, attending = maps.Clone(s.recollections), len(s.streams) }) // first, or they could know of a version since the read
+		// A disagreement or an absence can last. But an area that has just come is asked at once, since it may soon be cut off.
+		now := [2]int{attending, len(replies)}
+		if now == last && len(replies) > 0 && time.Since(asked) < time.Second {
+			continue
+		}
+		last, asked = now, time.Now()
 		base, err := ledger.LatestBase(s.ctx)
 		if err != nil {
 			continue
@@ -103,9 +113,6 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 		if replies.Confirm(latest, members) {
 			b.doubt.settle()
 			return
-		}
-		if len(replies) > 0 { // The areas disagree, which can last.
-			pause = time.Second
 		}
 		s.loop.Do(func() {
 			for _, area := range members {

@@ -168,7 +168,6 @@ func TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart(t *testing.T) {
 	}
 }
 
-// The coordinator sees just what a new one sees while one of its areas has yet to start.
 func TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn(t *testing.T) {
 	t.Parallel()
 	grid, c := toy.Grid("north", "south"), loneGroups{members: map[string]replicatest.Member{}}
@@ -186,9 +185,41 @@ func TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn(t *
 		c.copied = firstDisks[area]
 		c.rollBack(area)
 	}
-	// Should this never be answered, the bug is gone.
-	if seen := must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t); seen.Schedule.GetVersion() != 0 {
-		t.Fatal("known issue W13a is gone: ", seen)
+	ctx := t.Context()
+	claimsNothing := func(when string) {
+		for must(call(ctx, c.coordinator, api.CoordinatorServiceClient.GetStatus, &pb.GetStatusRequest{}))(t).AttendingAreas == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if seen, err := c.coordinator.clients[0].GetSchedule(ctx, &pb.GetScheduleRequest{}); err == nil || !strings.Contains(err.Error(), "older copy") {
+			t.Errorf("%s the coordinator gives %v and %v", when, seen, err)
+		}
+		if seen, err := c.gateways["south"].clients[0].GetSchedule(ctx, &pb.GetScheduleRequest{}); err == nil {
+			t.Errorf("%s the area gives %v", when, seen)
+		}
 	}
-	t.Skip("known issue W13a: a coordinator of one on a disk from before version 1 believes an area that has no version either")
+	claimsNothing("at first")
+
+	// Nor does the area become a witness by taking part in a run.
+	delete(c.gateways, "north")
+	c.load(grid)
+	id := c.submit(&pb.SubmitRunRequest{Key: "second", Deadline: fiveMinutes}).Id
+	for must(call(ctx, c.coordinator, api.CoordinatorServiceClient.GetRun, &pb.GetRunRequest{Run: id}))(t).Run.Progress.GetSolves()["south"] == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	must(call(ctx, c.coordinator, api.CoordinatorServiceClient.CancelRun, &pb.CancelRunRequest{Run: id}))(t)
+	claimsNothing("after a run")
+}
+
+func TestANewLoneCoordinatorKnowsThatItHasNoVersionThoughAnAreaHasSinceGone(t *testing.T) {
+	t.Parallel()
+	grid, c := toy.Grid("north", "south"), loneGroups{members: map[string]replicatest.Member{}}
+	c.cluster = serveCluster(t, coordinator.ADMM, 1, grid.Areas, func(m replicatest.Member) { c.members[m.Area] = m })
+	c.load(grid)
+	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t)
+	c.halt("north")
+	run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
+	if run.Outcome != pb.Run_OUTCOME_REFUSED || run.LatestVersionUnconfirmed {
+		t.Errorf("it gives %v", run)
+	}
+	must(call(t.Context(), c.gateways["south"], atGateway.GetSchedule, &pb.GetScheduleRequest{}))(t)
 }

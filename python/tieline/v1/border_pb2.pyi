@@ -1209,6 +1209,7 @@ class Order(_message.Message):
     ROUND_FIELD_NUMBER: _builtins.int
     BRANCH_FIELD_NUMBER: _builtins.int
     KEEP_STATES_FIELD_NUMBER: _builtins.int
+    UNCONFIRMED_FIELD_NUMBER: _builtins.int
     TASK_FIELD_NUMBER: _builtins.int
     PREPARE_FIELD_NUMBER: _builtins.int
     HOLD_FIELD_NUMBER: _builtins.int
@@ -1220,6 +1221,8 @@ class Order(_message.Message):
     """A branch is a sequence of tasks, each of which continues from the one before. Branch 0 is the run's
     main branch, and a lower number is more urgent. A gateway ignores numbers from 16 on.
     """
+    unconfirmed: _builtins.bool
+    """As `unconfirmed` in Decisions. A version may exist although the Brief's `base_version` is 0."""
     @_builtins.property
     def brief(self) -> Global___Brief: ...
     @_builtins.property
@@ -1242,13 +1245,14 @@ class Order(_message.Message):
         round: _builtins.int = ...,
         branch: _builtins.int = ...,
         keep_states: _abc.Iterable[_builtins.int] | None = ...,
+        unconfirmed: _builtins.bool = ...,
         task: Global___Task | None = ...,
         prepare: Global___Prepare | None = ...,
         hold: Global___HoldQuestion | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief", "hold", b"hold", "prepare", b"prepare", "task", b"task", "want", b"want"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["branch", b"branch", "brief", b"brief", "deadline_unix_ms", b"deadline_unix_ms", "hold", b"hold", "keep_states", b"keep_states", "prepare", b"prepare", "round", b"round", "task", b"task", "want", b"want"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["branch", b"branch", "brief", b"brief", "deadline_unix_ms", b"deadline_unix_ms", "hold", b"hold", "keep_states", b"keep_states", "prepare", b"prepare", "round", b"round", "task", b"task", "unconfirmed", b"unconfirmed", "want", b"want"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_want: _TypeAlias = _typing.Literal["task", "prepare", "hold"]  # noqa: Y015
     _WhichOneofArgType_want: _TypeAlias = _typing.Literal["want", b"want"]  # noqa: Y015
@@ -1729,9 +1733,14 @@ class Decisions(_message.Message):
     ENDINGS_FIELD_NUMBER: _builtins.int
     OPEN_RUNS_FIELD_NUMBER: _builtins.int
     LEAVING_FIELD_NUMBER: _builtins.int
+    UNCONFIRMED_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
     leaving: _builtins.bool
     """For a forgetful Inquiry: the area's consent to leave still stands."""
+    unconfirmed: _builtins.bool
+    """The coordinator has one replica, and the areas have not confirmed its disk since it started. If that is an older
+    copy, there are later versions, and a run that seems to be over may have committed.
+    """
     @_builtins.property
     def versions(self) -> _containers.RepeatedCompositeFieldContainer[Global___Version]:
         """Consecutive versions, with the area's own ties only. A long gap takes several inquiries."""
@@ -1750,10 +1759,11 @@ class Decisions(_message.Message):
         endings: _abc.Iterable[Global___Decisions.Ending] | None = ...,
         open_runs: _abc.Iterable[_builtins.str] | None = ...,
         leaving: _builtins.bool = ...,
+        unconfirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endings", b"endings", "latest_version", b"latest_version", "leaving", b"leaving", "open_runs", b"open_runs", "versions", b"versions"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endings", b"endings", "latest_version", b"latest_version", "leaving", b"leaving", "open_runs", b"open_runs", "unconfirmed", b"unconfirmed", "versions", b"versions"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -2580,6 +2580,8 @@ type Order struct {
 	// The `state`s of old Answers that the run may still continue from or prepare. A gateway keeps the
 	// first 64 of those in the run's latest order, besides each branch's recent states.
 	KeepStates []uint64 `protobuf:"fixed64,7,rep,packed,name=keep_states,json=keepStates,proto3" json:"keep_states,omitempty"`
+	// As `unconfirmed` in Decisions. A version may exist although the Brief's `base_version` is 0.
+	Unconfirmed bool `protobuf:"varint,21,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Types that are valid to be assigned to Want:
 	//
 	//	*Order_Task
@@ -2653,6 +2655,13 @@ func (x *Order) GetKeepStates() []uint64 {
 		return x.KeepStates
 	}
 	return nil
+}
+
+func (x *Order) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 func (x *Order) GetWant() isOrder_Want {
@@ -3503,7 +3512,10 @@ type Decisions struct {
 	// The runs that were undecided when an Inquiry was answered.
 	OpenRuns []string `protobuf:"bytes,4,rep,name=open_runs,json=openRuns,proto3" json:"open_runs,omitempty"`
 	// For a forgetful Inquiry: the area's consent to leave still stands.
-	Leaving       bool `protobuf:"varint,21,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,21,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The coordinator has one replica, and the areas have not confirmed its disk since it started. If that is an older
+	// copy, there are later versions, and a run that seems to be over may have committed.
+	Unconfirmed   bool `protobuf:"varint,22,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3569,6 +3581,13 @@ func (x *Decisions) GetOpenRuns() []string {
 func (x *Decisions) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
+	}
+	return false
+}
+
+func (x *Decisions) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -4334,14 +4353,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"giving_way\x18\x04 \x03(\rR\tgivingWay\x1a5\n" +
 	"\tOpenOrder\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06branch\x18\x02 \x01(\rR\x06branch\"\xba\x02\n" +
+	"\x06branch\x18\x02 \x01(\rR\x06branch\"\xdc\x02\n" +
 	"\x05Order\x12'\n" +
 	"\x05brief\x18\x01 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x16\n" +
 	"\x06branch\x18\x06 \x01(\rR\x06branch\x12\x1f\n" +
 	"\vkeep_states\x18\a \x03(\x06R\n" +
-	"keepStates\x12&\n" +
+	"keepStates\x12 \n" +
+	"\vunconfirmed\x18\x15 \x01(\bR\vunconfirmed\x12&\n" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskH\x00R\x04task\x12/\n" +
 	"\aprepare\x18\x05 \x01(\v2\x13.tieline.v1.PrepareH\x00R\aprepare\x12.\n" +
 	"\x04hold\x18\x14 \x01(\v2\x18.tieline.v1.HoldQuestionH\x00R\x04holdB\x06\n" +
@@ -4421,13 +4441,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bArchived\x12\x18\n" +
 	"\x14ARCHIVED_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ARCHIVED_SKIP_UNREADABLE\x10\x01\x12\x15\n" +
-	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\xa1\x02\n" +
+	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\xc3\x02\n" +
 	"\tDecisions\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12/\n" +
 	"\bversions\x18\x02 \x03(\v2\x13.tieline.v1.VersionR\bversions\x126\n" +
 	"\aendings\x18\x03 \x03(\v2\x1c.tieline.v1.Decisions.EndingR\aendings\x12\x1b\n" +
 	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x12\x18\n" +
-	"\aleaving\x18\x15 \x01(\bR\aleaving\x1aM\n" +
+	"\aleaving\x18\x15 \x01(\bR\aleaving\x12 \n" +
+	"\vunconfirmed\x18\x16 \x01(\bR\vunconfirmed\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
 	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xfd\x02\n" +
