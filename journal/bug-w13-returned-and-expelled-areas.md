@@ -44,3 +44,7 @@ A yes from one replica holds the vote up only until a majority says either yes o
 
 **A seventh reader** found that this last sentence did not hold if the replica said yes and then fell silent. The poll for a yes waited for it until the vote's time was up, though the others had said no.
 A poll now ends as soon as too many have dissented (`TestAReplicaThatSaysLeavingAndFallsSilentDoesNotHoldUpTheFirstVote` failed first). By the code, a vote whose inquiry fails is tried again at the next tick.
+
+**An eighth reader** showed that a new store which was catching up still went by the first replica to reply. A false yes made every attempt fail, and its reads too. A false no was believed, and the store never learned that its area
+had agreed to leave. The majority that confirms its versions is now asked as well, and if anybody says yes, a majority decides (`TestAMajorityDecidesWhetherANewStoreIsLeaving` failed first in both ways). That costs each of those replicas a read of the grid.
+Before version 1 one replica's no is still enough, because a first vote must not need a majority.

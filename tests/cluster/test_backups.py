@@ -218,9 +218,7 @@ def test_a_person_can_settle_a_contradiction_that_holds_up_a_restore(
         cluster = Cluster.open(rig.folder)
         coordinator, gateway = cluster.replicas(None)[0], cluster.replicas(BASIN)[0]
         nodes.back_up(coordinator, backup := tmp_path / "backup")
-        rig("down")
-        for area in (None, NORTH, BASIN):  # So the backup cannot check the version's voucher.
-            give_a_new_store(cluster.replicas(area)[0])
+        give_a_new_store(coordinator)  # So the backup cannot check the version's voucher.
         rig.up()
         assert rig("load").status == 0
         rig.commit()

@@ -69,14 +69,16 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 		if decisions.LatestVersion < inquiry.InstalledVersion {
 			return nil, fmt.Errorf("%w: it has version %d, and the coordinator %d", ErrAhead, inquiry.InstalledVersion, decisions.LatestVersion)
 		}
-		if inquiry.Forgetful && decisions.Leaving {
+		leaving := decisions.Leaving
+		decisions, err = a.noticingLeaving(&leaving).corroborate(ctx, inquiry, decisions)
+		if inquiry.Forgetful && leaving {
 			if err := a.relearnLeaving(ctx, inquiry); err != nil {
 				return nil, err
 			}
 		}
-		decisions, err = a.corroborate(ctx, inquiry, decisions)
 		if errors.Is(err, errArchivesDiffer) && inquiry.Archived == pb.Inquiry_ARCHIVED_SKIP_UNREADABLE { // Runs must not wait for an archive.
-			inquiry = &pb.Inquiry{InstalledVersion: inquiry.InstalledVersion, Runs: inquiry.Runs, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL}
+			inquiry = proto.CloneOf(inquiry)
+			inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_ALL
 			continue
 		} else if err != nil {
 			return nil, err

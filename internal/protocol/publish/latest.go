@@ -2,7 +2,6 @@ package publish
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -73,14 +72,12 @@ func (a Area) inquireOfMajority(ctx context.Context, inquiry *pb.Inquiry) (*pb.D
 	newest := replies[0]
 	var open []string
 	for _, reply := range replies {
-		if reply.Leaving != newest.Leaving {
-			return nil, errors.New("the coordinator's replicas differ on whether the area has agreed to leave")
-		}
 		if open = append(open, reply.OpenRuns...); reply.LatestVersion > newest.LatestVersion {
 			newest = reply
 		}
 	}
 	newest = proto.CloneOf(newest)
+	newest.Leaving = slices.ContainsFunc(replies, (*pb.Decisions).GetLeaving) // A majority must then say yes or no.
 	newest.OpenRuns = slices.Compact(slices.Sorted(slices.Values(open)))
 	return newest, nil
 }

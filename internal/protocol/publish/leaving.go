@@ -39,22 +39,34 @@ func (a Area) AskWhetherLeaving(ctx context.Context) error {
 	if err != nil || !decisions.Leaving {
 		return err
 	}
-	if err = a.relearnLeaving(ctx, inquiry); err != nil && a.Poll != nil { // One replica's word must not hold up the vote.
-		return a.Poll(ctx, inquiry, func(reply *pb.Decisions) bool { return !reply.Leaving })
-	}
-	return err
+	return a.relearnLeaving(ctx, inquiry)
 }
 
 // relearnLeaving follows a reply which says that the area has agreed to leave. That stays for good, so it needs a majority.
+// If a majority denies it, one replica's word holds nothing up.
 func (a Area) relearnLeaving(ctx context.Context, asked *pb.Inquiry) error {
 	if a.Poll != nil {
 		again := &pb.Inquiry{InstalledVersion: asked.InstalledVersion, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL, Forgetful: true, Newcomer: asked.Newcomer}
 		if err := a.Poll(ctx, again, (*pb.Decisions).GetLeaving); err != nil {
+			if a.Poll(ctx, again, func(reply *pb.Decisions) bool { return !reply.Leaving }) == nil {
+				return nil
+			}
 			return fmt.Errorf("the area may have agreed to leave: %w", err)
 		}
 	}
 	_, err := a.Store.Write(ctx, store.Change{Put: []store.Entry{store.Counter(leavingKey, 1)}})
 	return err
+}
+
+// noticingLeaving returns an area whose polls also note whether any replica says that it is leaving. So one replica
+// cannot keep that from a new store, which needs a majority for its versions anyway.
+func (a Area) noticingLeaving(said *bool) Area {
+	if poll := a.Poll; poll != nil {
+		a.Poll = func(ctx context.Context, inquiry *pb.Inquiry, agrees func(*pb.Decisions) bool) error {
+			return poll(ctx, inquiry, func(reply *pb.Decisions) bool { *said = *said || reply.Leaving; return agrees(reply) })
+		}
+	}
+	return a
 }
 
 // TurnedAway is for an area whose certificates the coordinator has refused. It may have been expelled, after

@@ -63,6 +63,7 @@ func (a Area) corroborate(ctx context.Context, inquiry *pb.Inquiry, reply *pb.De
 // content, and content confirms no unread version, which would cost the area its plan.
 func (a Area) confirmVersions(ctx context.Context, inquiry *pb.Inquiry, reply *pb.Decisions) error {
 	again := &pb.Inquiry{InstalledVersion: inquiry.InstalledVersion, Archived: pb.Inquiry_ARCHIVED_SKIP_UNREADABLE}
+	again.Forgetful, again.Newcomer = inquiry.Forgetful, inquiry.Newcomer
 	unread := slices.ContainsFunc(reply.Versions, (*pb.Version).GetUnread)
 	if reply.Versions[0].Unread {
 		if inquiry.Archived == pb.Inquiry_ARCHIVED_UNSPECIFIED {

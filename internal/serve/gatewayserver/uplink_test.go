@@ -404,3 +404,31 @@ func TestAReplicaThatSaysLeavingAndFallsSilentDoesNotHoldUpTheFirstVote(t *testi
 		t.Errorf("it has stored %v (%v)", stored, err)
 	}
 }
+
+func TestAMajorityDecidesWhetherANewStoreIsLeaving(t *testing.T) {
+	reply := func(leaving bool) *pb.Decisions {
+		return &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{{Number: 1, Absent: true}}, Leaving: leaving}
+	}
+	for _, leaving := range []bool{false, true} {
+		liar, stored := replying{decisions: reply(!leaving)}, storetest.Memory{}
+		group := groupWith(append(groupOf(t, []*pb.Decisions{reply(leaving), reply(leaving)}).replicas, eager{reply: liar}))
+		area := publish.Area{Store: stored, Inquire: liar.Inquire, Poll: group.poll}
+		err := area.Follow(t.Context(), &pb.Agenda{LatestVersion: 1})
+		if _, left := stored["leaving"]; err != nil || left != leaving {
+			t.Errorf("leaving is %v, and it has stored %v (%v)", leaving, left, err)
+		}
+		if latest, err := area.Latest(t.Context()); err != nil || latest != 1 {
+			t.Errorf("leaving is %v, and it gives version %d (%v)", leaving, latest, err)
+		}
+	}
+}
+
+// eager is a replica that replies without a round trip, and so before the others.
+type eager struct {
+	api.BorderServiceClient
+	reply replying
+}
+
+func (e eager) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	return e.reply.Inquire(ctx, inquiry)
+}
