@@ -1,6 +1,6 @@
 # L4: Nothing said which group an archive, a disk or a backup belongs to
 
-**State:** partly fixed. A backup of an earlier founding with the same authorities passes if one side has no version, and no fix is possible.
+**State:** partly fixed. A new machine accepts the backup of an earlier founding with the same authorities, which then passes if one side has no version.
 
 **How it showed.** (a) Another system's archived flows were served as version 1, and a gateway served another area's plan. (b) One foreign disk with a longer log overwrote two good ones.
 (c) A coordinator that was restored from another system's backup served that system's versions.
@@ -87,3 +87,8 @@ and retired, after both of a gateway's had, or after the coordinator had been fo
 It asserts all that it did, but no longer shows that an upgrade needs no such step. So clusters were made and stopped by 5489f1a, with real processes: groups of three with no rotation and with every party's authority rotated and retired,
 and groups of one with an area's. Each opened under this build with no new step, twice, kept its keys and committed, and `tielined restore` accepted the coordinator's backup from before the rotation.
 By the code, `replaced-…` holds one state for each disk that is put back, and no start reads it. It needs hard links, and the replica waits and says why if its file system has none.
+
+**A seventh reader** challenged the argument that a trial's backup must be accepted. It shows that the command cannot tell that from the right backup after a mistaken `init`. But the right one need not be accepted *unasked*:
+by the replica's note both are another group's. So any backup whose identity is not the note's is now refused, with or without versions, and the error says which file to remove
+(`test_the_backup_of_a_trial_with_the_same_authorities_is_refused`, whose case with a version was the expected failure). That costs one more step after a mistaken founding that has run, and after a wrong backup has run on a new machine.
+What is left is a replica without a note (`test_a_new_machine_refuses_the_backup_of_a_trial_with_the_same_authorities`).

@@ -45,6 +45,10 @@ an authority or committed a version since, the two have the same files, and give
 and publishes nothing until the files are confirmed. The same goes for a trial
 that shared a party's authority with the real system, which looks as if the other parties had been founded again. Every other case of [L4](bug-l4-group-identity.md) has something to compare.
 
+**The argument holds only for a new machine.** The first operator can be asked for one more step, so a replica that has run in the new group now refuses both. A new machine has only its credentials, which are the same
+before and after `init`. It sees the same whether the backup is the trial's or the group's own. To refuse both would put the same step into every restore on new machines, where it would be taken for the wrong backup too.
+The other groups could be made to remember the founding, but are asked only after the backup has been written. That was not built.
+
 ## A majority of wrong clocks, or of old disks
 
 **The argument holds, from inside the group.** Two clocks that are wrong alike and one that is right look the same as two that are right and one that is wrong, which the group must survive. If the disks that had a write
@@ -61,3 +65,6 @@ expelled, after which versions commit without it. A gateway that is cut off sees
 
 A lease gives up the first, for every area and in every long cut, and it makes each expulsion wait for the lease to end. To mark an answer as unconfirmed would mark every answer that is given while cut off, and leave the wrong one
 as it is. To wait for the area gives up the third. An operator can avoid the case, since [`tieline leave`](../docs/runbook.md#remove-an-area) comes first whenever the area can be reached. This is [W13](bug-w13-returned-and-expelled-areas.md).
+
+**Another reader** asked whether the reply could be made true, as a coordinator's refusal was. That one is marked only between a start and the first contact. Here the state that would need the mark is just "cut off", and a reply
+of "version 7, unless I have been expelled" no longer tells the latest version, which is the first promise. Nor can the area's neighbours or workers warn it, since it talks to the coordinator alone. The argument stands.

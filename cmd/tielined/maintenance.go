@@ -17,7 +17,6 @@ import (
 	"tieline/internal/platform/durable"
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/rejoin"
-	"tieline/internal/protocol/publish"
 )
 
 // maintenanceCommands are the procedures of docs/nodes.md.
@@ -119,7 +118,7 @@ func restore(command *cobra.Command, node *config.Node, args []string) error {
 		err = archive.CheckPacked(archived, node)
 	}
 	if err == nil {
-		err = replica.Restore(node, state, func(copied store.Store) error { return publish.CheckComparable(command.Context(), copied) })
+		err = replica.Restore(node, state)
 	}
 	if err != nil {
 		return fmt.Errorf("restoring %s: %w", args[0], err)

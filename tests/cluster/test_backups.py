@@ -167,23 +167,42 @@ def founded_again(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
         yield rig
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue L4: an earlier founding's backup passes if one side has no version",
-)
+def restore_the_trial(rig: Rig, backup: str, *, new_machine: bool) -> tuple[int, bytes, list[Path]]:
+    """Returns the command's status and errors, and what it left in the emptied data directory."""
+    (replica,) = Cluster.open(rig.folder).replicas(None)
+    nodes.stop(replica)
+    shutil.rmtree(replica.data_dir)
+    note = replica.folder / "trust.json.group"
+    noted = note.read_bytes()
+    if new_machine:
+        note.unlink()
+    command = [processes.program("tielined"), "restore", replica.config, rig.folder.parent / backup]
+    done = subprocess.run(command, capture_output=True, check=False)
+    note.write_bytes(noted)
+    return done.returncode, done.stderr, list(replica.data_dir.iterdir())
+
+
 @pytest.mark.parametrize("backup", ["with-a-version", "without-versions"])
 def test_the_backup_of_a_trial_with_the_same_authorities_is_refused(
     founded_again: Rig, backup: str
 ) -> None:
-    (replica,) = Cluster.open(founded_again.folder).replicas(None)
-    nodes.stop(replica)
-    shutil.rmtree(replica.data_dir)
-    if backup == "without-versions":  # Only a new machine takes this one.
-        (replica.folder / "trust.json.group").unlink(missing_ok=True)
-    file = founded_again.folder.with_name(backup)
-    command = [str(processes.program("tielined")), "restore", str(replica.config), str(file)]
-    assert subprocess.run(command, check=False).returncode
+    status, errors, left = restore_the_trial(founded_again, backup, new_machine=False)
+    assert status
+    assert b"belongs to another group" in errors
+    assert not left
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue L4: a new machine takes an earlier founding's backup",
+)
+@pytest.mark.parametrize("backup", ["with-a-version", "without-versions"])
+def test_a_new_machine_refuses_the_backup_of_a_trial_with_the_same_authorities(
+    founded_again: Rig, backup: str
+) -> None:
+    status, _, _ = restore_the_trial(founded_again, backup, new_machine=True)
+    assert status
 
 
 def give_a_new_store(node: Node) -> None:

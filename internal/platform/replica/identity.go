@@ -130,8 +130,9 @@ func notedIdentity(node *config.Node) []byte {
 	return nil
 }
 
-// checkBackup cannot go by the note alone, since a group may have been founded anew before it is restored.
-func checkBackup(node *config.Node, image disk.Image, doubts []func(store.Store) error) error {
+// checkBackup refuses the backup of an earlier founding too. That may be the right one, after a mistaken founding, but only
+// a person can tell it from a trial's.
+func checkBackup(node *config.Node, image disk.Image) error {
 	identity, err := image.StoredIdentity()
 	if err = cmp.Or(err, checkParty(node, identity)); err == nil {
 		err = checkSystem(node, image, identity)
@@ -139,12 +140,8 @@ func checkBackup(node *config.Node, image disk.Image, doubts []func(store.Store)
 	if err != nil || !differsFromNote(node, identity) {
 		return err
 	}
-	for _, doubt := range doubts {
-		if err := image.View(doubt); err != nil {
-			return fmt.Errorf("it belongs to another group than %s names, and %w. If it is the right backup, remove that file", identityFile(node), err)
-		}
-	}
-	return nil
+	return fmt.Errorf("it belongs to another group than the one in which this replica last ran, such as an earlier founding. "+
+		"If it is the right backup, remove %s", identityFile(node))
 }
 
 func differsFromNote(node *config.Node, identity []byte) bool {

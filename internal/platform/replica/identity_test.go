@@ -10,11 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"tieline/internal/host/store"
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/rejoin"
 	"tieline/internal/platform/replica/replicatest"
-	"tieline/internal/protocol/publish"
 )
 
 func TestAnotherGroupsDiskChangesNothing(t *testing.T) {
@@ -208,12 +206,11 @@ func TestAnotherGroupsBackupWithoutVersionsIsRefused(t *testing.T) {
 	}
 	ours, theirs, lone := backupOf(g), backupOf(trial), g.members[0]
 	wipe(t, lone.DataDir)
-	doubt := func(backup store.Store) error { return publish.CheckComparable(t.Context(), backup) }
-	err := replica.Restore(lone.Node, bytes.NewReader(theirs), doubt)
+	err := replica.Restore(lone.Node, bytes.NewReader(theirs))
 	if left, _ := os.ReadDir(lone.DataDir); err == nil || !strings.Contains(err.Error(), "another group") || len(left) > 0 {
 		t.Fatalf("the restore left %v: %v", left, err)
 	}
-	must(t, replica.Restore(lone.Node, bytes.NewReader(ours), doubt))
+	must(t, replica.Restore(lone.Node, bytes.NewReader(ours)))
 }
 
 func TestAnOlderCopyOfADiskRejoinsAfterABackupWithoutAnIdentityIsRestored(t *testing.T) {

@@ -72,8 +72,7 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(st
 
 // Restore writes a backup to the empty data directory of one member of a stopped
 // group. The others copy it when they start, and store.RestoredKey is then present.
-// If the backup is not of the group in which this member last ran, each of `doubts` may refuse it.
-func Restore(node *config.Node, backup io.Reader, doubts ...func(store.Store) error) error {
+func Restore(node *config.Node, backup io.Reader) error {
 	dir, err := disk.Open(node.DataDir, groupOf(node))
 	if err != nil {
 		return err
@@ -81,7 +80,7 @@ func Restore(node *config.Node, backup io.Reader, doubts ...func(store.Store) er
 	var adopted bool
 	ours := func(image disk.Image) error {
 		adopted = checkAuthorities(node, image) != nil
-		return checkBackup(node, image, doubts)
+		return checkBackup(node, image)
 	}
 	noted := notedIdentity(node)
 	if checkParty(node, noted) != nil { // The folder has had another use.

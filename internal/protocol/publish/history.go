@@ -19,16 +19,6 @@ import (
 // errOtherHistory is why a restored group stays unreconciled until it is given another backup.
 var errOtherHistory = errors.New("the backup belongs to another group, or to another founding of this one")
 
-// CheckComparable fails for the backup of a ledger or an area if a recovery could not tell whose it is.
-func CheckComparable(ctx context.Context, backup store.Store) error {
-	var versions uint64
-	err := store.Read(ctx, backup, store.Count(latestKey, &versions), store.Count(installedKey, &versions))
-	if err == nil && versions == 0 {
-		return errors.New("it has no version to compare with the other groups'")
-	}
-	return err
-}
-
 // explain returns an error, having stored it for the group's callers if only a person can get past it.
 func explain(ctx context.Context, s store.Store, err error) error {
 	if errors.Is(err, errOtherHistory) || errors.Is(err, ErrContradiction) {
