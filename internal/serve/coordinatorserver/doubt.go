@@ -17,8 +17,8 @@ import (
 // longestDoubt is how long a read waits for the areas. It leaves time to say why the replica is unavailable.
 const longestDoubt = 2500 * time.Millisecond
 
-var errInDoubt = fmt.Errorf("%w: this coordinator has one replica, and since it started the areas have not confirmed that its disk "+
-	"has the latest version. Before the first version, every admitted area must be heard. If the disk is an older copy, restore it as a backup", store.ErrUnavailable)
+var errInDoubt = fmt.Errorf("%w: this coordinator has one replica, and since it started no area has confirmed that its disk "+
+	"has the latest version. Before the first run that takes every admitted area. If the disk is an older copy, restore it as a backup", store.ErrUnavailable)
 
 // doubt keeps a coordinator of one replica from naming the latest version until the areas have confirmed it: see
 // publish.Doubt. It lasts from the start of the process.
