@@ -176,7 +176,8 @@ def restore_the_trial(rig: Rig, backup: str, *, new_machine: bool) -> tuple[int,
     noted = note.read_bytes()
     if new_machine:
         note.unlink()
-    command = [processes.program("tielined"), "restore", replica.config, rig.folder.parent / backup]
+    file = rig.folder.with_name(backup)
+    command = [str(processes.program("tielined")), "restore", str(replica.config), str(file)]
     done = subprocess.run(command, capture_output=True, check=False)
     note.write_bytes(noted)
     return done.returncode, done.stderr, list(replica.data_dir.iterdir())
