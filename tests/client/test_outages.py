@@ -5,17 +5,21 @@ from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from datetime import UTC, datetime, timedelta
 from typing import Any
+from unittest import mock
 
 import pytest
 from tieline.client import BadRequestError
 from tieline.client.outages import Change, Periods, _change_in_file
+from tieline.client.revising import patch_file
 from tieline.client.unit_outages import BOOKED as MARK
 from tieline.client.unit_outages import carried_over, in_force
 from tieline.study.area_file import AreaFile, parse_area
+from tieline.study.documents import Source
 from tieline.study.errors import InputError
 from tieline.study.placing import place
 from tieline.study.times import time_text
 from tieline.v1.border_pb2 import Brief
+from tieline.v1.gateway_pb2 import GetAreaResponse
 
 UNTIMED = Periods(None, 60)
 FORCED, BOOKED, LATER = {"from": 8}, {"from": 20, "until": 22}, {"from": 30, "until": 31}
@@ -87,6 +91,18 @@ def test_a_new_file_keeps_the_outages_and_their_hours(caplog: pytest.LogCaptureF
     stating_its_own = carried_over(old, plain | {"start": today, "outages": {"g": LATER}})
     assert in_force(stating_its_own) == {"g": [LATER, FORCED]}
     assert "ends the outage of g from period 20 until period 22" in caplog.text
+
+
+@pytest.mark.parametrize("stated", [BOOKED, [BOOKED]])
+def test_a_patch_that_removes_the_start_moves_no_outage(stated: object) -> None:
+    today = "2030-01-01T00:00Z"
+    file = {"start": today, "outages": {"g": stated}, "recorded_outages": {"g": [FORCED]}}
+    gateway = mock.Mock()
+    gateway.area.return_value = GetAreaResponse(json=json.dumps(file).encode())
+    with mock.patch("tieline.client.revising._check_revision"):
+        patch_file(gateway, Source("patch", b'{"start": null}'))
+    stored = json.loads(gateway.load_area.call_args.args[0])
+    assert in_force(stored) == {"g": [o | {"counted_from": today} for o in (BOOKED, FORCED)]}
 
 
 @pytest.mark.parametrize("recorded", [None, {"g": None}, {"g": []}, {"g": [BOOKED]}])

@@ -39,8 +39,9 @@ def patch_file(gateway: Gateway, patch: Source, coordinator: Endpoint | None = N
     """Applies a JSON Merge Patch to the file for good, and returns the new revision."""
     held, file = _held(gateway)
     _check_revision(gateway, coordinator, file, patch)
-    old = file.decode()
-    patched = merge_patch(old, patch.decode())
+    old, changes = file.decode(), patch.decode()
+    removes_start = "start" in changes and changes["start"] is None
+    patched = merge_patch(unit_outages.with_dates(old) if removes_start else old, changes)
     unit_outages.warn_of_dropped(old, patched)
     return _load(gateway, json.dumps(patched).encode(), held)
 

@@ -66,6 +66,16 @@ def carried_over(old: Document, new: Document) -> Document:
     return kept
 
 
+def with_dates(file: Document) -> Document:
+    """Returns the file with outages that keep their hours if it loses its start."""
+    dated = dict(file)
+    for key in (STATED, RECORDED):
+        if by_unit := listed(file, key):
+            start = file.get("start")
+            dated[key] = {unit: [_dated(o, start) for o in own] for unit, own in by_unit.items()}
+    return dated
+
+
 def warn_of_dropped(old: Document, new: Document) -> None:
     """A file or a patch may end an outage by stating others, so warn of each that it ends."""
     remaining = in_force(new)

@@ -1,0 +1,13 @@
+# L27: a patch that removed a file's start moved its outages
+
+**State:** fixed.
+
+**How it showed.** A file with a `start` stated an outage by period. After `revise --patch` with `"start": null`, the outage had no date, and so fell in those periods of every horizon. There was no warning.
+
+**Cause.** Only a whole new file gave such outages their `counted_from`.
+
+**Fix.** So does a patch that removes the start. A patch cannot change it in any other way.
+
+**Test.** `test_a_patch_that_removes_the_start_moves_no_outage`, which failed first.
+
+**Cost.** None. A scenario's patch that removes the start still lays the file's stated outages on the horizon of its own runs, with the rest of the file.
