@@ -64,3 +64,6 @@ Each did what `docs/outages.md` says. The page's new test fails on the commit be
 
 **What is a trip by definition.** A study without times has no clock, and `--from 8` without an end is how a trip is recorded there, by the command, the page or the API. To end trips is what `--over` asks for.
 A closure that is recorded in those words needs the mark, or an end.
+
+**Another reader** put the last two repairs through thirteen sequences of commands, in studies with and without times, and before the periods were known. Both held. But a recorded outage that had the times of a stated one
+could be lost: see [L28](bug-l28-recorded-outage-made-stated.md).

@@ -270,3 +270,22 @@ def test_over_ends_a_trip_that_was_recorded_before_the_periods_had_times() -> No
     _change_in_file(file, "g", Change(), Periods(None, 0))
     _change_in_file(file, "g", Change(over=True), _tomorrow())
     assert file == {}
+
+
+@pytest.mark.parametrize("periods", [UNTIMED, _tomorrow()])
+def test_over_leaves_a_recorded_outage_recorded_though_the_file_states_it_too(
+    periods: Periods,
+) -> None:
+    file: dict[str, Any] = {"outages": {"g": [{"from": 20, "until": 24}]}}
+    for change in Change(20, 24), Change(1), Change(over=True):
+        _change_in_file(file, "g", change, periods)
+    later = carried_over(file, {"outages": {}})
+    booked = {"from": periods.moment(20), "until": periods.moment(24)}
+    assert in_force(later) == {"g": [booked]}
+
+
+def test_a_trip_stays_recorded_when_it_is_given_the_end_of_a_stated_outage() -> None:
+    file: dict[str, Any] = {"outages": {"g": [{"from": 20, "until": 30}]}}
+    for change in Change(20), Change(until=30, over=True):
+        _change_in_file(file, "g", change, UNTIMED)
+    assert file["recorded_outages"] == {"g": [{"from": 20, "until": 30, MARK: False}]}

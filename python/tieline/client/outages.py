@@ -251,11 +251,13 @@ def _change_in_file(file: Document, unit: str, change: Change, periods: Periods)
     outages = [_by_time(outage, file, periods) for outage in recorded.get(unit, [])]
     own = [_by_time(outage, file, periods) for outage in stated.get(unit, []) if change.over]
     after = change.applied(unit, [*map(_as_stated, own), *outages], periods)
-    after = [unmarked(outage) if unmarked(outage) in own else outage for outage in after]
-    own = [*map(unmarked, own)]
     if change.over:
-        stated[unit] = [outage for outage in after if unmarked(outage) in own]
-    recorded[unit] = [outage for outage in after if unmarked(outage) not in own]
+        stated[unit] = []
+    for outage in own:  # Each takes back one, since a recorded outage may have the same times.
+        if _as_stated(outage) in after:
+            after.remove(_as_stated(outage))
+            stated[unit].append(outage)
+    recorded[unit] = after
     _forget_oldest(recorded, periods)
     unit_outages.store(file, STATED, stated)
     unit_outages.store(file, RECORDED, recorded)
