@@ -196,6 +196,19 @@ def test_a_late_grant_does_not_undo_a_revocation(north: Party, tmp_path: Path) -
     assert Trust.read(person) == north.trust
 
 
+@pytest.mark.parametrize("name", ["bob", "carol"])
+def test_a_revoked_key_is_not_certified_again(name: str, north: Party, tmp_path: Path) -> None:
+    north.sign(request := enrolment.request(tmp_path / "person"), "operator", "bob")
+    north.sign(request, "operator", "bob")  # The first grant may have been lost.
+    north.revoke("bob")
+    before = contents(tmp_path)
+    with pytest.raises(BadRequestError, match="its key is that of a revoked certificate of bob"):
+        north.sign(request, "operator", name)
+    assert contents(tmp_path) == before
+    (tmp_path / "person/request.key").unlink()
+    north.enrol(tmp_path / "person", "operator", name)
+
+
 def test_a_card_lists_only_the_revocations_that_still_matter(
     north: Party, coordination: Party, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -149,7 +149,7 @@ class Party:
                 hosts += (server_name(index, g + 1) for g in range(generation))
         *older, issuer = self._authorities(trust.own)
         holder = authority.uri(trust.own.area, role, name)
-        certificate = issuer.issue(_requested_key(request), holder, days, hosts)
+        certificate = issuer.issue(self._unrevoked_key(request), holder, days, hosts)
         self.register.add(Issued(name, generation, certificate))
         chain = [certificate, *(old.vouch_for(issuer) for old in older)]
         token = (self.folder / "monitor.token").read_text() if role in enrolment.NODE_ROLES else ""
@@ -208,6 +208,18 @@ class Party:
         # With the old authority's signature, a partner that missed the last card can take this one.
         cards.write_card(self.folder / CARD, self.card, [*older, new])
         self._keep_only(new)
+
+    def _unrevoked_key(self, request: Path) -> ec.EllipticCurvePublicKey:
+        """A node shows its certificate to anybody, so a new one would serve the key's thief too."""
+        key, revoked = _requested_key(request), set(self.trust.own.revoked)
+        for name in self.register.names() if revoked else ():
+            for issued in self.register.of(name):
+                if issued.serial in revoked and issued.certificate.public_key() == key:
+                    raise BadRequestError(
+                        f"{request}: its key is that of a revoked certificate of {name}. Have the "
+                        "holder delete any request.key, and run `tieline enrol request` again"
+                    )
+        return key
 
     def _keep_only(self, current: Authority) -> None:
         authority.write_key(self.folder / "ca.key", current.key)
