@@ -25,10 +25,7 @@ def probed_prices(
 ) -> Floats:
     """[tie, period]. The guess stands where the engine does not move at any price. Where it does,
     but the second call does not bear out the first, as with whole MW only, the price is NaN."""
-    least_mw, most_mw = limits_mw
-    low_mw = exports_mw - _WIDTH_MW / 2
-    inside_mw = low_mw.clip(least_mw, most_mw - _WIDTH_MW)
-    low_mw = np.where(most_mw - least_mw < _WIDTH_MW, low_mw, inside_mw)
+    low_mw = _lowest_offered_mw(exports_mw, *limits_mw)
     edges_mw = np.linspace(low_mw, low_mw + _WIDTH_MW, _STEPS + 1, axis=-1)
     base_mw = exports_mw.clip(low_mw, low_mw + _WIDTH_MW)
     unit = _UNIT * (typical_price + np.abs(guess))
@@ -41,3 +38,14 @@ def probed_prices(
         apart = 2 * reach / (_STEPS - 1)
         level, reach = level + reach - apart * (taken - 0.5), 0.6 * apart
     return np.where(inside[0], np.where(inside[1], guess + unit * np.sinh(level), np.nan), guess)
+
+
+def _lowest_offered_mw(exports_mw: Floats, least_mw: Floats, most_mw: Floats) -> Floats:
+    """Where the limits leave no room, the steps lie toward zero, which is always among the flows
+    that the operator has accepted. Only on a tie that is all but closed do they pass the limits."""
+    low_mw = exports_mw.clip(least_mw, most_mw) - _WIDTH_MW / 2
+    narrow = most_mw - least_mw < _WIDTH_MW
+    least_mw = np.where(narrow, least_mw.clip(max=0), least_mw)
+    most_mw = np.where(narrow, most_mw.clip(min=0), most_mw)
+    inside_mw = low_mw.clip(least_mw, most_mw - _WIDTH_MW)
+    return np.asarray(np.where(most_mw - least_mw < _WIDTH_MW, low_mw, inside_mw))

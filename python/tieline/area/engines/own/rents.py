@@ -26,6 +26,8 @@ def rents_at_limits(model: OwnModel, terms: Terms, exports_mw: Floats) -> Floats
         high, low = mw > tie.maximum_mw - NOISE_MW, mw < tie.minimum_mw + NOISE_MW
         either_way = held_by_ramp(tie, mw) | (high & low)
         signs[row] = np.where(low & ~high, -1, high | either_way)
+        # The steps lie toward zero where the other way would pass the accepted limits.
+        signs[row, either_way & (mw < 0) & (mw - _WIDTH_MW < tie.minimum_mw)] = -1
         least[row, either_way] = -_MOST_LEVEL
     most = np.full_like(exports_mw, _MOST_LEVEL)
     slopes = terms.multipliers + terms.tie_weights * (exports_mw - terms.targets_mw)
