@@ -48,3 +48,6 @@ A poll now ends as soon as too many have dissented (`TestAReplicaThatSaysLeaving
 **An eighth reader** showed that a new store which was catching up still went by the first replica to reply. A false yes made every attempt fail, and its reads too. A false no was believed, and the store never learned that its area
 had agreed to leave. The majority that confirms its versions is now asked as well, and if anybody says yes, a majority decides (`TestAMajorityDecidesWhetherANewStoreIsLeaving` failed first in both ways). That costs each of those replicas a read of the grid.
 Before version 1 one replica's no is still enough, because a first vote must not need a majority.
+
+**A ninth reader** found that replicas which fail were not counted with those that dissent. So a silent one still held up the poll once a restore had left three replicas of five.
+Both now count (`TestReplicasThatAreGoneDoNotLetASilentOneHoldUpAPoll` failed first).

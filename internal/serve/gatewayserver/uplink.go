@@ -104,15 +104,12 @@ func (g *coordinatorGroup) gather(ctx context.Context, inquiry *pb.Inquiry, need
 		}()
 	}
 	var errs []error
-	mayDissent := len(g.replicas) - needed
-	for range g.replicas {
+	// Once too many have dissented or failed, a silent replica could no longer help, and would use up the caller's time.
+	for spare := len(g.replicas) - needed; len(errs) <= spare; {
 		select {
 		case decisions := <-answers:
 			if !wanted(decisions) {
 				errs = append(errs, errors.New("a replica has other versions"))
-				if mayDissent--; mayDissent < 0 { // A silent replica could no longer help, and would use up the caller's time.
-					return nil, errs
-				}
 			} else if needed--; needed == 0 {
 				return decisions, nil
 			}

@@ -432,3 +432,14 @@ type eager struct {
 func (e eager) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
 	return e.reply.Inquire(ctx, inquiry)
 }
+
+// A restore has left three of five replicas. The two that are gone can no more confirm it than those that dissent.
+func TestReplicasThatAreGoneDoNotLetASilentOneHoldUpAPoll(t *testing.T) {
+	group := groupWith(append(groupOf(t, []*pb.Decisions{{}, {}, nil, nil}).replicas, silent{}))
+	group.node.Coordinator = group.node.Coordinator[:3]
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := group.poll(ctx, &pb.Inquiry{}, (*pb.Decisions).GetLeaving); err == nil || ctx.Err() != nil {
+		t.Errorf("the poll gave %v, and its caller's time: %v", err, ctx.Err())
+	}
+}
