@@ -132,3 +132,27 @@ func commitOne(t *testing.T, d Frontend) publish.Base {
 	}
 	return latest
 }
+
+// A submission reads some things from a snapshot and some afresh. Its grid must be no older than the version that it has seen.
+func TestAVersionOnALaterGridBetweenAnyTwoRoundTripsOfASubmission(t *testing.T) {
+	for after, reached := 1, true; reached; after++ {
+		d, ctx, trips := loadedFrontend(t), t.Context(), 0
+		d.Limits.PublishingRuns = 2
+		other := d
+		d.Ledger.Store = &heldUp{d.Ledger.Store, func(bool) bool {
+			if trips++; trips == after {
+				_ = other.LoadGrid(ctx, oneTie("link", 2))
+				commitOne(t, other)
+			}
+			return trips == after
+		}}
+		run, err := d.Submit(ctx, &pb.SubmitRunRequest{Key: "k", Deadline: durationpb.New(time.Hour)})
+		if reached = trips == after; err != nil {
+			t.Fatalf("after %d: %v", after, err)
+		}
+		works, err := other.Ledger.Resume(ctx, run.Id)
+		if err != nil || len(works) != 1 || works[0].GridReadAfter > 0 && works[0].Grid.Ties[0].LimitMw[0] != 2 {
+			t.Errorf("after %d: got %v, %v", after, works, err)
+		}
+	}
+}
