@@ -12,7 +12,7 @@ always be recorded.
 
 **Test.** `test_a_refused_command_has_changed_nothing` in `tests/cluster/test_loading.py`.
 
-**Cost.** While the coordinator is out of reach, a file must fit every accepted tie, even one that the grid does not have.
+**Cost.** While the coordinator is out of reach, a file must fit every accepted tie, even one that the grid does not have. While it can be asked, such a tie only causes a warning.
 
 **A second reader** gave `revise` a patch that drops a tie's bus, one with an unknown bus, a scenario's patch without the bus, and a
 solver that cannot be loaded. Each exited 2.

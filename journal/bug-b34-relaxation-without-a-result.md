@@ -11,3 +11,5 @@
 **Test.** `test_a_relaxation_has_no_result_to_write`, which failed first.
 
 **Cost.** A script that gave both must drop `--out`.
+
+**A second reader** ran the command with both options, which exited 2 and wrote nothing, and with `--relax` alone, which exited 0.

@@ -40,7 +40,5 @@ is now a deadline that passes just as the write begins. No design can do without
 
 **Its cost.** Such a submission asks the clocks twice. It can return a run that is refused already, as a repeated key always could, and the leader's log then has no line for that run. The stored records are those of any refusal.
 
-The replica that is called could refuse a run whose deadline has passed, in the write that stores it. That would leave three round trips, but it changes what a submission returns, and has not been tried.
-
 **A second reader** of the prefetch committed a version on a later grid between each two round trips of a submission. The run's grid was never older than the version that it had seen
 (`TestAVersionOnALaterGridBetweenAnyTwoRoundTripsOfASubmission`). Nothing was found.

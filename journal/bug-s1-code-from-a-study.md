@@ -34,3 +34,5 @@ The changed cases of `test_own_file.py` are as strict as before.
 
 **A fourth reader** ran `up`, `run`, `revise`, `check` and `central` from within a study that had 17 planted modules, a `.pth` file and seven planted programs, with solvers named in a scenario and in a file that was
 loaded past the client's checks. Nothing ran. A grant could name a file, though: see [S17](bug-s17-role-in-a-grant.md).
+
+**A last audit** planted a module under each of 451 importable names, and twelve programs, in a study. From within it `up` started a cluster, and twelve other commands were traced. Nothing ran, and beside the study's own files they looked only for the three files above.

@@ -23,3 +23,6 @@ its own area, but raises an error if it is asked for the whole schedule as a tab
 tie. `load`, `schedule`, `export`, `report`, `diff`, `runs`, `trace`, `follow`, `status`, `outage`, `answered` and
 `timetable` all worked, and none printed a flow of the far tie. By reading, a held area's fixed limits are not in the
 stored grid, and no reason or warning quotes a flow. The page's replaced test is as strict as the old one.
+
+**A last audit** made every read of the coordinator with an outer operator's key and with its gateway's, after four kinds of run. No reply had a flow of the far tie, which the same search found in a dispatcher's.
+But the digest in a plan's key confirmed a guess of those flows: see [S20](bug-s20-digest-of-flows.md).

@@ -30,3 +30,6 @@ once it was ready.
 card could reach the store a second late. It now tries again, as `ShareTrust` does. `TestAGatewayLogsTheCardThatItFollows` makes
 eight calls at once. It failed ten times in ten before, and passed thirty times in thirty afterwards.
 Another reader found nothing wrong with that: each new try follows somebody else's write, and ends with the call's context. The test passed five times on two cores.
+
+**A last audit** revoked an operator and a dispatcher, killed every replica, and put back the whole earlier folder of one replica in each of their groups. Neither key got in at any replica, during the restart or after it,
+and in another trial the dispatcher's login stayed ended too. But a revoked key could be certified again: see [S21](bug-s21-revoked-key-certified-again.md).

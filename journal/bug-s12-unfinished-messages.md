@@ -21,3 +21,5 @@ and an answer is smaller, so honest messages come nowhere near the budget.
 
 **A third reader** left messages of 16 MB unfinished on 28 streams of one area to a running coordinator. The heap of the
 process, which included the senders, grew by 79 MB, and a run with that area still committed.
+
+**A last audit** tried to go round the budget by HTTP/1.1, with up to 30 unfinished messages of 15 MB at once, plain, chunked and compressed, from a gateway and from an operator. The replica grew by 15 MB in all.

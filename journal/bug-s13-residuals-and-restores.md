@@ -29,3 +29,7 @@ The same case then passed with real processes. `TestAnEarlierBuildFindsNoSealedP
 
 **A fourth reader** found that the secret counted only if a member showed it. If only an area without a part in the version had heard of it, as one that has left may, the restore waited for ever.
 Any area may now show it (`TestAnAreaThatHadNoPartInAVersionCanProveIt`, which failed first).
+
+**A last audit** challenged the argument in (a), since it rested on the multipliers of a relaxation. Whole plans have start-up costs that no multiplier shows, and an area might round or withhold its multipliers. That would not help either.
+The least of cost plus multipliers times exports has those exports as its slope, whatever is integral. So tie values alone give the number: `test_exports_alone_give_away_as_much_as_such_a_residual`.
+At a real generated area, the exports of 41 whole plans gave 18,900 for a residual that was rounded up to 20,000. Only an area that did not answer prices with its cheapest exports could hide it, and then no schedule would be the cheapest.

@@ -31,3 +31,6 @@ passes between an earlier build and this one solves its open tasks again. `TestA
 
 **Another reader** finds the changed `TestABriefThatIsWidenedInMidRunNeverReachesAWorker` as strict as before: it still reads the inputs under the accepted name and checks their limits, and now also asks under the widened one.
 The worker's other cache of models compares the whole brief too.
+
+**A last audit** kept a run open at a real gateway whose operator narrowed a tie from 350 MW to 5 and withdrew `share_offers`. A new run was declined at once. The gateway was killed and restarted after ten minutes.
+After 905 s the wide brief was declined, also after a narrow one had been answered, and there were no more offers.

@@ -20,3 +20,5 @@ there was `permission_denied`. The gateway's log gives the reason.
 **A second reader** read the change and its neighbouring cases, ran its tests, and found nothing.
 
 **A third reader** saw a running coordinator turn an area's workers away at the handshake, and found nothing.
+
+**A last audit** dialled the coordinator with a worker's key, and a gateway with a reader's and with another area's operator's. Each was turned away.

@@ -78,3 +78,5 @@ with a coordinator of 5489f1a of which one replica was paused, and the next run 
 This costs a second inquiry for each read that has to ask. A gateway that reaches only a minority of the coordinator's
 replicas says that it does not know in those cases, and cannot end its own restore. An unread version needs a majority
 that can read the archive. A lying replica can still make such a read fail.
+
+**A last audit** sent two real gateways over 1,100 tasks of ten kinds in one run, whose brief kept changing its first period, its held areas, its ramps and its starting flows. Each was answered, and both gateways lived.

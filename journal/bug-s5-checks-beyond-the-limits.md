@@ -28,3 +28,6 @@ upgraded.
 
 **A fourth reader** narrowed a brief from 210 MW to 10 at a real gateway and worker, and sent each kind of task with targets beyond that, from no state and from two of the wider brief. Every check was declined and every solution
 kept 10 MW. Two kinds of answer that were no solutions had larger figures: a keep task's own targets, and for a transit the 210 MW that the area had already answered.
+
+**A last audit** sent over 1,100 tasks with targets of 100,000 MW to a real built-in area and to one that takes only bids. The briefs had limits of a million MW in their past periods, and starting flows of 10,000 MW.
+No answer had a flow beyond the accepted limits. The requests that find an own solver's price did pass them: see [S22](bug-s22-probes-beyond-the-limits.md).

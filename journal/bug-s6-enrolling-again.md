@@ -23,3 +23,5 @@ back. So is a grant whose authority is older than the folder's, which would brin
 usually have the same serial, and a running replica writes its own file back over such a grant, so the command again exited 0 in vain.
 And a grant of the stolen authority with a higher serial replaced the new one in a person's folder. Both are now refused
 (`test_a_new_founding_is_noticed_whatever_the_serials`, whose first case failed before). A node that has merely missed a rotation can still be enrolled.
+
+**A last audit** enrolled a person's folder under a new founding, which replaced its authority, and then under the old one again, which was rejected.

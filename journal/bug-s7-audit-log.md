@@ -23,3 +23,5 @@ They are now kept in order (`TestAcceptingTheSameTiesAgainLogsNothing`).
 - A gateway followed the coordination service's revocations and moves without an entry (`TestAGatewayLogsTheCardThatItFollows`).
 - If a group was down while a partner was expelled and admitted under a new authority with the same serial, the entry did not name that partner.
   A party's own new founding was logged only as the end of the old authority (`TestTheAuditLogShowsANewFounding`).
+
+**A last audit** had a second dispatcher close a tie from the page, at another replica than the one that made the login, with a forged line in `remove`. The log had the true change under that dispatcher's name, and nothing else.

@@ -26,3 +26,6 @@ The way out by a rotation works even though the card in between cannot be admitt
 
 **A fourth reader** revoked two certificates of one name, with open connections and one replica paused, at a coordinator and a gateway of three replicas each, and then 40 more of an area. None was served afterwards:
 not by the woken replica, nor by the coordinator once it had admitted the card, nor by a replica that started alone after all six were killed, nor when all were back.
+
+**A last audit** revoked 450 valid certificates of a worker, after which the card was admitted, and then 450 of an operator. That card was rejected with the advice above, and so was the next, until the rotation had ended.
+So beyond 350 valid revocations, the coordinator learns of another only once the area has renewed its holders' certificates and retired its authority.

@@ -19,3 +19,5 @@ login so that the user can try again. Both pages share this code.
 **A third reader** found that a replica which does not accept the holder's certificate, as with a wrong clock, answered
 401 and left the login stored. The page took that for a log-out, while the other replicas still honoured the link. Such a
 replica now ends the login (`TestALogOutEndsALoginEvenAtAReplicaThatDoubtsItsCertificate`).
+
+**A last audit** logged out at a real replica without a majority, which answered 503. After a restart the login still worked, as the page would have said, and a second try ended it.

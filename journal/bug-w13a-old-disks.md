@@ -44,6 +44,9 @@ took a change, and refused a run with exit status 3. Each named the latest versi
 the right to say alone that there is no version yet, which an area that has joined the first run had before. An area that has seen no run and no epoch after the first now keeps that right
 (`TestAFounderAnswersAloneThoughANewCoordinatorOfOneHasAskedIt`). A refusal's `latest_version` is still null while no area has confirmed the disk, since a good disk and an old one then look the same.
 
+That null is a cost to the command line's contract, which has a number there. It needs a coordinator of one whose disk the areas have not confirmed since it started. A mark outside `data_dir` would not give the number back,
+since a machine's snapshot takes the mark back too, and the number would then be false.
+
 ## A disk from before version 1
 
 The coordinator still said that there was no version if the first area to reply had lost its store too, or had never had a version. It sees just what a new one sees while an area has yet to start, so it cannot be sure in either case.

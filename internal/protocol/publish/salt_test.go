@@ -45,7 +45,7 @@ func TestOneEndsSaltIsEnoughToRecoverAVersion(t *testing.T) {
 		return &pb.Recollection{InstalledVersion: 1, Installed: []*pb.Holding{{Version: own, Ties: ties}}}
 	}
 	recovered := func(a []*pb.Flow) (Base, error) {
-		return Recollections{"a": has(a), "b": has(flows)}.version(1, Base{Version: &pb.Version{}}, []string{"a", "b"})
+		return Recollections{"a": has(a), "b": has(flows)}.version(1, Base{Version: &pb.Version{}}, []string{"a", "b"}, nil)
 	}
 	if got, err := recovered(Unsalted(flows)); err != nil || !proto.Equal(got.Version, version) {
 		t.Errorf("got %v, %v", got.Version, err)

@@ -147,6 +147,23 @@ def test_multipliers_alone_give_away_as_much_as_such_a_residual() -> None:
     assert np.trapezoid(prices, exports_mw) == pytest.approx(residual_at_no_price(50), rel=0.11)
 
 
+def test_exports_alone_give_away_as_much_as_such_a_residual() -> None:
+    """They are the slope of the bound in the prices, even for whole plans."""
+
+    def plan_at(price: float) -> FinishJobRequest:
+        at_price = terms(0)
+        at_price.multipliers[:], at_price.tie_weights[:] = [-price] * PERIODS, [0] * PERIODS
+        return ask(plan=PlanTask(terms=at_price, premiums=[0] * PERIODS))
+
+    prices = np.arange(0.5, 12)
+    replies = [plan_at(price) for price in prices]
+    exports_mw = np.array([sum(reply.answer.exports_mw) for reply in replies])
+    residual = ask(replies[-1], bound=BoundTask(multipliers=[0] * PERIODS)).answer.residual
+    cost = np.diff(exports_mw) @ (prices[1:] + prices[:-1]) / 2
+    assert cost == pytest.approx(residual, rel=0.11)
+    assert cost > 0
+
+
 def test_two_plans_with_the_same_rounded_residual_can_still_be_ranked() -> None:
     bounded = ask(ask(price=PriceTask(terms=terms(50))), bound=BoundTask(multipliers=[-12, -12]))
     first = ask(fix(50, bounded), confirm=confirming(47, price=10, premiums=[10, 10]))
