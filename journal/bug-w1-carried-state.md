@@ -64,12 +64,14 @@ a guess could drop a tie needlessly: a run from period 0 that does not roll, wit
 the refusal that it expected broke a promise.
 
 **The ends are asked.** In what remained, whether the tie must trip depends on a flow that the coordinator has never been able to read. Before it negotiates a run from period 0 on such a store, the leader now asks the gateways at
-both ends of each tie with a ramp for the flows in their plans' `initial` (`coordinator/startingflows.go`). If the horizon has never rolled, that says so, and `flow_t0_mw` applies exactly. Otherwise the mean of the two stands in for the published flow, in that
+both ends of each tie, if any has a ramp, for the flows in their plans' `initial` (`coordinator/startingflows.go`). If the horizon has never rolled, that says so, and `flow_t0_mw` applies exactly. Otherwise the mean of the two stands in for the published flow, in that
 run alone, and is never stored as such. It is within 0.25 MW of the published flow, and the run's bound and proofs are true for it.
 `TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive` and `TestWithoutTheArchiveATiesRampStartsFromItsEndsOwnRecords` failed first.
 
 The first attempt asked only about ties that might trip, and left the method without starting flows. A chain that began under 5489f1a, and lost its archive at the upgrade, then priced until its deadline with a mismatch of 0.00 MW.
-So every such run asks: `TestWithoutTheArchiveTheMethodKnowsWhereARampStarts`.
+The second asked only about ties with a ramp. In another such chain a scenario took a tie's ramp away, its ends recorded a flow of 0, and the next run broke the ramp by 49 MW.
+So every such run asks about every tie: `TestWithoutTheArchiveTheMethodKnowsWhereARampStarts` failed for both. The recording of `tests/privacy` cannot provoke this reply, since only an earlier release leaves
+such a store. `TestOfAPlansInitialStateOnlyTheCarriedFlowsOnTheBriefsTiesCross` checks it instead.
 
 It costs one round trip in such a run, and `HoldQuestion.starting_flows` and `Report.starting_flows` on the border. An area has sent those flows before, in an answer. An earlier gateway replies with a vote, so nothing hangs.
 One end's record is enough. If neither end of a tie can say, because each has lost its plan or has yet to upgrade its gateway, or if the records contradict each other, all is as before:

@@ -95,7 +95,10 @@ def test_the_recording_covers_every_kind_of_message(recording: Recording) -> Non
     messages = [message for area, message in recording.messages() if area == "north"]
     for kind in (Report, Instruction):
         seen = {message.WhichOneof("body") for message in messages if isinstance(message, kind)}
-        assert seen == {field.name for field in kind.DESCRIPTOR.oneofs_by_name["body"].fields}
+        # Only a store that an earlier release has archived makes the coordinator ask for starting
+        # flows. The gateway's startingflows_test.go checks that reply, field by field.
+        bodies = {field.name for field in kind.DESCRIPTOR.oneofs_by_name["body"].fields}
+        assert seen == bodies - {"starting_flows"}
     tasks = {m.order.task.WhichOneof("kind") for m in messages if isinstance(m, Instruction)}
     assert tasks - {None} == {f.name for f in Task.DESCRIPTOR.oneofs_by_name["kind"].fields}
     statuses = {message.answer.status for message in messages if isinstance(message, Report)}

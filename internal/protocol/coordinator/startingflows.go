@@ -11,7 +11,7 @@ import (
 )
 
 // An earlier release may have left the flows before a horizon only in the archive. While that cannot be read, the leader
-// asks the ends of each tie with a ramp for their own records, before it negotiates a run from period 0. Those stand in
+// asks the ends of each tie for their own records, before it negotiates a run from period 0. Those stand in
 // for the published flows in that run alone. See journal/bug-w1-carried-state.md.
 
 // recalling is the part of a run that asks for them.
@@ -29,7 +29,11 @@ func (r *run) withRecalledFlows(past publish.Base) publish.Base {
 	if r.recalledOf != past.Version.Number {
 		r.recalled, r.recalledOf = map[string]*pb.StartingFlows{}, past.Version.Number
 	}
-	ties := slices.DeleteFunc(slices.Clone(r.submittedGrid.Ties), func(tie *pb.Tie) bool { return len(tie.RampMw) == 0 })
+	ties := slices.Clone(r.submittedGrid.Ties)
+	if !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return len(tie.RampMw) > 0 }) {
+		return past
+	}
+	// A tie without a ramp counts too. Its ends record what they are told, and it may have one in the next run.
 	for k, tie := range ties {
 		for _, was := range past.Basis.GetGrid().GetTies() {
 			if was.Name == tie.Name && was.FromArea == tie.ToArea && was.ToArea == tie.FromArea {
@@ -42,7 +46,7 @@ func (r *run) withRecalledFlows(past publish.Base) publish.Base {
 			}
 		}
 	}
-	if carried := recalledRecord(ties, r.recalled); carried != nil && len(r.unrecalled) == 0 && len(ties) > 0 {
+	if carried := recalledRecord(ties, r.recalled); carried != nil && len(r.unrecalled) == 0 {
 		past.Basis = proto.CloneOf(past.Basis)
 		past.Basis.Carried = carried
 	}

@@ -29,23 +29,29 @@ func startingFlows(ctx context.Context, area publish.Area, brief *pb.Brief) (*pb
 		return nil, nil
 	}
 	read, err := ReadPlan(ctx, area, "", &pb.GetPlanRequest{Of: &pb.GetPlanRequest_Version{Version: publish.PastVersion(brief)}})
-	if err != nil && !errors.Is(err, publish.ErrNotFound) {
+	if errors.Is(err, publish.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
+	return startingFlowsOf(read.Json, brief.Ties), nil
+}
+
+func startingFlowsOf(planJSON []byte, ties []*pb.Tie) *pb.StartingFlows {
 	var plan struct {
 		Initial struct {
 			Carried bool               `json:"carried"`
 			FlowsMW map[string]float64 `json:"flows"`
 		} `json:"initial"`
 	}
-	if err != nil || json.Unmarshal(read.Json, &plan) != nil {
-		return nil, nil
+	if json.Unmarshal(planJSON, &plan) != nil {
+		return nil
 	}
 	reply := &pb.StartingFlows{Rolled: plan.Initial.Carried}
-	for _, tie := range brief.Ties {
+	for _, tie := range ties {
 		if mw, recorded := plan.Initial.FlowsMW[tie.Name]; recorded && plan.Initial.Carried {
 			reply.Flows = append(reply.Flows, &pb.Flow{Tie: tie.Name, Mw: []float64{mw}})
 		}
 	}
-	return reply, nil
+	return reply
 }

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"compress/gzip"
+	"encoding/json"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -223,8 +223,8 @@ func TestARunWithATiesOutageDoesNotNeedAnEarlierReleasesArchive(t *testing.T) {
 	}
 }
 
-// recordsStart gives an area's plan of version 2 its own record of a flow before the horizon, or with nil loses the plan.
-func (s *story) recordsStart(area, tie string, mw *float64) (undo func()) {
+// recordsStart gives an area's plan of version 2 its own record of the flows before the horizon, or with nil loses the plan.
+func (s *story) recordsStart(area string, flowsMW map[string]float64) (undo func()) {
 	const key = "plan/000000000002"
 	var plan *records.Prepared
 	write := func(change store.Change) {
@@ -233,10 +233,10 @@ func (s *story) recordsStart(area, tie string, mw *float64) (undo func()) {
 	s.wantLatest(2, s.area(area))
 	s.must(func() error { return store.Read(ctx, s.anyReplica(s.area(area)), store.One(key, &plan)) })
 	change := store.Change{Delete: []store.Span{store.Key(key)}}
-	if mw != nil {
+	if flowsMW != nil {
 		var packed bytes.Buffer
 		writer, rolled := gzip.NewWriter(&packed), proto.CloneOf(plan)
-		_, _ = fmt.Fprintf(writer, `{"initial": {"carried": true, "flows": {%q: %v}}}`, tie, *mw)
+		_ = json.NewEncoder(writer).Encode(map[string]any{"initial": map[string]any{"carried": true, "flows": flowsMW}})
 		_ = writer.Close()
 		rolled.PlanGzip = packed.Bytes()
 		change = store.Change{Put: []store.Entry{store.Record(key, rolled)}}
@@ -266,14 +266,15 @@ func TestWithoutTheArchiveATiesRampStartsFromItsEndsOwnRecords(t *testing.T) {
 			var before publish.Base
 			s.must(func() (err error) { before, err = s.ledger().LatestBase(ctx); return err })
 			tie := before.Basis.Grid.Ties[0]
-			for _, end := range []struct {
-				area string
-				mw   *float64
-			}{{tie.FromArea, c.from}, {tie.ToArea, c.to}} {
-				if end.mw != nil {
-					*end.mw *= tie.RampMw[0]
+			for _, g := range s.areas {
+				flowsMW := map[string]float64{}
+				if mw, isEnd := map[string]*float64{tie.FromArea: c.from, tie.ToArea: c.to}[g.area]; mw != nil {
+					*mw *= tie.RampMw[0]
+					flowsMW[tie.Name] = *mw
+				} else if isEnd {
+					flowsMW = nil
 				}
-				defer s.recordsStart(end.area, tie.Name, end.mw)()
+				defer s.recordsStart(g.area, flowsMW)()
 			}
 			request := startingAt(dawn)
 			request.WhatIf = c.whatIf
@@ -291,7 +292,13 @@ func TestWithoutTheArchiveATiesRampStartsFromItsEndsOwnRecords(t *testing.T) {
 			}
 			s.must(func() (err error) {
 				own := s.gateway(s.area(tie.ToArea))
-				if _, err = own.Latest(ctx); err == nil {
+				// Reading the plan has the gateway learn the run's outcome.
+				if c.whatIf {
+					_, err = own.WhatIfPlan(ctx, whatIf)
+				} else {
+					_, _, err = own.Plan(ctx, run.Version)
+				}
+				if err == nil {
 					used, err = own.Sources(ctx, run.Version, whatIf)
 				}
 				return err
@@ -317,16 +324,18 @@ func TestWithoutTheArchiveTheMethodKnowsWhereARampStarts(t *testing.T) {
 	s := afterAnUpgrade(t, 2, false)
 	var latest publish.Base
 	s.must(func() (err error) { latest, err = s.ledger().LatestBase(ctx); return err })
-	tie := latest.Basis.Grid.Ties[0]
-	defer s.recordsStart(tie.FromArea, tie.Name, proto.Float64(7))()
-	defer s.recordsStart(tie.ToArea, tie.Name, proto.Float64(7))()
-	var startMW float64
+	// The second tie has no ramp today. But the areas record what they are told, and it may have one in the next run.
+	ties := latest.Basis.Grid.Ties
+	for _, g := range s.areas {
+		defer s.recordsStart(g.area, map[string]float64{ties[0].Name: 7, ties[1].Name: 8})()
+	}
+	var startMW [2]float64
 	s.method.New = func(problem method.Problem) coordinator.Negotiation {
-		startMW = problem.Grid.Ties[0].GetFlowT0Mw()
+		startMW = [2]float64{problem.Grid.Ties[0].GetFlowT0Mw(), problem.Grid.Ties[1].GetFlowT0Mw()}
 		return toy.Method(1).New(problem)
 	}
 	s.elect(s.coordinator, 1)
-	if s.wantCommitted(s.submit(startingAt(dawn)), 3); startMW != 7 {
+	if s.wantCommitted(s.submit(startingAt(dawn)), 3); startMW != [2]float64{7, 8} {
 		t.Error("the method started from ", startMW)
 	}
 }
