@@ -75,7 +75,7 @@ such a store. `TestOfAPlansInitialStateOnlyTheCarriedFlowsOnTheBriefsTiesCross` 
 
 It costs one round trip in such a run, and `HoldQuestion.starting_flows` and `Report.starting_flows` on the border. An area has sent those flows before, in an answer. An earlier gateway replies with a vote, so nothing hangs.
 One end's record is enough. If neither end of a tie can say, because each has lost its plan or has yet to upgrade its gateway, or if the records contradict each other, all is as before:
-the ends keep their own ramps, and a run in which a tie might trip is refused at once.
+the ends keep their own ramps, pricing may last until the deadline, and a run in which a tie might trip is refused at once. A run that keeps a period or rolls is not affected.
 
 **Two hundred chains on one build.** At 4204ead8, `python -m tests.chains --seeds 0:200 --jobs 6` passed all 200, on four cores. They had 2,045 runs, 1,841 judged bounds, 130 proofs, 498 forced trips and 122 restores.
 Eight runs were refused at their deadline, and one what-if got no processor time.
