@@ -48,3 +48,7 @@ The spares could also make up for files that a restore had failed to put back, s
 
 **A fifth reader** read those two repairs, and found no fault. But the files of a restore, or of an earlier release, got their spares only at the next move, and a mount before that hid them. They now get them as soon as the group is
 reconciled and the folder is known to be its own (`TestARestoresFilesGetTheirSparesAtOnce`, which failed first, and `TestAnotherGroupsFolderNeverReplacesTheSpares`). Until then they get none, since a wrong backup's must not replace good ones, and the backup still has them.
+
+**Seen to fail.** The tests of the spares use new internals, so each part of the fix was taken out in turn. `TestAVersionWithoutASpareStaysInTheStore` failed without the spare before a move,
+`TestAGroupOfOneLosesNothingToAnEmptyMountPoint` without the reading of spares, `TestSparesAcrossTwoFileSystems` without the rule for containers, `TestSparesLeaveTheStoreItsRoom` without the count of the room,
+and `TestAnotherGroupsFolderNeverReplacesTheSpares` without the check of the folder.

@@ -92,3 +92,15 @@ By the code, `replaced-…` holds one state for each disk that is put back, and 
 by the replica's note both are another group's. So any backup whose identity is not the note's is now refused, with or without versions, and the error says which file to remove
 (`test_the_backup_of_a_trial_with_the_same_authorities_is_refused`, whose case with a version was the expected failure). That costs one more step after a mistaken founding that has run, and after a wrong backup has run on a new machine.
 What is left is a replica without a note (`test_a_new_machine_refuses_the_backup_of_a_trial_with_the_same_authorities`).
+
+**Seen to fail.** Each of these parts was taken out in turn, and its test failed.
+
+| Taken out | Test |
+|---|---|
+| The folder `restoring` | `TestAnotherSystemsBackupLeavesAnEmptyArchiveEmpty` |
+| The move out of it | `TestABackupsFilesEnterAnEmptyArchiveOnceTheGroupIsReconciled` |
+| The check before that move | `TestAWrongBackupsFilesCostADiskThatIsPutBackNothing` |
+| Keeping its files at a second restore | `TestASecondRestoreKeepsTheFilesOfTheGroupsFirst` |
+| The comparison of authorities | `TestANewMachineKnowsAnotherSystemsDisk`, `TestAnotherSystemsBackupIsRefusedWithNoVersionToCompare` |
+| The empty note that overrules it | `TestABackupOutlivesNewAuthorities` |
+| `Forked`, and the renewal of landmarks, for which the test then waits in vain | `TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone` |

@@ -42,7 +42,7 @@ took a change, and refused a run with exit status 3. Each named the latest versi
 
 **A fourth reader** ran a coordinator of one with real processes. Its refusals named the version in force while one of two areas was paused, also after a restart. But its first question had cost every gateway
 the right to say alone that there is no version yet, which an area that has joined the first run had before. An area that has seen no run and no epoch after the first now keeps that right
-(`TestAFounderAnswersAloneThoughANewCoordinatorOfOneHasAskedIt`). A refusal's `latest_version` is still null while no area has confirmed the disk, since a good disk and an old one then look the same.
+(`TestAFounderAnswersAloneThoughANewCoordinatorOfOneHasAskedIt`). That test was later seen to fail with the fix taken out, and so was `TestOnlyAQuestionOfTheFirstEpochLetsAnAreaBecomeAFounder`, for the gateway's part. A refusal's `latest_version` is still null while no area has confirmed the disk, since a good disk and an old one then look the same.
 
 That null is a cost to the command line's contract, which has a number there. It needs a coordinator of one whose disk the areas have not confirmed since it started. A mark outside `data_dir` would not give the number back,
 since a machine's snapshot takes the mark back too, and the number would then be false.

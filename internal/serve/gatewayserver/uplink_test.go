@@ -406,12 +406,9 @@ func TestAReplicaThatSaysLeavingAndFallsSilentDoesNotHoldUpTheFirstVote(t *testi
 }
 
 func TestAMajorityDecidesWhetherANewStoreIsLeaving(t *testing.T) {
-	reply := func(leaving bool) *pb.Decisions {
-		return &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{{Number: 1, Absent: true}}, Leaving: leaving}
-	}
 	for _, leaving := range []bool{false, true} {
-		liar, stored := replying{decisions: reply(!leaving)}, storetest.Memory{}
-		group := groupWith(append(groupOf(t, []*pb.Decisions{reply(leaving), reply(leaving)}).replicas, eager{reply: liar}))
+		liar, honest, stored := saying{leaving: !leaving}, saying{leaving: leaving}, storetest.Memory{}
+		group := groupWith([]api.BorderServiceClient{honest, honest, liar})
 		area := publish.Area{Store: stored, Inquire: liar.Inquire, Poll: group.poll}
 		err := area.Follow(t.Context(), &pb.Agenda{LatestVersion: 1})
 		if _, left := stored["leaving"]; err != nil || left != leaving {
@@ -423,14 +420,14 @@ func TestAMajorityDecidesWhetherANewStoreIsLeaving(t *testing.T) {
 	}
 }
 
-// eager is a replica that replies without a round trip, and so before the others.
-type eager struct {
+// saying is a replica that has one version, and says whether the area is leaving only if it is asked.
+type saying struct {
 	api.BorderServiceClient
-	reply replying
+	leaving bool
 }
 
-func (e eager) Inquire(ctx context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
-	return e.reply.Inquire(ctx, inquiry)
+func (s saying) Inquire(_ context.Context, inquiry *pb.Inquiry) (*pb.Decisions, error) {
+	return &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{{Number: 1, Absent: true}}, Leaving: s.leaving && inquiry.Forgetful}, nil
 }
 
 // A restore has left three of five replicas. The two that are gone can no more confirm it than those that dissent.
