@@ -96,6 +96,7 @@ class Solution:
     # If the solver can tell: the commitment that each unit would choose at this optimum's prices
     # if nothing were fixed, [unit, period], and what it would gain by that, [unit].
     best_responses: Callable[[], tuple[Bools, Floats]] | None = None
+    price_noise: float = 0.0  # a marginal cost that is smaller than this may as well be zero
 
 
 class Relaxation(Protocol):

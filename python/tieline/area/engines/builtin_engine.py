@@ -179,6 +179,7 @@ class BuiltinEngine:
             cost=solution.cost + terms.shortfall_price * float(solution.shortfall_mw.sum()),
             shortfall=solution.shortfall_mw > NOISE_MW,
             plan=lambda: assemble_plan(self._inputs, self._problem, solution),
+            price_noise=solution.price_noise,
         )
 
 

@@ -24,6 +24,7 @@ class Optimum:
     cost: float  # the area's own, with any shortfall at its price
     shortfall: Bools  # [period]
     plan: Callable[[], Plan]  # only for an integral optimum
+    price_noise: float = 0.0  # a multiplier that is smaller than this may as well be zero
 
     @property
     def integral(self) -> bool:

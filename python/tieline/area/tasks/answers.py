@@ -70,6 +70,9 @@ class Tasks:
         optimum = self._engine.solve(self._terms.of_quote(task), state.fixings)
         if not self._terms.has_own_price:  # Its multipliers would be in no particular currency.
             optimum = replace(optimum, multipliers=np.zeros_like(optimum.multipliers))
+        # The quotes set the money scale, and on that of the noise no stopping test could pass.
+        is_price = np.abs(optimum.multipliers) >= optimum.price_noise
+        optimum = replace(optimum, multipliers=np.where(is_price, optimum.multipliers, 0.0))
         return solved(_after(state, optimum), _answer(optimum))
 
     def _price(self, task: Task, state: State) -> FinishJobRequest:

@@ -45,6 +45,7 @@ class FirstOrderRelaxation(ColumnRelaxation):
             objective=solution.objective + self._master.unpaid,
             cost=solution.cost + self._master.unpaid,
             on=self._lawful(solution.on, fixings),
+            price_noise=_TOLERANCE * self._price,
         )
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
