@@ -109,3 +109,22 @@ The awkward studies gave the same times, rounds and flows on one busy core as on
 
 **A reader of the tests' last change** (26d18649) finds their limits the same and their excuses narrower. With `floors_only`, processor time above a call's floor no longer counts,
 so they cannot notice a slower solver. They test the method, and the reader accepts that.
+
+## Free power, and what is still refused
+
+**Prices of zero are fixed.** The first-order solver now says how large its noise is, and an area quotes zero for anything smaller, so the noise does not become the money scale. Both studies above commit at the optimum, and so does
+a third that had no part in this (`networks`, seed 46009). `test_congested_networks_agree_where_power_is_free` fails without it. It holds for an area once its workers are upgraded.
+
+**Slow engines are still refused** in about three runs of 100 of the kind `slow-engines`. Of 19 such cold runs, 13 were still pricing at the deadline or began to confirm with too few calls left, mostly because plans with large units
+keep the prices swinging. In five the plans had settled, but the quick areas' bounds kept failing the test. One had refuted its prices late. These attempts failed:
+
+| Attempt | 39 hard studies, of which 20 had no end | Fresh runs that had taken over 400 s |
+|---|---|---|
+| Limit a period's weights by the size of an engine's last jump, and count failed tests across slow calls | 18 | Not run |
+| Begin `swings.go` after 8 slow calls, and repeat a failed test without a slow call if that area is near | 14 | 10 refused and 5 unfinished, where there had been 9 and 4 |
+
+The hard studies were chosen because they fail, so any change mends some of them. Both ways of reaching the test for a loose bound sooner also published one study 24% too dear while its prices were still drifting. We kept none of this.
+`case3022_goc` was not run again.
+
+**Tests that were owed.** `TestASmallLackMayDoubleAPriceThatIsClimbing` and `TestAPriceThatWaversWhileEveryPlanStandsStillHasNotSettled` each fail with their change taken out, and so does the test of an area of one bus in the table of causes.
+The proof after five rounds of confirming weakens no promise: it is an earlier try, and the one after a failed attempt remains.

@@ -1,6 +1,6 @@
 # W10: false proofs that an own solver's area has no plan
 
-**State:** partly fixed. No false proof is left. A study that needs an own solver's plant at over 100 million typical prices is still refused.
+**State:** fixed. A plant is found at any price that its own solver can work with.
 
 **How it showed.** Once a budget was used up, intraday runs on unchanged files were infeasible (a). With wind at 0.01, a feasible study had "no agreement" (b).
 
@@ -25,4 +25,24 @@ A study that needs a plant at over 100 million typical prices is therefore still
 `test_no_proof_is_claimed_that_overlooks_a_solvers_dearest_plant` replaces the expected failure, and failed first. `TestAReasonClaimsNoProofThatRestsOnAPrice` and the example's famine check the reason.
 
 **A fourth reader** ran whole studies that need that plant. At 1e8 and 1e10 an hour they commit. At 1e13 the run is refused as `no_agreement`, with a reason that is true. That is still a feasible study
-that is refused, so `test_a_study_that_needs_an_own_solvers_dearest_plant_commits` is expected to fail. Any higher price would only move the threshold. An operator removes it by setting `can_ignore_costs`.
+that is refused, so `test_a_study_that_needs_an_own_solvers_dearest_plant_commits` was expected to fail.
+
+## The dearest plant
+
+There is a highest price, since no number of 10¹⁸ or more can cross the border. So before a certificate that rests on a price refuses a run, `outbidding.go` asks those solvers again,
+at a thousand times the price each time, up to that number. If one delivers, the run starts over with a typical price that suits the plant. A failure at such a price only ends the search, and blames nobody.
+Plants at 1e11 and 1e12 an hour turned out to be refused too, at the deadline: a certificate reached them, but the weights did not. So the scale is also raised when such a certificate fails at over 100,000 typical prices.
+
+| The plant's cost for an hour | 1e11 | 1e12 | 1e13 | 1e14 | 1e15 | 1e17 |
+|---|---|---|---|---|---|---|
+| Before | No end in 340 rounds | Refused | Refused | Not run | Refused | Refused |
+| The example's solver | Commits | The solver fails | Commits | Commits | The solver fails | The solver fails |
+| The same, with its objective scaled | Not run | Commits | Not run | Commits | Commits | Commits |
+
+The example gives HiGHS costs from 55 to 1e12 and more as they are, and then returns no solution where there is one. That run is refused because its solver keeps failing, which is true.
+
+**Tests.** `test_a_study_that_needs_an_own_solvers_dearest_plant_commits` has a case for each change, and `TestACertificateThatRestsOnAPriceIsOutbidAsFarAsTheSolverCopes` covers the refusal. Each fails without its change.
+
+**Cost.** A study with no schedule makes about four more calls to such a solver before it is refused: the example's famine took 12 rounds where it had taken 8. On the raised scale the tolerances are those of the
+dear plant, so ordinary hours are priced roughly. These runs take 100 to 200 rounds, so with that solver at 40 s a call they miss a deadline of 15 minutes, which is [H19](bug-h19-random-studies-that-are-refused.md).
+Only the coordinator has changed. One of an earlier build cannot read a checkpoint that was taken during these calls, and begins the run again.

@@ -1,6 +1,6 @@
 # W17: with integer-only engines the stopping test passed too soon
 
-**State:** partly fixed. About one hard variant in 70 is still over 0.5% too dear, whole units can cost far more, and some are refused: see [H19](bug-h19-random-studies-that-are-refused.md).
+**State:** partly fixed. `--improve-for` holds again. About one hard variant in 50 is still over 0.5% too dear, whole units can cost far more, and some are refused: see [H19](bug-h19-random-studies-that-are-refused.md).
 
 **How it showed.** A schedule shed load beside spare units, and was 1.8 to 6.1% too dear, with most of the run's time unused.
 
@@ -79,3 +79,37 @@ Of 74 scarce variants with an engine, it changed one, which went from the optimu
 
 Whole units can still make a first agreement far dearer than any scarce hour does, as they could at e861da4: [H19](bug-h19-random-studies-that-are-refused.md#two-studies-that-became-worse) has the counts.
 In `test_a_large_unit_is_not_kept_on_to_follow_a_slow_areas_plan` an engine runs a dear unit only to follow a slow area's plan, at a marginal cost too low to count as a strain. That test is expected to fail.
+
+## Sparing in place of relief
+
+Two things above no longer hold: relief does not outlast `--improve-for` (P76), and an agreement that is too late for relief is no longer dear for that reason. Nor does the review's script set that option, as we had thought.
+
+To stop relief at the user's limit alone makes seven of twelve scarce studies 0.6 to 2.9% too dear. But a run knows beforehand that it will have no time for relief. `sparing.go` then keeps the dear agreement from being made:
+the followers' premiums have a ceiling, and the slow area is asked for the rest. Its answer can refute the prices too, and shows the true price where a neighbour's shedding did not. With the default time, a run that
+confirms in good time is as it was. An agreement whose last kilowatts are still open is now relieved before the default time ends the run.
+
+These studies had no part in the tuning. Most have no time for improving, so the earlier method broke that option to relieve them. No result was invalid, and there was no false bound, false proof or crash.
+In the random kinds, costs are compared in the runs that both published, and a run had 8 s of processor time.
+
+| Studies | Runs | Refused | Unfinished | Over 0.5%, 5% and 25% too dear | Mean time |
+|---|---|---|---|---|---|
+| Scarce variants, at e8838a95 | 150 | 4 | 0 | 4, 0, 0 | 336 s |
+| With sparing | 150 | 2 | 0 | 3, 0, 0 | 311 s |
+| `slow`, seeds 47000 to 47059, at e8838a95 | 171 | 0 | 0 | 56, 19, 4 | 186 s |
+| With sparing | 171 | 0 | 0 | 47, 12, 2 | 189 s |
+| `slow-engines`, seeds 47000 to 47129, at e8838a95 | 358 | 9 | 4 | 81, 25, 10 | 307 s |
+| With sparing | 361 | 9 | 3 | 73, 18, 6 | 308 s |
+| `engines`, seeds 46000 to 46079, at e8838a95 | 216 | 0 | 9 | 34, 6, 0 | 29 s |
+| With nearly all these changes | 214 | 0 | 10 | 35, 6, 0 | 33 s |
+
+**Tests.** `TestWithNoTimeForImprovingAnAgreementThatStrainsAnAreaIsPublishedAtOnce`, `test_a_scarce_hour_is_met_cheaply_across_a_third_area` and a case of `test_a_scarce_hour_is_priced_within_twenty_calls` were expected failures, and now pass unchanged.
+The scarce studies that had shown relief now show sparing, with the same limits, and two of those tests have gained cases with time for relief. `relief_test.go` has the limits of both.
+
+**Cost.** A spared run has no agreement to fall back on while it makes its extra call, and cannot keep the cheaper of two, so single studies move both ways. If that call is overdue, the others follow the old plan after all.
+The two scarce tests that were too late for relief now agree at 870 to 880 s, in the time that is kept for publishing. A price that is out by less than four usual prices refutes nothing: one variant has the cheapest schedule, and a price of 2,500 where 5,000 is right.
+Sparing also made a small shortage beside a slow area fail its attempt just too late for a proof, so a hurried run now makes that one call too. `test_a_small_shortage_is_proved` showed it. Of 100 fresh shortages beside a slow area,
+the same nine as before are refused only at their deadline.
+
+**What failed.** Rounds under the ceiling counted as misses, so the pump began to jump, and one study was 23% too dear. To share the mismatch under the ceiling sent the flows to a tie's limit: 278% where it had been 10%.
+To spare only in the first attempt let a side attempt publish the dear agreement. To value an unlimited tie by what it carries did not mend `test_a_large_unit_is_not_kept_on_to_follow_a_slow_areas_plan`.
+There the unit's last MW costs under the least premium, so no ceiling keeps it off, and that test is still expected to fail.

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -58,6 +59,7 @@ func (b *branch) fork() *branch {
 // advance steps through the stages until one of them has opened a round.
 func (b *branch) advance() {
 	b.withdrawOverdueCalls()
+	b.giveUpSparing()
 	for steps := 0; b.Stage != nil && !b.waiting(); steps++ {
 		if steps == mostIdleSteps {
 			b.endStandstill()
@@ -142,7 +144,7 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 	var last *pb.Task
 	for _, a := range b.Market.Areas {
 		if task := taskFor(a); task != nil {
-			task.FromState, task.TypicalPrice = a.State, b.Market.TypicalPrice
+			task.FromState, task.TypicalPrice = a.State, cmp.Or(task.TypicalPrice, b.Market.TypicalPrice)
 			if searches(task) || a.IntegerOnly {
 				task.SearchSeconds = b.run.Budget.searchSeconds(a.Index)
 			}

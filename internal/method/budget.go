@@ -229,13 +229,31 @@ func (b *budget) allowCalls(area, calls int) {
 }
 
 // allowRelief gives the run, once, the time for two calls to its slowest area and for the others' rounds between them.
-func (b *budget) allowRelief() {
+func (b *budget) allowRelief() { b.ReliefEnds = cmp.Or(b.ReliefEnds, b.elapsed()+b.reliefTime()) }
+
+func (b *budget) reliefTime() time.Duration {
 	s := b.settings.SlowAreas
 	call := s.BriefCall
 	for _, p := range b.Paces {
 		call = max(call, p.Last, p.Counted[1]) // A failover makes a call look short.
 	}
-	b.ReliefEnds = cmp.Or(b.ReliefEnds, b.elapsed()+2*call+min(time.Duration(s.HeldRounds)*b.lastRound(), call))
+	return 2*call + min(time.Duration(s.HeldRounds)*b.lastRound(), call)
+}
+
+// userTimeEndsIn reports whether a time for improving that the user has set would be over by then.
+func (b *budget) userTimeEndsIn(wait time.Duration) bool {
+	most := b.settings.Improve.MostTime
+	return most >= 0 && b.elapsed()+wait >= most
+}
+
+// affordsRelief reports whether the run could go on for that long if it had an agreement now.
+func (b *budget) affordsRelief() bool {
+	return !b.userTimeEndsIn(b.reliefTime()) && b.spare()-b.reliefTime() > b.reserve()
+}
+
+// affordsALastCall reports whether a slow call, and the rounds around it, would end before the deadline.
+func (b *budget) affordsALastCall() bool {
+	return b.Left > b.slowestCall()+time.Duration(b.settings.SlowAreas.HeldRounds)*b.lastRound()
 }
 
 // mayImprove reports whether it may start to look for a better one.

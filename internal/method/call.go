@@ -61,6 +61,11 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 		r.advance()
 		return nil
 	}
+	if o, ok := b.Stage.(*outbidding); ok && answer.GetStatus() != pb.Answer_STATUS_SOLVED && answer.GetStatus() != pb.Answer_STATUS_STATE_LOST {
+		o.Failed = true // No solver is to blame for failing at such a price.
+		r.advance()
+		return nil
+	}
 	switch answer.GetStatus() {
 	case pb.Answer_STATUS_SOLVED, pb.Answer_STATUS_NOT_CONFIRMED:
 		if open.Task.task.GetCheck() != nil {

@@ -22,15 +22,18 @@ type certificate struct {
 	// Short has, by area, the periods that it has found short whatever the flows are.
 	Short map[int][]bool
 	// Priced has the areas whose bounds hold only up to some price, since their solvers cannot ignore their costs.
-	Priced map[int]bool
+	// PricedMW is their part of the sum.
+	Priced   map[int]bool
+	PricedMW float64
 }
 
 func (c *certificate) learn(a *area, answer *pb.Answer) {
-	if answer.GetUnproven() {
+	if answer.GetUnproven() || c.Priced[a.Index] {
 		if c.Priced == nil {
 			c.Priced = map[int]bool{}
 		}
 		c.Priced[a.Index] = true
+		c.PricedMW += answer.GetExcessMw()
 	}
 	if c.ExcessMW += answer.GetExcessMw(); slices.Contains(answer.GetShortfall(), true) {
 		if c.Short == nil {
@@ -73,23 +76,33 @@ func askForCertificate(b *branch) *certificate {
 
 // askAlong opens a certificate. Any direction gives a true proof or none.
 func askAlong(b *branch, direction table.Table) *certificate {
-	m, c := b.Market, &certificate{Direction: direction}
-	b.ask(func(a *area) *pb.Task {
-		return &pb.Task{Kind: &pb.Task_Certify{Certify: &pb.CertifyTask{
-			Direction: m.coupling.Rows(a.Index, c.Direction).Flatten(), TargetsMw: a.Terms.ExportsMW.Flatten(),
-		}}}
-	})
+	c := &certificate{Direction: direction}
+	b.ask(func(a *area) *pb.Task { return c.task(b.Market, a) })
 	return c
 }
 
-// proves reports whether there is a certificate and it holds, and then fails the run. Every area
-// must have answered.
+func (c *certificate) task(m *market, a *area) *pb.Task {
+	return &pb.Task{Kind: &pb.Task_Certify{Certify: &pb.CertifyTask{
+		Direction: m.coupling.Rows(a.Index, c.Direction).Flatten(), TargetsMw: a.Terms.ExportsMW.Flatten(),
+	}}}
+}
+
+// proves reports whether there is a certificate and it holds, and then fails the run, unless it rests on a price
+// that can be outbid. Every area must have answered.
 func (c *certificate) proves(b *branch) bool {
 	if c == nil || c.ExcessMW <= provenExcessMW {
 		return false
 	}
-	b.run.Failure = &Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: c.describe(b.run, b.Market)}
+	if len(c.Short) == 0 && len(c.Priced) > 0 {
+		b.run.Doubted = c
+	} else {
+		c.refuse(b)
+	}
 	return true
+}
+
+func (c *certificate) refuse(b *branch) {
+	b.run.Failure = &Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: c.describe(b.run, b.Market)}
 }
 
 // describe names the areas that are short, and the ties that the proof rests on or that cannot save

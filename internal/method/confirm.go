@@ -39,11 +39,19 @@ type confirming struct {
 	Certificate *certificate
 	// Relieving says that the run has an agreement already, and tries to spare some areas its cost: see relief.go.
 	Relieving bool
+	// Sparing says that Ceiling, in money for a MW, limits the premiums until a pinned area has been called: see sparing.go.
+	Sparing bool
+	Ceiling float64
 }
 
 func startConfirming(b *branch) stage {
 	b.Market.presumeSlowAreas()
-	return &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas))}
+	sparing := mustSpare(b)
+	c := &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas)), Sparing: sparing}
+	if c.Sparing {
+		c.Pump.Sharing = nil // It moves the flows a little past an area's answer, which is onto the next step.
+	}
+	return c
 }
 
 func (*confirming) name() stageName { return confirmStage }
@@ -54,7 +62,7 @@ func (c *confirming) step(b *branch) event {
 		return infeasible
 	}
 	if b.StageRounds > 0 {
-		if m.every(confirmed) && m.mismatchMW() <= toleratedMW && b.run.consider(b, m) && closeEnough(b) {
+		if m.every(confirmed) && m.mismatchMW() <= toleratedMW && b.run.consider(b, m) && (closeEnough(b) || mustRelieveNow(b)) {
 			return finished
 		}
 		if len(b.Calls) > 0 || b.Stage == nil { // The areas are checking their lines, or the run has started over.
@@ -64,14 +72,19 @@ func (c *confirming) step(b *branch) event {
 			return unsettled
 		}
 		if c.Pump.inVain(b) && !c.nearlyClosedRoundSlowArea(b) {
+			b.run.Stuck = b.run.Stuck || !holding(b)
 			return stuck
 		}
 		if c.noteMiss(b); c.triesAProof(b) {
 			return pending
 		}
-		c.Pump.stroke(b)
+		returnsMW := c.returnsMW(b)
+		if c.Pump.stroke(b); returnsMW.Largest() > 0 {
+			c.Pump.moveFlows(b, func(k, t int) float64 { return returnsMW[k][t] })
+		}
 	}
 	c.MismatchMW = m.totalMismatchMW()
+	c.noteCeiling(b)
 	// A pinned area's calls are dear, so it waits until the others have confirmed.
 	taskFor := func(a *area) *pb.Task { return c.task(b, a) }
 	if !c.nearlyClosedRoundSlowArea(b) || b.StageRounds < c.PinnedRound+b.run.Settings.Confirm.ExactRounds {
@@ -169,8 +182,10 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 		if a.IntegerOnly {
 			premium = c.enginePremium(b, a)
 		}
-		return min(premium*(b.Market.TypicalPrice+s.OwnPriceShare*math.Abs(converged[i][t])), most*b.Market.TypicalPrice)
+		usual := b.Market.TypicalPrice + s.OwnPriceShare*math.Abs(converged[i][t])
+		return min(c.underCeiling(b, a, premium, usual)*usual, most*b.Market.TypicalPrice)
 	}
+	latest = c.withoutStrain(b, a, converged, latest)
 	multipliers = latest.Map(func(i, t int) float64 {
 		pushes := c.Pump.Pushes[a.Ends[i].Tie][t]
 		return (converged[i][t]+latest[i][t])/2 + beyond(i, t)*pushes/(math.Abs(pushes)+1)*s.Tilt

@@ -20,12 +20,12 @@ type feasibilityCheck struct {
 }
 
 // feasibilityInDoubt waits for a second failure in a real network, whose relaxations take minutes to agree exactly.
-// Beside a stand-in the check is one call, so there is nothing to wait for.
+// Beside a stand-in the check is one call, so there is nothing to wait for, and even a hurried run makes one such call.
 func feasibilityInDoubt(b *branch) bool {
 	r := b.run
 	waits := r.Budget.ManyTies && r.Budget.dear() && b.Attempt.Number == 0 && b.Market.every(called)
-	return r.Best == nil && !r.FeasibilityChecked && !r.Budget.hurried() && !waits &&
-		r.Settings.Price.FeasibilityRounds > 0
+	inTime := !r.Budget.hurried() || !b.Market.every(called) && !r.Guessed
+	return r.Best == nil && !r.FeasibilityChecked && inTime && !waits && r.Settings.Price.FeasibilityRounds > 0
 }
 
 func startFeasibilityCheck(b *branch) stage {

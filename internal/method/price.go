@@ -52,6 +52,9 @@ func (p *pricing) step(b *branch) event {
 		p.NextTest, p.FailedTests = p.Rounds+max(s.TestPause, p.Rounds/s.TestPauseDivisor), p.FailedTests+1
 	case certificate.proves(b):
 		return infeasible
+	case certificate.outgrowsTheScale(m):
+		b.run.rescale(b, m.TypicalPrice*outbiddingFactor)
+		return pending
 	case p.misled(b):
 		return misled
 	}

@@ -17,7 +17,7 @@ func refutesPrices(b *branch) bool {
 		r.within(b.Market.gap(), s.RefutingGap) {
 		return false
 	}
-	// Prices that have passed a strained period's own test stand, if relief.go can still ask a pinned area to ease the strain.
+	// Prices that have passed a strained period's own test stand, if relief.go or sparing.go can still ask a pinned area to ease the strain.
 	relievable := slices.ContainsFunc(b.Market.Areas, pinned) && mayRelieve(b)
 	doubtful := func(t int, movedMW float64) bool {
 		tested := relievable && e.Market.leastWeight(t) > 0 && r.SlowCalls.Count < s.StrainedCalls

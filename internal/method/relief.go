@@ -12,7 +12,12 @@ import (
 // worthRelieving reports whether even the best agreement has lost so much that this one is tried the other way round.
 func worthRelieving(b *branch) bool {
 	r := b.run
-	return mayRelieve(b) && !goodEnough(b) && !r.within(r.LeastGap, r.Settings.SlowAreas.RelievingGap)
+	return mayRelieve(b) && !r.Budget.userTimeEndsIn(0) && !goodEnough(b) && !r.within(r.LeastGap, r.Settings.SlowAreas.RelievingGap)
+}
+
+// mustRelieveNow is for an agreement whose last kilowatts are yet to be closed, but which would be published before that.
+func mustRelieveNow(b *branch) bool {
+	return !holding(b) && b.run.Budget.improvedLongEnough() && worthRelieving(b)
 }
 
 // mayRelieve allows it once in the main branch, and once in a side branch that comes to an agreement sooner.
@@ -60,9 +65,9 @@ func startRelieving(b *branch) stage {
 	return c
 }
 
-// relieving reports whether that is under way and still within its own time, which the end of improving does not cut short.
+// relieving reports whether that is under way and still within its own time, which only a user's limit on improving cuts short.
 func (r *Run) relieving() bool {
-	return r.Budget.elapsed() < r.Budget.ReliefEnds && slices.ContainsFunc(r.Branches, func(b *branch) bool {
+	return r.Budget.elapsed() < r.Budget.ReliefEnds && !r.Budget.userTimeEndsIn(0) && slices.ContainsFunc(r.Branches, func(b *branch) bool {
 		c, ok := b.Stage.(*confirming)
 		return ok && c.Relieving
 	})

@@ -2,15 +2,20 @@ package method
 
 import (
 	"testing"
+	"time"
 )
 
 // These areas lose much through whole units, but none has to shed load.
 func TestWithNoTimeForImprovingALossFromWholeUnitsDoesNotDelayTheFirstAgreement(t *testing.T) {
 	day, wide := slowLumpyDay, 0
 	day.units, day.load, day.spread = 4, 0.6, 0.05
-	for seed := range uint64(30) {
-		settings := testSettings()
-		settings.Improve.MostTime = 0
+	for n := range uint64(60) {
+		seed, settings := n/2, testSettings()
+		if n%2 == 0 {
+			settings.Improve.MostTime = 0
+		} else { // Unlike a user's limit, this one allows relief.
+			settings.Improve.MostShare = 0
+		}
 		grid, fleets := day.study(seed)
 		m, late := day.trial(t, Problem{Grid: grid, Settings: settings}, fleets), false
 		m.watch = func() { late = late || m.run.canPublish() }
@@ -26,7 +31,6 @@ func TestWithNoTimeForImprovingALossFromWholeUnitsDoesNotDelayTheFirstAgreement(
 	}
 }
 
-// Relief is what keeps such a schedule from shedding load beside spare units, so it is worth its delay.
 func TestWithNoTimeForImprovingAnAgreementThatStrainsAnAreaIsPublishedAtOnce(t *testing.T) {
 	for seed := range uint64(40) {
 		settings := testSettings()
@@ -34,10 +38,94 @@ func TestWithNoTimeForImprovingAnAgreementThatStrainsAnAreaIsPublishedAtOnce(t *
 		grid, fleets := slowScarceDay.study(seed)
 		m, late := slowScarceDay.trial(t, Problem{Grid: grid, Settings: settings}, fleets), false
 		m.watch = func() { late = late || m.run.canPublish() }
-		m.playUntilDeadline()
-		if late {
-			t.Skipf("known issue P76: with seed %d the run called an area although it had an agreement", seed)
+		if m.playUntilDeadline(); late {
+			t.Errorf("with seed %d the run called an area although it had an agreement", seed)
 		}
 	}
-	t.Fatal("known issue P76 is gone: no run outlasted its time for improving")
+}
+
+// strainedTrials are runs whose default time for improving is over before their first agreement.
+func strainedTrials(t *testing.T) (trials []*trial) {
+	for seed := range uint64(40) {
+		settings := testSettings()
+		settings.Improve.MostShare = 0
+		grid, fleets := slowScarceDay.study(seed)
+		trials = append(trials, slowScarceDay.trial(t, Problem{Grid: grid, Settings: settings}, fleets))
+	}
+	return trials
+}
+
+func TestAnAgreementIsRelievedAlthoughItsLastKilowattsAreStillOpen(t *testing.T) {
+	relieved := 0
+	for _, m := range strainedTrials(t) {
+		m.traders["1"].sloppyMW = 0.01
+		if m.playUntilDeadline(); m.run.Budget.ReliefEnds > 0 {
+			relieved++
+		}
+	}
+	if relieved == 0 {
+		t.Error("no agreement was relieved")
+	}
+}
+
+func TestAReliefThatIsNotAnsweredEndsInItsOwnTime(t *testing.T) {
+	relieved := 0
+	for seed, m := range strainedTrials(t) {
+		m.answers = func(Call) bool { return m.run.Budget.ReliefEnds == 0 }
+		agreement, _ := m.playUntilDeadline()
+		if m.run.Budget.ReliefEnds == 0 {
+			continue
+		}
+		if relieved++; agreement == nil || m.now > m.run.Budget.FirstAgreement+3*slowCall {
+			t.Errorf("with seed %d it agreed at %v, and ended at %v", seed, m.run.Budget.FirstAgreement, m.now)
+		}
+	}
+	if relieved == 0 {
+		t.Error("no agreement was relieved")
+	}
+}
+
+func TestAReliefEndsWithTheUsersTimeForImproving(t *testing.T) {
+	relieved := 0
+	for seed, m := range strainedTrials(t) {
+		improve := &m.run.Settings.Improve
+		m.answers = func(Call) bool {
+			if m.run.Budget.ReliefEnds > 0 && improve.MostTime < 0 {
+				improve.MostTime = m.now + time.Second
+				relieved++
+			}
+			return improve.MostTime < 0
+		}
+		if m.playUntilDeadline(); improve.MostTime >= 0 && m.now > improve.MostTime {
+			t.Errorf("with seed %d it had until %v, and ended at %v", seed, improve.MostTime, m.now)
+		}
+	}
+	if relieved == 0 {
+		t.Error("no agreement was relieved")
+	}
+}
+
+func TestAMismatchThatNeverReachesTheSlowAreaIsNotKeptUnderTheCeiling(t *testing.T) {
+	m := slowTrial(t, "west")
+	m.run.Settings.Improve.MostTime = 0
+	m.answers = func(Call) bool { return !m.in(confirmStage) }
+	m.playUntilDeadline()
+	m.run.Budget.Left = trialDeadline / 2
+	b := m.main()
+	c := startConfirming(b).(*confirming)
+	if c.noteCeiling(b); !c.Sparing {
+		t.Fatal("there is no ceiling")
+	}
+	b.StageRounds = m.run.Settings.Confirm.Patience - m.run.Settings.Confirm.RoundsBeforeJumps
+	if c.noteCeiling(b); c.Sparing {
+		t.Error("the ceiling stays until the attempt is given up")
+	}
+	if m.run.Stuck = true; mustSpare(b) {
+		t.Error("there is a ceiling although confirming has failed before")
+	}
+	m.run.Stuck = false
+	m.area("east").IntegerOnly, m.run.Budget.Paces[m.area("east").Index].Last = true, slowCall
+	if mustSpare(b) {
+		t.Error("a slow engine is to spend its calls under the ceiling")
+	}
 }

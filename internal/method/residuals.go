@@ -15,20 +15,28 @@ func (m *market) valuation(multiplier float64) float64 {
 	return table.Clamp(math.Abs(multiplier), 1/factor*m.TypicalPrice, factor*m.TypicalPrice)
 }
 
-// valueTraded prices the areas' net exports, so flows round a loop do not count.
+// valueTraded is the value of the exports, but takes areas that hardly trade to use a share of their ties.
 func (m *market) valueTraded() float64 {
-	value, capacityMW := 0.0, 1.0
+	capacityMW := 1.0
+	for _, a := range m.Areas {
+		capacityMW += a.CapacityMW
+	}
+	return max(m.valueOfExports(), m.settings.Price.LeastTradedShare*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice/2)
+}
+
+// valueOfExports prices the areas' net exports, so flows round a loop do not count.
+func (m *market) valueOfExports() float64 {
+	value := 0.0
 	for _, a := range m.Areas {
 		if len(a.Ends) == 0 {
 			continue
 		}
-		capacityMW += a.CapacityMW
 		for t := range m.coupling.Periods {
 			price := a.Terms.Multipliers.Net(t) / float64(a.Ties)
 			value += m.valuation(price) * m.tradedMW(a, t)
 		}
 	}
-	return max(value, m.settings.Price.LeastTradedShare*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice) / 2
+	return value / 2
 }
 
 // primalResidual is how far the areas are from their targets, in money.

@@ -42,6 +42,10 @@ type shared struct {
 	FeasibilityChecked bool
 	Guessed            bool
 	Surveyed           bool
+	// Stuck says that some attempt's confirming has been in vain.
+	Stuck bool
+	// Doubted is a certificate that rests on a price, on its way to the stage that outbids it.
+	Doubted *certificate
 	// Refutations counts the agreements that have sent the run back to pricing.
 	Refutations int
 	// Rises says, by area, how much its answers have raised the prices: see blame.go.

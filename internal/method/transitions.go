@@ -30,6 +30,7 @@ const (
 	settleStage                // bring the flows together with every unit fixed
 	confirmStage               // close what is left, and have each area validate its plan
 	feasibilityStage           // find out whether even the relaxations can agree exactly
+	outbiddingStage            // find out whether a solver that cannot ignore its costs would deliver at any price
 )
 
 type event int
@@ -108,6 +109,7 @@ var transitions = []transition{
 
 	{feasibilityStage, finished, always, startMoreAttempts},
 
+	{anyStage, infeasible, restsOnAPrice, startOutbidding},
 	{anyStage, infeasible, always, endRun},
 	{anyStage, stateLost, needsSurvey, startSurveying},
 	{anyStage, stateLost, knowsNoPrices, startQuoting},
@@ -149,6 +151,7 @@ var publicStages = map[stageName]pb.Progress_Stage{
 	keepStage:        pb.Progress_STAGE_PRICE,
 	planStage:        pb.Progress_STAGE_PRICE,
 	priceStage:       pb.Progress_STAGE_PRICE,
+	outbiddingStage:  pb.Progress_STAGE_PRICE,
 	fixStage:         pb.Progress_STAGE_FIX,
 	tradeStage:       pb.Progress_STAGE_FIX,
 	feasibilityStage: pb.Progress_STAGE_FIX,

@@ -74,6 +74,11 @@ type trader struct {
 	provesNoTangent bool
 	// integerOnly says that it has only an engine, which may prove bounds.
 	integerOnly, provesBounds bool
+	// sloppyMW is how far its confirmed exports fall short of those that it means.
+	sloppyMW float64
+	// cannotIgnoreCosts says that its certificates rest on a price. It fails at one whose typical price is over failsAbove, if that is set.
+	cannotIgnoreCosts bool
+	failsAbove        float64
 	// fleet, if set, gives the answers instead.
 	fleet *fleet
 
@@ -187,7 +192,12 @@ func (a *trader) calls(kind string) int {
 
 func (a *trader) reply(task *pb.Task) *pb.Answer {
 	if a.fleet != nil {
-		return a.fleet.answer(task)
+		answer := a.fleet.answer(task)
+		if a.sloppyMW > 0 && task.GetConfirm() != nil {
+			answer.ExportsMw = slices.Clone(answer.ExportsMw)
+			answer.ExportsMw[0] -= math.Copysign(a.sloppyMW, answer.ExportsMw[0])
+		}
+		return answer
 	}
 	if transit := task.GetTransit(); transit != nil { // Each of its ties has a cost of its own.
 		return &pb.Answer{Status: pb.Answer_STATUS_NOT_CONFIRMED, ExportsMw: transit.GetTargetsMw(), NoSolverCall: true}
@@ -228,6 +238,9 @@ func (a *trader) answer(task *pb.Task) *pb.Answer {
 	case "keep":
 		a.keep(task.GetKeep(), answer)
 	case "certify":
+		if answer.Unproven = a.cannotIgnoreCosts; a.failsAbove > 0 && task.TypicalPrice > a.failsAbove {
+			return &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}
+		}
 		for n, direction := range task.GetCertify().GetDirection() {
 			answer.ExcessMw += min(-direction*trialLimitMW, direction*a.relaxedMW) - direction*task.GetCertify().GetTargetsMw()[n]
 		}

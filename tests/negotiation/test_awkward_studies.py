@@ -67,6 +67,7 @@ def play(
     slow: str = "",
     engines: Iterable[str] = (),
     engine: str = BIDS_ONLY,
+    improve_for_s: float | None = 0,
 ) -> Rehearsal:
     def floor(area: str, _seconds: float) -> float:
         return 40 if area in slow else 2
@@ -77,7 +78,7 @@ def play(
         floors_only=True,
         bids_only=tuple(engines),
         engine=engine,
-        improve_for_s=0,
+        improve_for_s=improve_for_s,
     )
     return rehearse(study, setting)
 
@@ -130,15 +131,24 @@ def test_no_load_is_shed_for_want_of_asking_the_area_that_has_spare_units(
     assert excess_cost(scarce, play(scarce, negotiator, slow, engines)) < 5e-3
 
 
+@pytest.mark.parametrize("improve_for_s", [0, None])
 @pytest.mark.parametrize(
     ("hours", "engines"),
     [((5, 5000), ""), ((50, 5000), ""), ((10, 5000), "a"), ((10, 300, "ac cb"), "")],
 )
 def test_the_last_mw_of_a_slow_areas_plan_are_not_followed_at_any_price(
-    hours: Any, engines: str, negotiator: Path, tmp_path: Path
+    hours: Any, engines: str, improve_for_s: float | None, negotiator: Path, tmp_path: Path
 ) -> None:
     scarce = scarce_hours(tmp_path, *hours)
-    assert excess_cost(scarce, play(scarce, negotiator, "a", engines)) < 5e-3
+    run = play(scarce, negotiator, "a", engines, improve_for_s=improve_for_s)
+    assert excess_cost(scarce, run) < 5e-3
+
+
+def test_an_engine_that_is_spared_is_not_sent_past_its_answer(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    scarce = scarce_hours(tmp_path, 10, 5000)
+    assert excess_cost(scarce, play(scarce, negotiator, slow="a", engines="b")) < 1e-3
 
 
 def test_these_runs_do_not_depend_on_the_speed_of_the_machine(
@@ -167,14 +177,6 @@ def test_a_relief_that_drags_on_does_not_hold_back_the_agreement(
     assert run.seconds < last_call_s + 3 * 40 + 20
 
 
-TOO_LATE_FOR_RELIEF = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W17: beside a slow area, a first agreement can still be too dear",
-)
-
-
-@TOO_LATE_FOR_RELIEF
 def test_a_scarce_hour_is_met_cheaply_across_a_third_area(negotiator: Path, tmp_path: Path) -> None:
     scarce = scarce_hours(tmp_path, 50, 5000, "ac cb")
     assert excess_cost(scarce, play(scarce, negotiator, "a", "b")) < 5e-3
@@ -288,7 +290,7 @@ TOO_FEW_CALLS = pytest.mark.xfail(
     [
         ((5, 300), "a", "a"),
         ((5, 300, "ac cb"), "a", "b"),
-        pytest.param((10, 5000, "ac cb"), "a", "b", marks=TOO_LATE_FOR_RELIEF),
+        ((10, 5000, "ac cb"), "a", "b"),
         pytest.param((10, 5000, "ab bc"), "b", "abc", marks=TOO_FEW_CALLS),
     ],
 )
@@ -309,8 +311,9 @@ def test_three_engines_with_large_units_agree_within_twenty_calls(negotiator: Pa
     assert excess_cost(lumpy, play(lumpy, negotiator, "a1", lumpy.areas, BIDS_ONLY_MILP)) < 0.25
 
 
+@pytest.mark.parametrize("improve_for_s", [0, 70])
 def test_no_load_is_shed_to_supply_an_area_that_spills_wind(
-    negotiator: Path, tmp_path: Path
+    improve_for_s: float, negotiator: Path, tmp_path: Path
 ) -> None:
     """In the second hour the unit's least output is 2 MW more than both areas can take."""
 
@@ -322,7 +325,8 @@ def test_no_load_is_shed_to_supply_an_area_that_spills_wind(
     large = unit(135, 60, 27, rise=0) | {"must_run": 0}
     areas = {"a": windy([34, 38], [0, 24.5], large), "b": windy([18, 19], [7, 7.5])}
     gusty = study(tmp_path, ["ba"], 35, **areas)
-    assert excess_cost(gusty, play(gusty, negotiator, engines="a", engine=BIDS_ONLY_MILP)) < 5e-3
+    run = play(gusty, negotiator, "", "a", BIDS_ONLY_MILP, improve_for_s)
+    assert excess_cost(gusty, run) < 5e-3
 
 
 @pytest.mark.xfail(
@@ -344,3 +348,11 @@ def test_a_large_unit_is_not_kept_on_to_follow_a_slow_areas_plan(
     dear = windy([13.8, 13.6], [9.8, 26.7], (13.2, 1089), (44, 3053))
     lumpy = study(tmp_path, ["ba"], 1e9, a=cheap, b=dear)
     assert excess_cost(lumpy, play(lumpy, negotiator, "a", "b", BIDS_ONLY_MILP)) < 0.05
+
+
+def test_congested_networks_agree_where_power_is_free(negotiator: Path) -> None:
+    """Their solver's prices are then only its noise, which must not become the money scale."""
+    free = load_study(Path(__file__).parent / "free-power")
+    run = play(free, negotiator)
+    assert run.result, run.reason
+    assert audit(free, run.result).cost is not None
