@@ -1,6 +1,6 @@
 # L19: A restore from before version 1 waited if only one area remembered it
 
-**State:** fixed, for versions that this release commits.
+**State:** partly fixed. The case of one witness is, for versions that this release commits. A neighbouring wait is left.
 
 **How it showed.** In a system of two areas, one gateway was given an empty store, and the coordinator was restored from before version 1 before that store had caught up. It waited with `only northmarch knows of version 1`.
 
@@ -23,3 +23,6 @@ Two neighbouring faults went with it.
 **Limits.** A version 1 of an earlier release has no voucher, and a backup of 5489f1a or of an earlier founding cannot check one. The coordinator then hears just what an inventor would say, and waits
 (`TestAFirstVersionWithoutAVoucherNeedsASecondAreaThatMayHaveForgottenIt`). So it does for a later version that a leader of an earlier release committed during an upgrade. An operator ends the wait by backing up a new store and restoring it
 (`test_a_person_can_settle_a_contradiction_that_holds_up_a_restore`). The only witness can still deny a version, or call it void.
+
+**What is left.** A backup from before the first run does not know its areas. If both ends of a tie then have new stores, beside two or more witnesses, the restore waits (`TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore`).
+They look like areas that have only been admitted. To count those would let a dishonest area void a version that an honest one holds, by inventing a tie, which is worse than the wait. Backing up and restoring both new stores ends it.

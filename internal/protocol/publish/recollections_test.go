@@ -103,3 +103,18 @@ func TestAFirstVersionWithoutAVoucherNeedsASecondAreaThatMayHaveForgottenIt(t *t
 		t.Fatalf("before that: got %v", err)
 	}
 }
+
+// The backup is from before the first run, so c and d could as well be areas that have only been admitted.
+func TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore(t *testing.T) {
+	ties, flows := []*pb.Tie{{Name: "ab", FromArea: "a", ToArea: "b"}}, []*pb.Flow{{Tie: "ab", Mw: []float64{7}}, {Tie: "cd", Mw: []float64{8}}}
+	part := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest(flows)}, Flows: flows[:1]}
+	kept, empty := &pb.Recollection{InstalledVersion: 1, Installed: []*pb.Holding{{Version: part, Ties: ties}}}, &pb.Recollection{Leaving: true}
+	areas, none := Recollections{"a": kept, "b": kept, "c": empty, "d": empty}, Base{Version: &pb.Version{}}
+	if got, err := areas.version(1, none, areas.areas(), nil); err != nil || !got.Version.Void {
+		t.Fatalf("if the backup knows the areas: got %v, %v", got.Version, err)
+	}
+	if _, err := areas.version(1, none, nil, nil); !errors.Is(err, ErrContradiction) {
+		t.Fatalf("known issue L19 is gone: %v", err)
+	}
+	t.Skip("known issue L19: a restore from before the first run waits if both ends of a tie have new stores, and two other areas do not")
+}
