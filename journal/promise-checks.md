@@ -151,7 +151,7 @@ These runs were made meanwhile by those who wrote the fixes or the stories, and 
 | aecf1e49, with that fix | `faults run --events --storm 1 --faults 30 --versions 15 --stories every-leader` | 3, overloaded | **Failed:** *prompt*, by a refusal that was 3.52 s late (B35) and an overview that took 5.2 s, and *once a slot*, by a slot that was missed when the store gave no answer in time. All three came in the first 35 s, when the median read of a schedule rose to 1.05 s. There was no witness. All else was kept: 27,379 calls, 31 versions. |
 | 5c160f96 | `make faults-slow` | 6 | All kept: 128,238 calls, 304 faults, 146 versions, 15 what-ifs evaluated. Two syncs took up to 0.3 s. |
 | fe303640 | `make test`, with its short fault runs | 12 to 18, busy | Passed. Three syncs took up to 0.41 s. |
-| fb911a40 | `go test -race`, without the fault runs | Shared | **Failed:** `TestTheLargestFilesAndPlanCanBeInstalled`, by a call to the store that timed out. There was no witness, so the cause is not proven. The simulator's package **failed** too: it reached its limit of an hour on two cores, with over 40 GB of memory, so its later tests did not run. No race was reported. |
+| fb911a40 | `go test -race`, without the fault runs | Shared | **Failed:** `TestTheLargestFilesAndPlanCanBeInstalled`, by a call to the store that timed out. There was no witness, so the cause is not proven. The simulator's package **failed** too: it reached its limit of an hour on two cores, with over 40 GB of memory, so its later tests did not run. No race was reported. The memory was [a leak in the race detector](race-detector.md). |
 
 The checker of 26765f4 judged the records of runs 1 and 12 again, and the corrected one that of the unfinished stories of restores. All three keep every promise.
 
