@@ -20,8 +20,8 @@ The last two are there because a mark is out of date if the replica has since ru
 rolls the disk back on the same machine, once with the earlier life's mark too. `TestRestartsByAMarkKeepRaftSafeAndLive` gives each simulated member two machines, and `TestAMemberThatCrashedGetsAnOlderDisk` loses a write for each of seven steps that it leaves out.
 We ran 30,000 of those schedules once, with 230,000 bad disks and 14,600 returns by a mark, and raft stayed safe.
 
-We also did it to a whole local cluster five times, killing and at once starting the survivors of two groups in turn. Four trials went on. **In the first, no run committed for five minutes, and its logs were lost, so that is unexplained.**
-That trial started each process without waiting for the killed one to end, so a port may still have been in use. But three of the four others did not wait either, and a wait of the fix itself is not ruled out.
+We also killed and at once started the survivors of two groups of a local cluster in turn. In the first trial no run committed for five minutes, and its logs were lost. In a loop of such restarts, 126 rejoined and one
+stalled its group in the same way: the trial had started the new process before the killed one had let go of its port, so it ended with `address already in use`. That is probably what happened the first time too.
 
 A first version accounted for a witness's later entries as an orderly stop does, by who had led. That waited whenever the third replica died after the crash, and so the entries now name the life.
 
