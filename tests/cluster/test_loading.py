@@ -314,6 +314,29 @@ def test_status_fails_for_an_area_that_has_loaded_nothing(
         assert tieline("status", "--dir", own).status == 0
 
 
+def test_status_fails_while_an_area_would_decline_the_grid(rig: Rig, tmp_path: Path) -> None:
+    own, dispatcher = (rig.folder / "credentials" / to for to in (f"areas/{NORTH}", "coordination"))
+    ties = json.loads((rig.study / "grid.json").read_bytes())["ties"]
+    name = min(ties)
+
+    def assert_status(status: int) -> None:
+        for folder in (own, rig.folder):
+            obstacles = tieline("status", "--dir", folder, "--json").json(status)["obstacles"]
+            declines = f"{NORTH} would decline a run: tie {name}: limit_mw is 99999"
+            assert (declines in " ".join(obstacles)) == bool(status)
+
+    with edited(rig.study / "grid.json", ties=ties | {name: ties[name] | {"limit_mw": 99_999}}):
+        assert tieline("load", rig.study, "--dir", dispatcher).status == 0
+        assert rig.run("--what-if", "--out", tmp_path).status == 3
+        assert_status(4)
+        assert rig("outage", name, "--from", 0).status == 0
+        assert_status(0)  # A tie that is out has no limit to decline.
+        assert rig("outage", name, "--over").status == 0
+        assert_status(4)
+    assert rig("load").status == 0
+    assert_status(0)
+
+
 def test_status_fails_while_the_coordinator_has_no_grid(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,8 +113,8 @@ func (a *admission) checkBrief(ctx context.Context) (*Objection, error) {
 	if a.brief.Scenario != a.entry.Scenario || a.brief.WhatIf != a.entry.WhatIf {
 		return object(pb.Decline_CAUSE_MALFORMED, 0, "the run has changed its scenario, or whether it is a what-if"), nil
 	}
-	if i := slices.IndexFunc(a.brief.Ties, func(tie *pb.Tie) bool { return tie.Reactance != nil }); i >= 0 && !a.sharesMarketFlows {
-		return object(pb.Decline_CAUSE_NO_CONSENT, i, "tie %.200q has a reactance, and the area's file does not set share_market_flows", a.brief.Ties[i].Name), nil
+	if objection := checkConsent(a.brief.Ties, a.sharesMarketFlows); objection != nil {
+		return objection, nil
 	}
 	asked, files := limitsOf(a.brief), a.accepted.GetFiles()
 	if a.entry.Limits != nil && KeepsItsLimits(a.entry, a.now) {
@@ -132,6 +133,22 @@ func (a *admission) checkBrief(ctx context.Context) (*Objection, error) {
 		past = append(past, flow.Tie)
 	}
 	return check(asked, files, past), err
+}
+
+func checkConsent(ties []*pb.Tie, sharesMarketFlows bool) *Objection {
+	if i := slices.IndexFunc(ties, func(tie *pb.Tie) bool { return tie.Reactance != nil }); i >= 0 && !sharesMarketFlows {
+		return object(pb.Decline_CAUSE_NO_CONSENT, i, "tie %.200q has a reactance, and the area's file does not set share_market_flows", ties[i].Name)
+	}
+	return nil
+}
+
+// CheckGrid returns the objection that a run on a grid would meet, if it had no scenario.
+func CheckGrid(grid *pb.Grid, area string, accepted *pb.Acceptance, sharesMarketFlows bool) (*Objection, error) {
+	asked, err := limitsIn(grid, area, "")
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(checkConsent(publish.TiesOf(area, grid), sharesMarketFlows), check(asked, accepted.Files, nil)), nil
 }
 
 // countWhatIf counts the run against the cap, if there is one and it has room.

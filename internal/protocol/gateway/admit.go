@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -70,4 +71,20 @@ func (l *Leader) declineTask(r *run, b *branch, objection *acceptance.Objection)
 			l.respond(b, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: objection.Decline}})
 		}, err
 	})
+}
+
+// ObjectionTo says why the area would decline a run on a grid without a scenario, or returns "".
+func ObjectionTo(ctx context.Context, s store.Store, area string, grid *pb.Grid, accepted *pb.Acceptance) (string, error) {
+	var given consent
+	var err error
+	if hasReactance := func(tie *pb.Tie) bool { return tie.Reactance != nil }; slices.ContainsFunc(publish.TiesOf(area, grid), hasReactance) {
+		if given, err = (consent{marketFlows: true}).stillGiven(ctx, s, ""); err != nil {
+			return "", err
+		}
+	}
+	objection, err := acceptance.CheckGrid(grid, area, accepted, given.marketFlows)
+	if objection == nil {
+		return "", err
+	}
+	return objection.Text, err
 }

@@ -69,12 +69,15 @@ func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest)
 	return listed, err
 }
 
-func (s *Service) ListTieOutages(ctx context.Context, _ *pb.ListTieOutagesRequest) (*pb.ListTieOutagesResponse, error) {
+func (s *Service) ListTieOutages(ctx context.Context, request *pb.ListTieOutagesRequest) (*pb.ListTieOutagesResponse, error) {
 	mark, err := once.Mark(ctx, s.frontend.Ledger.Store)
 	if err != nil {
 		return nil, err
 	}
 	listed, err := s.frontend.TieOutages(ctx)
+	if err == nil && request.WithNextGrid {
+		listed.NextGrid, err = s.frontend.NextGrid(ctx)
+	}
 	if err == nil {
 		listed.Mark = mark
 	}

@@ -82,10 +82,16 @@ class Health:
         if status.no_accepted_ties:
             self.obstacles.append(f"{area} has accepted no ties: run `tieline load`")
 
-    def review_grid(self, coordinator: Endpoint) -> None:
+    def review_grid(self, coordinator: Endpoint, gateways: Mapping[str, Endpoint]) -> None:
+        """Only an area's own gateway knows whether it has accepted the grid."""
         with Coordinator(coordinator, _PATIENCE_S) as client:
-            if not client.tie_outages().period_minutes:
-                self.obstacles.append("the coordinator has no grid: a dispatcher must load one")
+            listed = client.tie_outages(with_next_grid=bool(gateways))
+        if not listed.period_minutes:
+            self.obstacles.append("the coordinator has no grid: a dispatcher must load one")
+        for area, endpoint in gateways.items():
+            with Gateway(endpoint, _PATIENCE_S) as gateway:
+                if objection := gateway.objection_to(listed.next_grid):
+                    self.obstacles.append(f"{area} would decline a run: {objection}")
 
     def warn_of_expiries(self, reported: Iterable[Expiry]) -> None:
         self.warnings += expiries.warnings(reported)
@@ -137,7 +143,8 @@ def of_local(cluster: Cluster) -> Health:
         with suppress(UnavailableError), ControlRoom(leader, _PATIENCE_S) as room:
             health.warn_of_areas(room.health())
             if not any(seen.obstacles()):  # The answer may need an area.
-                health.review_grid(leader)
+                members = [] if health.obstacles else cluster.members
+                health.review_grid(leader, {area: cluster.endpoint(area) for area in members})
     return health
 
 
@@ -152,11 +159,16 @@ def of_remote(access: Access) -> Health:
             if overview and overview.files_unconfirmed:
                 health.obstacles.append(awaits_confirmation(None))
             if overview and not overview.latest_version:
-                health.review_grid(access.endpoint())
+                health.review_grid(access.endpoint(), {})
     except UnavailableError as error:
         health.obstacles.append(f"the coordinator cannot be reached: {error}")
     for area in access.areas:
         _add_own_area(health, area, access.endpoint(area), coordinator=bool(seen.epoch))
+    if access.areas and not health.obstacles:
+        try:
+            health.review_grid(access.endpoint(), {a: access.endpoint(a) for a in access.areas})
+        except UnavailableError as error:
+            health.warnings.append(f"the grid could not be compared with the accepted ties: {error}")
     return health
 
 

@@ -110,6 +110,11 @@ class Gateway(Replicas[GatewayServiceStub]):
         request = acceptance_pb2.GetAcceptanceRequest()
         return self.call(lambda stub: stub.GetAcceptance, request, self._patience_s).acceptance
 
+    def objection_to(self, grid: coordinator_pb2.Grid) -> str:
+        """Why the area would decline a run on the grid, or nothing."""
+        request = acceptance_pb2.GetAcceptanceRequest(grid=grid)
+        return self.call(lambda stub: stub.GetAcceptance, request, self._patience_s).objection
+
     def answered(self, limit: int = 0) -> list[acceptance_pb2.AnsweredRun]:
         """The runs that the area answered or declined, newest first."""
         request = acceptance_pb2.ListAnsweredRequest(limit=limit)

@@ -381,12 +381,19 @@ Global___CapWhatIfsResponse: _TypeAlias = CapWhatIfsResponse  # noqa: Y015
 class GetAcceptanceRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    GRID_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def grid(self) -> _coordinator_pb2.Grid:
+        """If set, the response says whether the area would decline a run on this grid."""
+
     def __init__(
         self,
+        *,
+        grid: _coordinator_pb2.Grid | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -397,16 +404,20 @@ class GetAcceptanceResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     ACCEPTANCE_FIELD_NUMBER: _builtins.int
+    OBJECTION_FIELD_NUMBER: _builtins.int
+    objection: _builtins.str
+    """Why it would. Empty if it would not, or if the grid does not list the area."""
     @_builtins.property
     def acceptance(self) -> Global___Acceptance: ...
     def __init__(
         self,
         *,
         acceptance: Global___Acceptance | None = ...,
+        objection: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["acceptance", b"acceptance"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["acceptance", b"acceptance"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["acceptance", b"acceptance", "objection", b"objection"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

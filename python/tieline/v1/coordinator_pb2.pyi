@@ -1048,12 +1048,17 @@ Global___ChangeTieOutagesResponse: _TypeAlias = ChangeTieOutagesResponse  # noqa
 class ListTieOutagesRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    WITH_NEXT_GRID_FIELD_NUMBER: _builtins.int
+    with_next_grid: _builtins.bool
+    """Also return `next_grid`."""
     def __init__(
         self,
+        *,
+        with_next_grid: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["with_next_grid", b"with_next_grid"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1070,6 +1075,7 @@ class ListTieOutagesResponse(_message.Message):
     GRID_REVISION_FIELD_NUMBER: _builtins.int
     PERIODS_FIELD_NUMBER: _builtins.int
     MARK_FIELD_NUMBER: _builtins.int
+    NEXT_GRID_FIELD_NUMBER: _builtins.int
     period_minutes: _builtins.float
     grid_revision: _builtins.int
     periods: _builtins.int
@@ -1086,6 +1092,12 @@ class ListTieOutagesResponse(_message.Message):
     def start(self) -> _timestamp_pb2.Timestamp:
         """When period 0 begins, in the latest version or else in the grid. Unset in a study without times."""
 
+    @_builtins.property
+    def next_grid(self) -> Global___Grid:
+        """The areas and limits that a run without options would have now. Ties have no ramps here, and are
+        closed in their outages and in the periods that the run would keep.
+        """
+
     def __init__(
         self,
         *,
@@ -1096,10 +1108,11 @@ class ListTieOutagesResponse(_message.Message):
         grid_revision: _builtins.int = ...,
         periods: _builtins.int = ...,
         mark: _builtins.str = ...,
+        next_grid: Global___Grid | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["next_grid", b"next_grid", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "next_grid", b"next_grid", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -624,7 +624,9 @@ func (x *CapWhatIfsResponse) GetAcceptance() *Acceptance {
 }
 
 type GetAcceptanceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the response says whether the area would decline a run on this grid.
+	Grid          *Grid `protobuf:"bytes,1,opt,name=grid,proto3" json:"grid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,9 +661,18 @@ func (*GetAcceptanceRequest) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_acceptance_proto_rawDescGZIP(), []int{9}
 }
 
+func (x *GetAcceptanceRequest) GetGrid() *Grid {
+	if x != nil {
+		return x.Grid
+	}
+	return nil
+}
+
 type GetAcceptanceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Acceptance    *Acceptance            `protobuf:"bytes,1,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Acceptance *Acceptance            `protobuf:"bytes,1,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	// Why it would. Empty if it would not, or if the grid does not list the area.
+	Objection     string `protobuf:"bytes,2,opt,name=objection,proto3" json:"objection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +712,13 @@ func (x *GetAcceptanceResponse) GetAcceptance() *Acceptance {
 		return x.Acceptance
 	}
 	return nil
+}
+
+func (x *GetAcceptanceResponse) GetObjection() string {
+	if x != nil {
+		return x.Objection
+	}
+	return ""
 }
 
 type ListAnsweredRequest struct {
@@ -953,12 +971,14 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\x12CapWhatIfsResponse\x126\n" +
 	"\n" +
 	"acceptance\x18\x01 \x01(\v2\x16.tieline.v1.AcceptanceR\n" +
-	"acceptance\"\x16\n" +
-	"\x14GetAcceptanceRequest\"O\n" +
+	"acceptance\"<\n" +
+	"\x14GetAcceptanceRequest\x12$\n" +
+	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\"m\n" +
 	"\x15GetAcceptanceResponse\x126\n" +
 	"\n" +
 	"acceptance\x18\x01 \x01(\v2\x16.tieline.v1.AcceptanceR\n" +
-	"acceptance\"+\n" +
+	"acceptance\x12\x1c\n" +
+	"\tobjection\x18\x02 \x01(\tR\tobjection\"+\n" +
 	"\x13ListAnsweredRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\"C\n" +
 	"\x14ListAnsweredResponse\x12+\n" +
@@ -1016,14 +1036,15 @@ var file_tieline_v1_acceptance_proto_depIdxs = []int32{
 	1,  // 11: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
 	17, // 12: tieline.v1.CapWhatIfsRequest.ticket:type_name -> tieline.v1.Ticket
 	2,  // 13: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
-	2,  // 14: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
-	3,  // 15: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
-	18, // 16: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 14: tieline.v1.GetAcceptanceRequest.grid:type_name -> tieline.v1.Grid
+	2,  // 15: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
+	3,  // 16: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
+	18, // 17: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_acceptance_proto_init() }

@@ -1990,7 +1990,9 @@ func (*ChangeTieOutagesResponse) Descriptor() ([]byte, []int) {
 }
 
 type ListTieOutagesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also return `next_grid`.
+	WithNextGrid  bool `protobuf:"varint,1,opt,name=with_next_grid,json=withNextGrid,proto3" json:"with_next_grid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2025,6 +2027,13 @@ func (*ListTieOutagesRequest) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
+func (x *ListTieOutagesRequest) GetWithNextGrid() bool {
+	if x != nil {
+		return x.WithNextGrid
+	}
+	return false
+}
+
 type ListTieOutagesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outages []*TieOutage           `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
@@ -2037,7 +2046,10 @@ type ListTieOutagesResponse struct {
 	// The length of the horizon.
 	Periods uint32 `protobuf:"varint,61,opt,name=periods,proto3" json:"periods,omitempty"`
 	// For the Ticket of a change.
-	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The areas and limits that a run without options would have now. Ties have no ramps here, and are
+	// closed in their outages and in the periods that the run would keep.
+	NextGrid      *Grid `protobuf:"bytes,62,opt,name=next_grid,json=nextGrid,proto3" json:"next_grid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2119,6 +2131,13 @@ func (x *ListTieOutagesResponse) GetMark() string {
 		return x.Mark
 	}
 	return ""
+}
+
+func (x *ListTieOutagesResponse) GetNextGrid() *Grid {
+	if x != nil {
+		return x.NextGrid
+	}
+	return nil
 }
 
 type ConfirmFilesRequest struct {
@@ -3740,8 +3759,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\rgrid_revision\x18\x03 \x01(\x04H\x00R\fgridRevision\x88\x01\x01\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticketB\x10\n" +
 	"\x0e_grid_revision\"\x1a\n" +
-	"\x18ChangeTieOutagesResponse\"\x17\n" +
-	"\x15ListTieOutagesRequest\"\x89\x02\n" +
+	"\x18ChangeTieOutagesResponse\"=\n" +
+	"\x15ListTieOutagesRequest\x12$\n" +
+	"\x0ewith_next_grid\x18\x01 \x01(\bR\fwithNextGrid\"\xb8\x02\n" +
 	"\x16ListTieOutagesResponse\x12/\n" +
 	"\aoutages\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12\x12\n" +
 	"\x04ties\x18\x02 \x03(\tR\x04ties\x120\n" +
@@ -3749,7 +3769,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12#\n" +
 	"\rgrid_revision\x18\x05 \x01(\x04R\fgridRevision\x12\x18\n" +
 	"\aperiods\x18= \x01(\rR\aperiods\x12\x12\n" +
-	"\x04mark\x18< \x01(\tR\x04mark\"A\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\x12-\n" +
+	"\tnext_grid\x18> \x01(\v2\x10.tieline.v1.GridR\bnextGrid\"A\n" +
 	"\x13ConfirmFilesRequest\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +
 	"\x14ConfirmFilesResponse\"\x98\x03\n" +
@@ -3985,68 +4006,69 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	57, // 42: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
 	6,  // 43: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
 	54, // 44: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	57, // 45: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	56, // 46: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	54, // 47: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	12, // 48: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	11, // 49: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	56, // 50: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	11, // 51: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	11, // 52: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	51, // 53: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	11, // 54: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	11, // 55: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	9,  // 56: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	13, // 57: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	57, // 58: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	13, // 59: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	14, // 60: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	14, // 61: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	52, // 62: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	58, // 63: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	49, // 64: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	0,  // 65: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	15, // 66: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	17, // 67: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	19, // 68: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	21, // 69: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	23, // 70: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	25, // 71: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	27, // 72: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	29, // 73: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	31, // 74: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	33, // 75: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	35, // 76: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	37, // 77: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	39, // 78: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	41, // 79: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	43, // 80: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	45, // 81: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	59, // 82: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	47, // 83: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	16, // 84: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	18, // 85: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	20, // 86: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	22, // 87: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	24, // 88: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	26, // 89: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	28, // 90: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	30, // 91: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	32, // 92: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	34, // 93: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	36, // 94: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	38, // 95: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	40, // 96: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	42, // 97: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	44, // 98: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	46, // 99: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	60, // 100: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	48, // 101: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	84, // [84:102] is the sub-list for method output_type
-	66, // [66:84] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	5,  // 45: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
+	57, // 46: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	56, // 47: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	54, // 48: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	12, // 49: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	11, // 50: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	56, // 51: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	11, // 52: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	11, // 53: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	51, // 54: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	11, // 55: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	11, // 56: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	9,  // 57: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	13, // 58: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	57, // 59: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	13, // 60: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	14, // 61: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	14, // 62: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	52, // 63: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	58, // 64: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	49, // 65: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	0,  // 66: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	15, // 67: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	17, // 68: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	19, // 69: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	21, // 70: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	23, // 71: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	25, // 72: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	27, // 73: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	29, // 74: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	31, // 75: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	33, // 76: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	35, // 77: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	37, // 78: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	39, // 79: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	41, // 80: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	43, // 81: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	45, // 82: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	59, // 83: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	47, // 84: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	16, // 85: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	18, // 86: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	20, // 87: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	22, // 88: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	24, // 89: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	26, // 90: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	28, // 91: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	30, // 92: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	32, // 93: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	34, // 94: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	36, // 95: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	38, // 96: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	40, // 97: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	42, // 98: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	44, // 99: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	46, // 100: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	60, // 101: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	48, // 102: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	85, // [85:103] is the sub-list for method output_type
+	67, // [67:85] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }

@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
+)
+
+// NextGrid returns the areas and limits that a run without options would have now, so that an operator can ask its
+// gateway whether it would decline that run. It is nil if there is no grid on which a run could start.
+func (d Frontend) NextGrid(ctx context.Context) (*pb.Grid, error) {
+	var grid *pb.Grid
+	if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid)); err != nil || grid == nil {
+		return nil, err
+	}
+	latest, err := d.Ledger.LatestBase(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now, err := d.Clock(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if grid, err = place(grid, &pb.SubmitRunRequest{}, latest, false); err != nil {
+		return nil, nil
+	}
+	h, from := publish.HorizonOf(grid, grid.Start), 0
+	if h.Timed() {
+		// Once every period has begun, the next run must roll the horizon, and the last limits then hold.
+		from = min(begun(h, latest, now.Earliest), h.Periods-1)
+	}
+	grid = proto.CloneOf(areasAfter(grid, from, latest))
+	for _, tie := range grid.Ties {
+		tie.RampMw, tie.FlowT0Mw = nil, nil
+		clear(tie.LimitMw[:from])
+		clear(tie.ReverseLimitMw[:from])
+	}
+	return withOutages(grid, from, latest), nil
+}
