@@ -11,3 +11,6 @@
 **Test.** `test_a_patch_that_removes_the_start_moves_no_outage`, which failed first.
 
 **Cost.** None. A scenario's patch that removes the start still lays the file's stated outages on the horizon of its own runs, with the rest of the file.
+
+**A second reader** found that the fix turned a single outage into a list before the merge. A patch that also changed that outage's `until` then ended in a traceback.
+The dates are now given after the merge (`test_a_patch_that_removes_the_start_may_also_change_an_outage`, which failed first).

@@ -13,3 +13,6 @@ Numbers that are not finite, repeated buses and malformed cost curves are reject
 **Tests.** `test_a_bad_case_is_named`, `test_comments_and_layout_do_not_change_a_case` and `test_a_dispatchable_load_is_not_left_out_in_silence`. Each new case failed first.
 
 **Cost.** A case with code that changes its tables must be saved by MATPOWER first, even if that code would not run.
+
+**A second reader** found code that was still ignored in silence: a change whose indices have a comparison, such as `mpc.gen(mpc.gen(:, 1) == 1, 8) = 0`, a call with two results,
+a field named by a string, and a table after `if` or `return`. All are now rejected, with six more cases of `test_a_bad_case_is_named`, which failed first.

@@ -14,3 +14,5 @@ The figures in JSON were exact.
 **Cost.** None.
 
 Found with it: `generate --period-minutes 1e-9` ended in a traceback. So did 1e15. A period outside 0.001 to 100,000 minutes is now bad input (`test_a_bad_option_is_named`).
+
+**A second reader** judged `test_a_bad_option_is_named` as strict as before: no old case has an underscore, so their patterns are unchanged.

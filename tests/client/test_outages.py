@@ -105,6 +105,20 @@ def test_a_patch_that_removes_the_start_moves_no_outage(stated: object) -> None:
     assert in_force(stored) == {"g": [o | {"counted_from": today} for o in (BOOKED, FORCED)]}
 
 
+def test_a_patch_that_removes_the_start_may_also_change_an_outage() -> None:
+    today = "2030-01-01T00:00Z"
+    file = {"start": today, "outages": {"g": BOOKED, "h": BOOKED}}
+    patch = {"start": None, "outages": {"g": {"until": 23}, "h": {"from": 21}}}
+    gateway = mock.Mock()
+    gateway.area.return_value = GetAreaResponse(json=json.dumps(file).encode())
+    with mock.patch("tieline.client.revising._check_revision"):
+        patch_file(gateway, Source("patch", json.dumps(patch).encode()))
+    assert in_force(json.loads(gateway.load_area.call_args.args[0])) == {
+        "g": [{"from": 20, "until": 23, "counted_from": today}],
+        "h": [{"from": 21, "until": 22, "counted_from": today}],
+    }
+
+
 @pytest.mark.parametrize("recorded", [None, {"g": None}, {"g": []}, {"g": [BOOKED]}])
 def test_a_scenario_ends_no_recorded_outage(recorded: object) -> None:
     file = {"time_periods": 24, "demand": 0, "reserves": 0, "recorded_outages": {"g": [FORCED]}}

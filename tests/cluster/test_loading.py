@@ -337,6 +337,22 @@ def test_status_fails_while_an_area_would_decline_the_grid(rig: Rig, tmp_path: P
     assert_status(0)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue B41: only an area's own operator can ask what it has accepted",
+)
+def test_a_dispatchers_status_fails_while_an_area_would_decline_the_grid(rig: Rig) -> None:
+    dispatcher = rig.folder / "credentials/coordination"
+    ties = json.loads((rig.study / "grid.json").read_bytes())["ties"]
+    wider = {name: tie | {"limit_mw": 99_999} for name, tie in ties.items()}
+    with edited(rig.study / "grid.json", ties=wider):
+        tieline("load", rig.study, "--dir", dispatcher)
+        status = tieline("status", "--dir", dispatcher).status
+    rig("load")
+    assert status == 4
+
+
 def test_status_fails_while_the_coordinator_has_no_grid(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

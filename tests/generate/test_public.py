@@ -77,6 +77,12 @@ def test_an_awkward_case_becomes_a_feasible_study(tmp_path: Path) -> None:
         (" 2 1 0 230", " 1 1 0 230", "mpc.bus: needs at least two"),
         # MATPOWER's own distribution cases convert their units in this way.
         ("mpc.dcline", "mpc.bus(:, [3, 4]) = mpc.bus(:, [3, 4]) / 1e3;\nmpc.dcline", "line 32"),
+        ("mpc.dcline", "mpc.gen(mpc.gen(:, 1) == 1, 8) = 0;\nmpc.dcline", "line 32: is code"),
+        ("mpc.dcline", "mpc.bus(mpc.bus(:, 3) >= 90, :) = [];\nmpc.dcline", "line 32: is code"),
+        ("mpc.dcline", "[mpc, done] = scale_load(2, mpc);\nmpc.dcline", "line 32: is code"),
+        ("mpc.dcline", "mpc.('bus')(1, 3) = 0;\nmpc.dcline", "line 32: is code"),
+        ("mpc.dcline", "return\nmpc.dcline", "line 32: is code"),
+        ("mpc.dcline", "if false\nmpc.dcline", "line 32: is code"),
         ("mpc.dcline", "mpc = scale_load(2, mpc);\nmpc.dcline", "line 32: is code"),
         ("mpc.dcline", "mpc.gen = [1 0 0 0 0 1 100 1 9 0];\nmpc.dcline", "line 32: is code"),
         ("];\nmpc.gen =", "] * 2;\nmpc.gen =", "line 4: is code"),

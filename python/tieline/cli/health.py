@@ -168,7 +168,9 @@ def of_remote(access: Access) -> Health:
         try:
             health.review_grid(access.endpoint(), {a: access.endpoint(a) for a in access.areas})
         except UnavailableError as error:
-            health.warnings.append(f"the grid could not be compared with the accepted ties: {error}")
+            health.warnings.append(
+                f"the grid could not be compared with the accepted ties: {error}"
+            )
     return health
 
 

@@ -40,8 +40,9 @@ def patch_file(gateway: Gateway, patch: Source, coordinator: Endpoint | None = N
     held, file = _held(gateway)
     _check_revision(gateway, coordinator, file, patch)
     old, changes = file.decode(), patch.decode()
-    removes_start = "start" in changes and changes["start"] is None
-    patched = merge_patch(unit_outages.with_dates(old) if removes_start else old, changes)
+    patched = merge_patch(old, changes)
+    if "start" not in patched:
+        patched = unit_outages.with_dates(patched, old, changes)
     unit_outages.warn_of_dropped(old, patched)
     return _load(gateway, json.dumps(patched).encode(), held)
 

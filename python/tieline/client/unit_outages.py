@@ -66,13 +66,20 @@ def carried_over(old: Document, new: Document) -> Document:
     return kept
 
 
-def with_dates(file: Document) -> Document:
-    """Returns the file with outages that keep their hours if it loses its start."""
-    dated = dict(file)
+def with_dates(patched: Document, old: Document, patch: Document) -> Document:
+    """Returns a file that has lost its start to a patch, with the old outages at their old hours.
+
+    Only a single outage can be merged with one of the patch. Any other that the patch gives is new.
+    """
+    dated, start = dict(patched), old.get("start")
     for key in (STATED, RECORDED):
-        if by_unit := listed(file, key):
-            start = file.get("start")
-            dated[key] = {unit: [_dated(o, start) for o in own] for unit, own in by_unit.items()}
+        if start and (by_unit := listed(patched, key)):
+            before, given = old.get(key) or {}, patch.get(key) or {}
+            for unit, own in by_unit.items():
+                merged = isinstance(before.get(unit), dict) and isinstance(given.get(unit), dict)
+                if merged or unit not in given:
+                    by_unit[unit] = [_dated(outage, start) for outage in own]
+            dated[key] = by_unit
     return dated
 
 

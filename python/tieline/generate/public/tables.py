@@ -12,7 +12,14 @@ _BLOCK_COMMENT = re.compile(r"^[ \t]*%\{[ \t]*$.*?^[ \t]*%\}[ \t]*$", re.MULTILI
 _COMMENT = re.compile(r"[%#].*|(\.\.\.).*")
 _HEADER = re.compile(r"\bfunction\s*\[?\s*mpc\s*\]?\s*=")
 _TABLE = re.compile(rf"mpc\.({_NAMES})\s*=\s*\[([^\]]*)\][ \t]*(?:[;,\n]|$)")
-_ASSIGNMENT = re.compile(rf"\bmpc(?:\.(?:{_NAMES})\s*(?:\([^=]*\))?)?\s*[-+*/]?=(?!=)")
+_INDICES = r"\((?:[^=]|[<>=~!]=)*\)"
+# Whatever may change a table, or decide whether it is set.
+_ASSIGNMENT = re.compile(
+    rf"\bmpc(?:\.(?:{_NAMES})\s*(?:{_INDICES})?|\.{_INDICES})?\s*\.?[-+*/]?=(?!=)"
+    r"|\bmpc\b[^\[\]=;\n]*\]\s*=(?!=)"
+    r"|(?<=\n)[ \t]*(?:if|for|while|switch|return)\b"
+    rf"(?=(?s:.*?)\bmpc\.(?:{_NAMES})\s*=)"
+)
 
 
 def read_tables(file: str, text: str) -> dict[str, Table]:

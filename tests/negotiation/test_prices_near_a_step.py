@@ -1,0 +1,85 @@
+"""Published prices against the true marginal costs, in areas whose costs rise in large steps."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+from tieline.study import load_study
+
+from bench.rehearsal import Setting, rehearse
+
+PERIODS, UNITS, UNIT_MW = 4, 6, 100
+# A ring, in which each tie is named after its ends.
+LIMITS_MW = {"ab": 60, "bc": 150, "ca": 30}
+# Each of an area's two ties may be off by half a MW.
+TOLERANCE_MW = 1
+
+
+def unit(cost: float) -> dict[str, object]:
+    ramps = {f"ramp_{kind}_limit": UNIT_MW for kind in ("up", "down", "startup", "shutdown")}
+    return ramps | {
+        "must_run": 0,
+        "power_output_minimum": 0,
+        "power_output_maximum": UNIT_MW,
+        "time_up_minimum": 1,
+        "time_down_minimum": 1,
+        "power_output_t0": 0,
+        "unit_on_t0": 1,
+        "time_up_t0": 5,
+        "time_down_t0": 0,
+        "startup": [{"lag": 1, "cost": 0}],
+        "piecewise_production": [{"mw": 0, "cost": 0}, {"mw": UNIT_MW, "cost": cost * UNIT_MW}],
+    }
+
+
+def worst_error(seed: int, folder: Path, negotiator: Path) -> float:
+    """How far a price is outside the range of marginal costs near the published flows, relatively."""
+    random = np.random.default_rng(seed)
+    costs = {
+        a: (np.sort(random.uniform(5, 60, UNITS)) * random.uniform(0.5, 2)).round() for a in "abc"
+    }
+    demands = {a: random.uniform(100, 450, PERIODS).round() for a in "abc"}
+    ties = {
+        name: {"from": name[0], "to": name[1], "limit_mw": mw} for name, mw in LIMITS_MW.items()
+    }
+    (folder / "areas").mkdir(parents=True)
+    (folder / "grid.json").write_text(
+        json.dumps({"periods": PERIODS, "areas": [*"abc"], "ties": ties})
+    )
+    for a in "abc":
+        file = {"time_periods": PERIODS, "demand": demands[a].tolist(), "reserves": [0] * PERIODS}
+        units = {f"u{n}": unit(cost) for n, cost in enumerate(costs[a])}
+        (folder / f"areas/{a}.json").write_text(json.dumps(file | {"thermal_generators": units}))
+    setting = Setting(negotiator, floor=lambda *_: 0.1, floors_only=True, improve_for_s=0)
+    run = rehearse(load_study(folder), setting)
+    if not run.result or not run.prices:
+        raise RuntimeError(run.reason)
+    outputs = dict(demands)
+    for name in ties:
+        outputs[name[0]] = outputs[name[0]] + run.result.flows_mw[name]
+        outputs[name[1]] = outputs[name[1]] - run.result.flows_mw[name]
+
+    def marginal(tie: str, shift_mw: float) -> np.ndarray:
+        steps = {a: ((outputs[a] + shift_mw) // UNIT_MW).astype(int) for a in tie}
+        return np.asarray(np.mean([np.r_[0, costs[a], np.inf][1 + steps[a]] for a in tie], axis=0))
+
+    errors = []
+    for name, prices in run.prices.items():
+        nearest = np.clip(prices, marginal(name, -TOLERANCE_MW), marginal(name, TOLERANCE_MW))
+        errors.append(np.max(np.abs(prices - nearest) / np.maximum(nearest, 1)))
+    return float(max(errors))
+
+
+def test_a_price_away_from_the_steps_is_the_marginal_cost(negotiator: Path, tmp_path: Path) -> None:
+    assert worst_error(0, tmp_path, negotiator) < 0.05
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W41: pricing stops while an area is still on the neighbouring step",
+)
+def test_a_price_near_a_step_is_the_marginal_cost(negotiator: Path, tmp_path: Path) -> None:
+    for seed in (22, 66, 25, 29, 12):
+        assert worst_error(seed, tmp_path / str(seed), negotiator) < 0.1
