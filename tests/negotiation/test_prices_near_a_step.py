@@ -34,7 +34,7 @@ def unit(cost: float) -> dict[str, object]:
 
 
 def worst_error(seed: int, folder: Path, negotiator: Path) -> float:
-    """How far a price is outside the range of marginal costs near the published flows, relatively."""
+    """The largest share by which a price misses the marginal costs near the published flows."""
     random = np.random.default_rng(seed)
     costs = {
         a: (np.sort(random.uniform(5, 60, UNITS)) * random.uniform(0.5, 2)).round() for a in "abc"
