@@ -461,3 +461,16 @@ def test_adding_an_area_deletes_only_what_an_interrupted_attempt_left(
         patched.setattr(founding, "_initialise", interrupt)
         founding.extend(cluster, [BASIN], {})
     assert founding.extend(cluster, [BASIN], {}).areas == [NORTH, BASIN]
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        ("timetable", "--takes", "5m"),
+        ("timetable", "--stop", "--takes", "5m"),
+        ("what-ifs", "--area", NORTH, "--per", "1h"),
+        ("what-ifs", "--area", NORTH, "--allow", "--per", "1h"),
+    ],
+)
+def test_an_option_that_would_be_ignored_is_rejected(rig: Rig, command: tuple[str, ...]) -> None:
+    rig(*command).assert_bad_input(command[-2])

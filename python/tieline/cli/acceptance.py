@@ -59,8 +59,11 @@ def what_ifs(
         ),
     ] = None,
     per: Annotated[
-        str, Option(metavar="TIME", help="The length of time to which --most applies.")
-    ] = "24h",
+        str,
+        Option(
+            metavar="TIME", help="The length of time to which --most applies. The default is 24h."
+        ),
+    ] = "",
     refuse: Annotated[bool, Option("--refuse", help="Answer no what-ifs.")] = False,
     allow: Annotated[
         bool, Option("--allow", help="Answer all what-ifs, which is the default.")
@@ -70,8 +73,10 @@ def what_ifs(
     """Limit how many what-ifs your area answers. With no option, show the limit."""
     if (choices := (most is not None) + refuse + allow) > 1:
         raise BadRequestError("--most, --refuse and --allow: give only one")
+    if per and most is None:
+        raise BadRequestError("--per: needs --most")
     cap = WhatIfCap(most=most or 0)
-    cap.per.FromTimedelta(timedelta(seconds=options.seconds("--per", per)))
+    cap.per.FromTimedelta(timedelta(seconds=options.seconds("--per", per or "24h")))
     with _own_gateway(folder, area) as gateway:
         now = gateway.cap_what_ifs(None if allow else cap) if choices else gateway.acceptance()
     tell(*_cap(now), as_json=as_json)

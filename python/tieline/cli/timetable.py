@@ -26,8 +26,12 @@ def timetable(
         ),
     ] = "",
     takes: Annotated[
-        str, Option(metavar="TIME", help="How long before its deadline the day-ahead run starts.")
-    ] = "15m",
+        str,
+        Option(
+            metavar="TIME",
+            help="How long before its deadline the day-ahead run starts. The default is 15m.",
+        ),
+    ] = "",
     every: Annotated[
         str, Option(metavar="TIME", help="Make intraday runs this often, such as 15m.")
     ] = "",
@@ -50,6 +54,8 @@ def timetable(
     """Show the timetable of automatic runs, or set it with --day-ahead and --every."""
     if stop and (day_ahead or every):
         raise BadRequestError("--stop: cannot be combined with --day-ahead or --every")
+    if takes and not day_ahead:
+        raise BadRequestError("--takes: needs --day-ahead, because the whole timetable is replaced")
     improving = improvement(good_enough_gap, options.time_to_improve(improve_for))
     wanted = Timetable(day_ahead_zone=zone, improvement=improving, allow_hold=allow_hold)
     if wanted.ListFields() and not (day_ahead or every):
@@ -60,7 +66,7 @@ def timetable(
         wanted.intraday_every.FromTimedelta(_length("--every", every))
     if day_ahead:
         wanted.day_ahead_closes.FromTimedelta(_time_of_day(day_ahead))
-        wanted.day_ahead_takes.FromTimedelta(_length("--takes", takes))
+        wanted.day_ahead_takes.FromTimedelta(_length("--takes", takes or "15m"))
     with Coordinator(Access.open(folder).endpoint()) as coordinator:
         if stop or day_ahead or every:
             coordinator.timetable(1, date)  # a bad date must change nothing
