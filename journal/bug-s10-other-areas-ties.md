@@ -25,4 +25,4 @@ tie. `load`, `schedule`, `export`, `report`, `diff`, `runs`, `trace`, `follow`, 
 stored grid, and no reason or warning quotes a flow. The page's replaced test is as strict as the old one.
 
 **A last audit** made every read of the coordinator with an outer operator's key and with its gateway's, after four kinds of run. No reply had a flow of the far tie, which the same search found in a dispatcher's.
-But the digest in a plan's key confirmed a guess of those flows: see [S20](bug-s20-digest-of-flows.md).
+But the digest in a plan's key confirms a guess of those flows: see [S20](bug-s20-digest-of-flows.md).

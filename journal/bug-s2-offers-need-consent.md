@@ -42,7 +42,7 @@ A second reader, who did not write `border.proto`, went through every field that
 | `Flow.tie`, `mw` | Tie values, as agreed. |
 | `Version.origin`, `unread`, all eight of `Origin`, `PlanKey.back_to_version`, `Recollection.earlier`, `Receipt.installed_version`, `Inquiry.archived` | Control, new in protocol 4: what the coordinator said of its versions, and which of those the area has or needs. |
 | `Inquiry.forgetful`, `newcomer` | Control, added with W13: the state of the area's store. |
-| `Version.secret`, `origin_signature`, `Holding.seal`, `origin_key`, both fields of `Token`, `Flow.salt` | Control: random numbers and signatures that the coordinator made. The salt is for [S20](bug-s20-digest-of-flows.md). |
+| `Version.secret`, `origin_signature`, `Holding.seal`, `origin_key`, both fields of `Token` | Control: random numbers and signatures that the coordinator made. |
 | `Report.starting_flows`, `StartingFlows.flows` | Tie values, added with W1: the area's own flows in one period of an earlier plan. |
 | `StartingFlows.rolled`, `Version.voucher` | Control, added with W1 and L19: what the coordinator said in an earlier brief, and a code that it made. |
 | All nine of `Tie` | Tie values: the public grid, as the coordinator sent it. |
@@ -64,5 +64,5 @@ No area without consent sent either field, and no segment of its cost curves rea
 
 **A fourth reader** sent all thirteen kinds of task to a real area without consent, in the coordinator's place, and got neither field. Four values of `share_offers` that are not booleans were rejected.
 
-**A last audit** compared the table with `border_fields.txt`, and added the rulings that four later fields lacked. Of the fields that enter an area, only `PlanKey.digest` told it something of other ties: see S20.
+**A last audit** compared the table with `border_fields.txt`, and added the rulings that four later fields lacked. Of the fields that enter an area, only `PlanKey.digest` tells it something of other ties: see S20.
 In over 1,100 random tasks, which included offers, two real areas without consent sent no offer, `residual_change` or Thevenin matrix.

@@ -1,19 +1,27 @@
-# S20: the digest in a plan's key confirmed a guess of another tie's flows
+# S20: the digest in a plan's key confirms a guess of another tie's flows
 
-**State:** fixed.
+**State:** open. A fix was made and undone, because it lost data.
 
-**How it showed.** In a chain of three areas, an outer one guessed that the far tie was full, hashed that with its own flows, and got the digest in its `Prepare`. So it read a tie that was not its own,
-against [S10](bug-s10-other-areas-ties.md). That works whenever all the other ties are full, closed or otherwise at a few likely values. Two equal digests also showed that nobody's flows had changed.
+**How it shows.** In a chain of three areas, an outer one guesses that the far tie is full, hashes that with its own flows, and gets the digest in its `Prepare`. So it reads a tie that is not its own,
+against [S10](bug-s10-other-areas-ties.md). That works only if it can guess every other tie's flow in every period to the last bit, as when all are full or closed. Two equal digests also show that nobody's flows have changed.
 
-**Cause.** The digest covered nothing but the flows. It cannot have a secret of the coordinator's, because a restored coordinator must check it with what the areas remember.
+**Cause.** The digest covers nothing but the flows. It cannot have a secret of the coordinator's, because a restored coordinator must check it with what the areas remember.
 
-**Fix.** Each tie's `Flow` in a `Prepare` and a `Version` has a random `salt`, which only its two ends are told. Earlier gateways store it unread. The digest covers the salts, unless the ties that are hidden from each area have at least
-64 flows that are not zero, at a limit, unchanged or moved by a full ramp. An area cannot tell which digest it has, and a recovery tries both. Readers are not given the salts. A held tie keeps the one that it had.
+**Test.** `TestAnAreaCannotConfirmAGuessOfAnotherTiesFlowsByTheDigest` is expected to fail.
 
-**Tests.** `TestAnAreaCannotConfirmAGuessOfAnotherTiesFlowsByTheDigest` failed first. `publish/salt_test.go` has the choice of digest, and a recovery in which one end lacks the salt or lies about it.
-With real processes, this build's coordinator committed and recovered versions while two of three gateways were those of 5489f1a, and a coordinator of 5489f1a went on from them.
-The simulator failed the first draft, in which a cancellation that came too late returned the salts, and a held tie got a new one.
+**The attempt.** Each tie's `Flow` got a random salt, which only its two ends were told, and the digest covered the salts wherever the flows could be guessed. That stopped the attack, and this build recovered such versions.
+But a coordinator of an earlier build checks the digest of the flows alone. One can lead a restore in the middle of a rolling upgrade, or after an upgrade has been undone.
 
-**Cost.** Ten bytes for each tie in each version. **A coordinator of an earlier build cannot recover a version whose digest has salts.** Any fix has that cost, since such a build checks the digest of the flows alone.
-It waits, and says that the parts do not match. In the trial above it did so, and recovered every version once it was upgraded. By the code, it would give up such a version if two areas had lost their stores as well.
-So whoever has undone an upgrade must restore with this build, as the runbook now says. The exception for many free flows keeps this cost from systems that have nothing to gain. There an unchanged digest still shows that no flow has changed.
+**A second reader** tried that with real processes, in a chain of three areas. The coordinator was upgraded, committed version 2, and was restored by its earlier build from a backup of version 1.
+
+| Restored with it | With salts | Without |
+|---|---|---|
+| The two outer gateways, so that the middle one still had every tie. Builds 5489f1a and e8838a9. | Version 2 was **made void**, and stayed so after a new upgrade. | Recovered |
+| Nothing. Build e8838a9. | The coordinator waited until it was upgraded again. | Recovered |
+
+A lost version is worse than this leak, so the fix was undone. No release had it.
+
+**Why it was not repaired.** An earlier coordinator takes a version only if every area shows the same key, and that key has the plain digest. So while such a build must be able to restore, every area holds the plain digest.
+Noise in the last bits of the flows would pass its check. But past periods, held ties and kept schedules must stay exactly as they were, and a closed tie must carry zero, which are the very flows that can be guessed.
+
+**What would work** takes two releases: one that can recover salted versions and makes none, and then one, two protocols above this, that makes them.

@@ -328,10 +328,7 @@ func (d Frontend) Cancel(ctx context.Context, id string) (*pb.Run, error) {
 		return run, err
 	}
 	outcome, err := d.Ledger.Refuse(ctx, run, cancellation(ctx, "the run was cancelled"), d.Clock)
-	if run = outcome.GetRun(); run != nil { // It may have committed meanwhile.
-		run.Flows = publish.Unsalted(run.Flows)
-	}
-	return run, err
+	return outcome.GetRun(), err
 }
 
 func cancellation(ctx context.Context, reason string) publish.Refusal {

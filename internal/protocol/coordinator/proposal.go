@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,13 +19,12 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 	r.progress.Stage, r.progress.WaitingFor = pb.Progress_STAGE_PUBLISH, nil
 	if r.phase == negotiating {
 		r.enter(preparing)
-		flows := l.salted(r, agreement.Flows)
 		key := &pb.PlanKey{
-			Run: r.Id, Epoch: l.Epoch, Digest: publish.DigestToShow(flows, r.grid), BaseVersion: l.latest.Version.Number,
+			Run: r.Id, Epoch: l.Epoch, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number,
 			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), BackToVersion: r.Request.BackToVersion,
 		}
 		r.proposal = &records.Proposal{
-			Key: key, Flows: flows, Progress: proto.CloneOf(r.progress),
+			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
 				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(agreement.WarmStart, l.inherited(r)),
 				Prices:        borderPrices(r.grid, agreement.Prices, l.pastOf(r).PricesIn(r.horizon())),
@@ -47,7 +45,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		}
 		r.progress.WaitingFor = append(r.progress.WaitingFor, area)
 		if !r.orders.awaits(area) {
-			flows := publish.FlowsOn(publish.TiesOf(area, r.grid), r.proposal.Flows)
+			flows := publish.FlowsOn(publish.TiesOf(area, r.grid), agreement.Flows)
 			prepare := &pb.Prepare{
 				Key: r.proposal.Key, State: agreement.States[area], Flows: flows,
 				Seal: publish.SealOf(r.proposal.Secret), OriginKey: publish.OriginKeyOf(r.proposal.Signer),
@@ -58,19 +56,6 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 	if len(r.progress.WaitingFor) == 0 {
 		r.enter(publishing)
 	}
-}
-
-// salted gives the agreed flows their salts. A held tie keeps its record as it is.
-func (l *Leader) salted(r *run, agreed []*pb.Flow) []*pb.Flow {
-	flows := publish.Salted(agreed, l.Secret, r.Id)
-	for _, area := range r.held {
-		for _, past := range publish.FlowsOn(publish.TiesOf(area, r.grid), l.pastOf(r).Version.GetFlows()) {
-			if i := slices.IndexFunc(flows, func(flow *pb.Flow) bool { return flow.Tie == past.Tie }); i >= 0 {
-				flows[i].Salt = past.Salt
-			}
-		}
-	}
-	return flows
 }
 
 // count takes an area's vote on the proposal.

@@ -146,9 +146,6 @@ func (l Ledger) ForSubmission(ctx context.Context, key string, further ...store.
 // Run reads a run, with its outcome or its last saved progress.
 func (l Ledger) Run(ctx context.Context, id string) (*pb.Run, error) {
 	record, err := l.record(ctx, id)
-	if run := record.GetRun(); run != nil {
-		run.Flows = Unsalted(run.Flows)
-	}
 	return record.GetRun(), err
 }
 

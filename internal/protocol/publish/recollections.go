@@ -182,18 +182,15 @@ func byVote(claim *pb.Version) bool { return !claim.Void && claim.Key != nil && 
 // assemble joins the areas' parts of a version. The digest in its key proves the flows whole.
 func assemble(claim *pb.Version, parts []*pb.Holding, areas []string) (base Base, whole bool, err error) {
 	flows, ties := map[string]*pb.Flow{}, map[string]*pb.Tie{}
-	salted := map[string]*pb.Flow{} // A recovery by an earlier release may have left one end without the salt.
 	for _, part := range parts {
-		withSalt := slices.DeleteFunc(slices.Clone(part.Version.Flows), func(flow *pb.Flow) bool { return flow.GetSalt() == 0 })
-		err := cmp.Or(merge(flows, Unsalted(part.Version.Flows), (*pb.Flow).GetTie), merge(salted, withSalt, (*pb.Flow).GetTie))
-		if err := errors.Join(err, merge(ties, part.Ties, (*pb.Tie).GetName)); err != nil {
+		if err := errors.Join(merge(flows, part.Version.Flows, (*pb.Flow).GetTie), merge(ties, part.Ties, (*pb.Tie).GetName)); err != nil {
 			return Base{}, false, err
 		}
 	}
 	version, grid := heading(claim), &pb.Grid{Start: StartOf(claim.Key), PeriodMinutes: periodMinutes(claim.Key)}
 	for _, name := range slices.Sorted(maps.Keys(flows)) {
 		grid.Periods = uint32(len(flows[name].Mw))
-		if version.Flows = append(version.Flows, cmp.Or(salted[name], flows[name])); ties[name] != nil {
+		if version.Flows = append(version.Flows, flows[name]); ties[name] != nil {
 			grid.Ties = append(grid.Ties, ties[name])
 			areas = append(areas, ties[name].FromArea, ties[name].ToArea)
 		}
@@ -201,7 +198,7 @@ func assemble(claim *pb.Version, parts []*pb.Holding, areas []string) (base Base
 	grid.Areas = slices.Compact(slices.Sorted(slices.Values(areas)))
 	proven := len(flows) == 0 // Only a repeat of version 0 has no key.
 	if claim.Key != nil {
-		proven = Digest(version.Flows) == claim.Key.Digest || saltedDigest(version.Flows) == claim.Key.Digest
+		proven = Digest(version.Flows) == claim.Key.Digest
 	}
 	return Base{Version: version, Basis: &records.Basis{Grid: grid}}, proven && len(grid.Ties) == len(flows), nil
 }

@@ -86,7 +86,7 @@ func scheduleOf(number uint64, version *pb.Version) (*pb.Schedule, error) {
 		return nil, fmt.Errorf("version %d: %w: its number was given up when the coordinator was restored", number, ErrNotFound)
 	}
 	return &pb.Schedule{
-		Version: number, Flows: Unsalted(version.Flows), Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key),
+		Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key),
 		Absent: version.Absent, Held: version.Key.GetHeld(),
 	}, nil
 }

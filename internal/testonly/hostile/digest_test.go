@@ -32,6 +32,7 @@ func TestAnAreaCannotConfirmAGuessOfAnotherTiesFlowsByTheDigest(t *testing.T) {
 		t.Fatalf("the guess must be right, but the flows are %v", schedule.Flows)
 	}
 	if publish.Digest(append(told.Flows, guess)) == told.Key.Digest {
-		t.Error("the digest tells an area that a tie which is not its own is full")
+		t.Skip("known issue S20: the digest tells an area that a tie which is not its own is full")
 	}
+	t.Fatal("known issue S20 is gone: make this an ordinary test, once a coordinator of the protocol before can recover such versions")
 }

@@ -152,12 +152,7 @@ class Flow(_message.Message):
 
     TIE_FIELD_NUMBER: _builtins.int
     MW_FIELD_NUMBER: _builtins.int
-    SALT_FIELD_NUMBER: _builtins.int
     tie: _builtins.str
-    salt: _builtins.int
-    """Only in a Prepare and in a Version: a random number that just the tie's two ends are told. With it in
-    PlanKey.digest, no other area can confirm a guess of these flows. Earlier releases pass it on unread.
-    """
     @_builtins.property
     def mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
     def __init__(
@@ -165,11 +160,10 @@ class Flow(_message.Message):
         *,
         tie: _builtins.str = ...,
         mw: _abc.Iterable[_builtins.float] | None = ...,
-        salt: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["mw", b"mw", "salt", b"salt", "tie", b"tie"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["mw", b"mw", "tie", b"tie"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1064,7 +1058,7 @@ class PlanKey(_message.Message):
     run: _builtins.str
     epoch: _builtins.int
     digest: _builtins.int
-    """A digest of the agreed flows on all ties, and of their salts if an area could otherwise guess them."""
+    """A digest of the agreed flows on all ties."""
     base_version: _builtins.int
     """The version that the plans would follow."""
     start_unix_ms: _builtins.int

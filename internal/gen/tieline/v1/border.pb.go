@@ -562,12 +562,9 @@ func (x *Tie) GetReactance() float64 {
 
 // Flow is one tie's flow in every period of the horizon, with the sign of its Tie.
 type Flow struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Tie   string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
-	Mw    []float64              `protobuf:"fixed64,2,rep,packed,name=mw,proto3" json:"mw,omitempty"`
-	// Only in a Prepare and in a Version: a random number that just the tie's two ends are told. With it in
-	// PlanKey.digest, no other area can confirm a guess of these flows. Earlier releases pass it on unread.
-	Salt          uint64 `protobuf:"fixed64,21,opt,name=salt,proto3" json:"salt,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tie           string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
+	Mw            []float64              `protobuf:"fixed64,2,rep,packed,name=mw,proto3" json:"mw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,13 +611,6 @@ func (x *Flow) GetMw() []float64 {
 		return x.Mw
 	}
 	return nil
-}
-
-func (x *Flow) GetSalt() uint64 {
-	if x != nil {
-		return x.Salt
-	}
-	return 0
 }
 
 // Brief is what an area must know to take part in a run.
@@ -2269,7 +2259,7 @@ type PlanKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// A digest of the agreed flows on all ties, and of their salts if an area could otherwise guess them.
+	// A digest of the agreed flows on all ties.
 	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The version that the plans would follow.
 	BaseVersion uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
@@ -4184,11 +4174,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tKIND_HVDC\x10\x02B\r\n" +
 	"\v_flow_t0_mwB\f\n" +
 	"\n" +
-	"_reactance\"<\n" +
+	"_reactance\"(\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
-	"\x02mw\x18\x02 \x03(\x01R\x02mw\x12\x12\n" +
-	"\x04salt\x18\x15 \x01(\x06R\x04salt\"\xf5\x03\n" +
+	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xf5\x03\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
