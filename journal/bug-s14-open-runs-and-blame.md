@@ -34,3 +34,8 @@ The worker's other cache of models compares the whole brief too.
 
 **A last audit** kept a run open at a real gateway whose operator narrowed a tie from 350 MW to 5 and withdrew `share_offers`. A new run was declined at once. The gateway was killed and restarted after ten minutes.
 After 905 s the wide brief was declined, also after a narrow one had been answered, and there were no more offers.
+
+**A fifth reader** attacked the blame with stand-in areas: a huge multiplier once, always, in one period or just before a lost state, at each of the first 14 calls, among two areas and three. Each refusal named the liar.
+But the accounts began at zero in each run, while the prices came from the version before. An area that raised them 20 or 300 times in each run had its honest neighbour named.
+The warm start now has the accounts too (`TestPricesThatWereRaisedOverSeveralRunsAreBlamedOnTheAreaThatRaisedThem`, which failed first). A run takes over only as much of them as explains prices above 1e7,
+so nothing changes at lower prices. That costs one number for each area in each version. A version that an earlier build made has no accounts.

@@ -19,12 +19,29 @@ const (
 
 // noteRise adds to an area's account the logarithm of how far its answer outbids its task.
 func (r *Run) noteRise(a *area, task *pb.Task, answer *pb.Answer) {
+	answered := max(largestOf(answer.GetMultipliers()), math.Abs(answer.GetTypicalPrice()))
+	if asked := highestPrice(task); answered > asked {
+		r.rises()[a.Index] += math.Log(answered / asked)
+	}
+}
+
+func (r *Run) rises() []float64 {
 	if r.Rises == nil {
 		r.Rises = make([]float64, len(r.Names))
 	}
-	answered := max(largestOf(answer.GetMultipliers()), math.Abs(answer.GetTypicalPrice()))
-	if asked := highestPrice(task); answered > asked {
-		r.Rises[a.Index] += math.Log(answered / asked)
+	return r.Rises
+}
+
+// inheritRises carries the accounts on with the prices, or an area could raise those a little in each run. It keeps
+// only as much as explains prices that are near to absurd, since honest accounts would otherwise grow without end.
+func (r *Run) inheritRises(areas []warmArea, typicalPrice float64) {
+	price, most := typicalPrice, 0.0
+	for _, was := range areas {
+		price, most = max(price, largestOf(was.Curve.Multipliers.Flatten())), max(most, was.Rise)
+	}
+	forgotten := max(0, most-math.Log(price*clearlyMore/absurdPrice))
+	for i, was := range areas {
+		r.rises()[i] = max(0, was.Rise-forgotten)
 	}
 }
 

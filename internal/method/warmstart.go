@@ -35,6 +35,8 @@ type warmArea struct {
 	// Call is how long its calls took.
 	Call        time.Duration
 	IntegerOnly bool
+	// Rise is its account in Run.Rises, and 0 in a version of an earlier release.
+	Rise float64
 }
 
 // An inheritance is what a run still holds of the version that it started from.
@@ -62,7 +64,9 @@ func (r *Run) warmStart() []byte {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
 	}
 	for _, a := range e.Market.Areas {
-		warm.Areas = append(warm.Areas, warmArea{r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty, r.Budget.Paces[a.Index].usual(), a.IntegerOnly})
+		warm.Areas = append(warm.Areas, warmArea{
+			r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty, r.Budget.Paces[a.Index].usual(), a.IntegerOnly, r.rises()[a.Index],
+		})
 	}
 	return encode(warm)
 }
@@ -119,6 +123,7 @@ func (r *Run) inherit(problem Problem, m *market) {
 	}
 	r.Base.Warm, r.Base.Prices, m.TypicalPrice = true, prices, warm.TypicalPrice
 	r.Base.AttainedGap, r.Base.AttainedPeriods = warm.AttainedGap, cmp.Or(warm.AttainedPeriods, warm.Periods)
+	r.inheritRises(areas, warm.TypicalPrice)
 	for i, a := range m.Areas {
 		was, opening := areas[i], m.openingWeight(a)
 		low, high := opening/r.Settings.Warm.WeightRange, opening*r.Settings.Warm.WeightRange

@@ -4,8 +4,10 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
 	"tieline/internal/testonly/toy"
 )
 
@@ -43,4 +45,40 @@ func TestHugeMultipliersAreBlamedOnTheAreaThatSentThem(t *testing.T) {
 			t.Errorf("%s: the run ended with %+v", name, failure)
 		}
 	}
+}
+
+// A run begins at the prices of the version before, so no one run need see much of a rise.
+func TestPricesThatWereRaisedOverSeveralRunsAreBlamedOnTheAreaThatRaisedThem(t *testing.T) {
+	for _, factor := range []float64{20, 300} {
+		problem, price := method.Problem{Grid: toy.Grid("rogue", "other", "far")}, 30.0
+		var failure *method.Failure
+		for failure == nil && price < 1e17 {
+			price *= factor
+			var agreement *method.Agreement
+			if agreement, failure = playAtPrice(problem, price); agreement != nil {
+				problem.WarmStart = agreement.WarmStart
+			}
+		}
+		if failure == nil || !slices.Equal(failure.Areas, []string{"rogue"}) {
+			t.Errorf("raised %v times in each run: the last ended with %+v", factor, failure)
+		}
+	}
+}
+
+// playAtPrice has the rogue name one price throughout. The others' solvers fail from 1e12.
+func playAtPrice(problem method.Problem, price float64) (*method.Agreement, *method.Failure) {
+	run := method.New(problem)
+	for range mostRounds {
+		for _, call := range run.Calls() {
+			answer := obliging(call.Task)
+			asked := slices.Concat(call.Task.GetPrice().GetTerms().GetMultipliers(), call.Task.GetBound().GetMultipliers())
+			if call.Area == "rogue" {
+				answer.Multipliers = slices.Repeat([]float64{-price}, len(answer.Multipliers))
+			} else if slices.ContainsFunc(asked, func(multiplier float64) bool { return math.Abs(multiplier) >= 1e12 }) {
+				answer = &pb.Answer{Status: pb.Answer_STATUS_SOLVER_FAILED}
+			}
+			_ = run.Receive(call.CallName, answer, time.Hour)
+		}
+	}
+	return run.Outcome()
 }
