@@ -16,3 +16,7 @@
 (`test_a_grant_must_agree_with_its_certificate`, whose four cases failed first).
 
 **A third reader** had 5489f1a and this build each sign 30 grants: for all six roles, before and after a rotation, and with accents, spaces, `/` and `%` in the names. This build accepted every one.
+
+**A fourth reader** altered each field of a worker's, a gateway's and an operator's grant, in 57 ways. None could name a file. But a monitoring token that was no text, or a trust file without the replica, gave a traceback
+after the key had been replaced. Both are now rejected as the grant is read (two more cases of the test above, and `test_a_replicas_grant_must_have_a_trust_file_that_lists_it`, which failed first).
+A grant is not signed as a whole, so a new holder has nothing with which to check the trust file in it.

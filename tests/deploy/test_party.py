@@ -162,6 +162,8 @@ def test_a_grants_role_cannot_name_another_file(north: Party, tmp_path: Path, ro
         ("operator", "bob", {"role": "gateway"}),
         ("operator", "bob", {"name": "carol"}),
         ("operator", "bob", {"trust": 7}),
+        ("worker", "worker-0", {"monitor_token": None}),
+        ("worker", "worker-0", {"monitor_token": "\ud800"}),
     ],
 )
 def test_a_grant_must_agree_with_its_certificate(
@@ -173,6 +175,18 @@ def test_a_grant_must_agree_with_its_certificate(
     with pytest.raises(BadRequestError, match=r"grant\.json: "):
         enrolment.accept(north.folder, enrolment.Grant.read(path))
     assert contents(north.folder) == before
+
+
+def test_a_replicas_grant_must_have_a_trust_file_that_lists_it(
+    north: Party, tmp_path: Path
+) -> None:
+    grant = north.sign(enrolment.request(tmp_path / "node"), "gateway", "north-gateway-1")
+    smaller = Party.found(tmp_path / "smaller", "north", ["a.example"])
+    replace(grant, trust=smaller.trust.document.decode()).write(path := tmp_path / "grant.json")
+    before = contents(tmp_path)
+    with pytest.raises(BadRequestError, match=r"grant\.json: .* no replica north-gateway-1"):
+        enrolment.accept(tmp_path / "node", enrolment.Grant.read(path))
+    assert contents(tmp_path) == before
 
 
 def test_a_grant_goes_through_a_link_and_replaces_nothing_but_a_file(

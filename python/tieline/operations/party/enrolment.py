@@ -38,11 +38,15 @@ class Grant:
             certificate = x509.load_pem_x509_certificate(grant.certificate.encode())
             if grant.role not in (*NODE_ROLES, "operator", "dispatcher", "reader"):
                 raise ValueError(f"{grant.role!r} is no role")  # It would name the key's file.
-            area = Trust.parse(grant.trust.encode(), str(path)).own.area
+            own = Trust.parse(grant.trust.encode(), str(path)).own
             names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName)
             holders = names.value.get_values_for_type(x509.UniformResourceIdentifier)
-            if holders != [authority.uri(area, grant.role, grant.name)]:
+            if holders != [authority.uri(own.area, grant.role, grant.name)]:
                 raise ValueError("its party, role and name are not those of its certificate")
+            is_replica = grant.role in ("coordinator", "gateway")
+            if is_replica and all(replica.name != grant.name for replica in own.replicas):
+                raise ValueError(f"its trust file has no replica {grant.name}")
+            grant.monitor_token.encode()  # This must not fail once the key has been replaced.
         except (ValueError, TypeError, AttributeError, x509.ExtensionNotFound) as error:
             raise BadRequestError(f"{path}: is not from `tieline party sign`: {error}") from None
         return grant
