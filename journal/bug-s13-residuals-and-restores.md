@@ -33,3 +33,8 @@ Any area may now show it (`TestAnAreaThatHadNoPartInAVersionCanProveIt`, which f
 **A last audit** challenged the argument in (a), since it rested on the multipliers of a relaxation. Whole plans have start-up costs that no multiplier shows, and an area might round or withhold its multipliers. That would not help either.
 The least of cost plus multipliers times exports has those exports as its slope, whatever is integral. So tie values alone give the number: `test_exports_alone_give_away_as_much_as_such_a_residual`.
 At a real generated area, the exports of 41 whole plans gave 18,900 for a residual that was rounded up to 20,000. Only an area that did not answer prices with its cheapest exports could hide it, and then no schedule would be the cheapest.
+
+**A fifth reader** gave the recovery some 130,000 accounts of a refused run, with every mixture of flags, false secrets and members. One kind got through. The area called its version a *repeat* of another than the last.
+A repeat takes no vote, so neither a seal nor a voucher was asked for. That worked if the others were not known to be members, as with a backup from before the first run, and could equally have invented a version.
+One area's word for such a repeat is now a contradiction (`TestOneAreaCannotHaveARefusedRunCommittedByCallingItARepeat`, which failed first), and none of the accounts gets through. This was not run with real processes.
+The documented limit stays: an area can invent a version if nobody can contradict it. That is so if one other area was restored too, and each of the rest was restored, has a new store or is not known to be a member.

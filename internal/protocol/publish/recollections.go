@@ -117,6 +117,8 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	switch {
 	case err != nil:
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
+	case whole && !byVote(claim) && len(holders) < 2 && unaware > 0: // Neither a seal nor a voucher has been asked for.
+		return Base{}, fmt.Errorf("%w: only %s knows of version %d, which does not repeat the last one", ErrContradiction, witness, number)
 	case whole:
 		base.Version.Secret, base.Version.Origin, base.Version.OriginSignature = proof.Secret, proof.Origin, proof.OriginSignature
 		if base.Version.Voucher = t.voucher(id, base); needsVoucher && base.Version.Voucher == nil {

@@ -91,3 +91,19 @@ func TestAnAreaTakesOnlyTheSignedOriginOnOneReplicasWord(t *testing.T) {
 		}
 	}
 }
+
+// The backup is too old to name the members, so the honest areas need not know of the version. A repeat takes no vote,
+// and their plans are not compared with one.
+func TestOneAreaCannotHaveARefusedRunCommittedByCallingItARepeat(t *testing.T) {
+	ties, flows := []*pb.Tie{{Name: "tie", FromArea: "rogue", ToArea: "honest"}}, []*pb.Flow{{Tie: "tie", Mw: []float64{7}}}
+	key := &pb.PlanKey{Run: "refused", Digest: Digest(flows)}
+	plan := &pb.Holding{Version: &pb.Version{Key: key, Flows: flows}, Ties: ties, Seal: SealOf(SecretOf("term", key))}
+	claim := &pb.Holding{Version: &pb.Version{Number: 1, Key: key, Flows: flows, Repeats: 1}, Ties: ties}
+	areas := Recollections{
+		"honest": {Prepared: []*pb.Holding{plan}},
+		"rogue":  {InstalledVersion: 1, Installed: []*pb.Holding{claim}},
+	}
+	if got, err := areas.version(1, Base{Version: &pb.Version{}}, nil, Identity("group")); !errors.Is(err, ErrContradiction) {
+		t.Errorf("got %v, %v", got.Version, err)
+	}
+}
