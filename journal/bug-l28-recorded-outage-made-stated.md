@@ -12,3 +12,5 @@ and the next file that stated its own outages deleted it. So did `--over --until
 **Tests.** `test_over_leaves_a_recorded_outage_recorded_though_the_file_states_it_too` and the test after it, which failed first.
 
 **Cost.** None.
+
+**A second reader** made about 40,000 random changes to files with stated outages, with and without times. No change added a stated outage, and a plain `--over` never took away a booked one that was both recorded and stated.

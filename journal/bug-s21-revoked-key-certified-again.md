@@ -11,3 +11,5 @@
 **Test.** `test_a_revoked_key_is_not_certified_again`, whose two cases failed first.
 
 **Cost.** Signing reads the party's register once more. A key that was certified under two names before either was revoked must still be revoked under both.
+
+**A second reader** found the key still rejected during a rotation. A retirement shortens only the card's list of revocations, and the check reads the party's own.

@@ -13,3 +13,6 @@ And an engine whose last plan was from before a tie was closed was offered 209 t
 
 **Cost.** None from this fix. One cost of W5's fix stays. On a tie that is closed, or whose whole range with zero is under 2 MW, the steps pass the limit by up to 1 MW, since a price is the slope of the cost and cannot be measured
 at a single point. No flow leaves the area from those requests. What leaves is the multiplier at the accepted flow, which the built-in solver gives for a closed tie too. The steps may also pass a ramp, which is not among the limits that an operator accepts.
+
+**A second reader** compared the prices with the known ones, on ties that were forced either way, closed, under 2 MW wide or held by a ramp. That was at both ends of a tie, and in first and intraday rehearsals with both kinds of
+own solver. All 32 cases were right, to 5% at an end and 10% in a run, and W5's script and tests still pass.

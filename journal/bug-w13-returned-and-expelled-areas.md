@@ -50,4 +50,4 @@ had agreed to leave. The majority that confirms its versions is now asked as wel
 Before version 1 one replica's no is still enough, because a first vote must not need a majority.
 
 **A ninth reader** found that replicas which fail were not counted with those that dissent. So a silent one still held up the poll once a restore had left three replicas of five.
-Both now count (`TestReplicasThatAreGoneDoNotLetASilentOneHoldUpAPoll` failed first).
+Both now count (`TestReplicasThatAreGoneDoNotLetASilentOneHoldUpAPoll` failed first). Another reader checked, by reading, that the loop always has an answer left to wait for, and ends only when a majority is out of reach.
