@@ -32,14 +32,10 @@ And a what-if's solver that was paused for its [ration](bug-b20-what-ifs-on-a-sa
 The reader put P65 back among the known issues, for two of its three runs. In run 15 the logs show that the promise's condition seldom held, so that run is explained. The overloaded run had no witness, and it is not
 shown that this fix would have saved it. The late refusal had a witness, which saw no stall then: its only two were 46 s before and 18 s after. Why storing that run took 1.83 s was found when it happened again: see [B35](bug-b35-round-trips-before-a-refusal.md).
 
-**The solver for what-ifs** was loaded only at the first such job, which was the system's own share in run 15 and [run 29](promise-checks.md#one-worker-that-is-mostly-down-again). It now starts with the worker, and imports beside the foreground solver.
-On three cores of a busy machine, a first what-if was answered 0.8 to 1.3 s after the worker first asked for a job (four trials), against 1.8 to 2.7 s before (three). An operator's engine is still loaded only at the first such job, since it may take a licence.
-`test_the_background_solver_is_loaded_before_the_first_what_if` fails without this.
+**An attempt that was undone.** The solver for what-ifs is loaded only at the first such job, which took about 2 s from the short spells of run 15 and [run 29](promise-checks.md#one-worker-that-is-mostly-down-again). For a while it was loaded when the worker started.
+On three cores of a busy machine, a first what-if was then answered 0.8 to 1.3 s after the worker first asked for a job (four trials), against 1.8 to 2.7 s (three). But the run failed as before, and every worker became [slow to stop](bug-b49-slow-to-stop.md).
 
-That costs every worker 92 MB of its own (194 MB resident) and over a second of idle processor time, even if it never gets a what-if. A process at idle priority is also slow to die: stopping a worker took 4 s with two busy programs
-for each core, and 18 s with eight. So it now waits up to five minutes more for a solver than for a node, which `test_stopping_a_worker_waits_for_a_background_solver_that_needs_a_processor_to_die` tests.
-
-**The same kind of run failed a fourth time,** at 5d972531, with this fix. A what-if had 21 rounds after 150 s, in which there were 106 faults. The solver for what-ifs was now ready 0.5 to 1.4 s after the foreground one, where it had been 3.7 to 6.7 s.
+**The same kind of run failed a fourth time,** at 5d972531, with that attempt. A what-if had 21 rounds after 150 s, in which there were 106 faults. The solver for what-ifs was now ready 0.5 to 1.4 s after the foreground one, where it had been 3.7 to 6.7 s.
 By the record and the logs, P65's condition did not hold for most of that time:
 
 - For 129 s, some area's only worker was killed, stopped or paused. For 8 s more, one was loading its foreground solver.

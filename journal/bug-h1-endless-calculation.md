@@ -69,3 +69,7 @@ That costs a second restart, and publishing runs wait for each step of a what-if
 
 **The traces.** While the memory had run away beside another run, the watchdog stopped the process and allocated 64 MB at every tick, to look for a recursion. It now looks only if the stacks have grown, and keeps its buffer.
 `TestTheTracesOfAllGoroutinesAreNotWrittenOutAnewAtEachTick` failed before.
+
+**A reader of the suspects** found that their test could fail by chance: it allocated once, two seconds after the step began, so a watchdog that looked later than that saw no growth. The memory now grows until the replica has restarted,
+and the test waits on conditions alone. It still fails, by its time limit, if the marks are ignored. The test that expects both suspects is stricter than the guess that it replaced, and `moreRestarts` leaves the other tests their one restart.
+By reading, a mark changes only how steps are scheduled, so a failover by itself still refuses no run.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
 	"tieline/internal/method"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/testonly/toy"
@@ -69,27 +70,28 @@ func (h hooked) Receive(call method.CallName, answer *pb.Answer, left time.Durat
 }
 
 // The heap is the whole process's, so this test runs alone. Its memory is never touched, and so is only reserved.
+// It grows until the watchdog has seen it, however late that looks.
 func TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater(t *testing.T) {
 	var allocating sync.WaitGroup
 	t.Cleanup(func() { allocating.Wait(); runtime.GC() })
 	var c *cluster
 	var attempts atomic.Int32
 	began, overlaps := make(chan struct{}, 3), make(chan struct{}, 3)
+	laterIsStored := make(chan struct{})
 	runAway := func() {
 		allocating.Add(1)
 		defer allocating.Done()
-		gigabytes, first := 10, attempts.Add(1) == 1 // The first attempt's are still held in the second.
-		if began <- struct{}{}; first {
-			gigabytes = 3
-			select {
-			case <-overlaps:
-			case <-t.Context().Done():
-			}
+		attempt, ready := attempts.Add(1), laterIsStored
+		if began <- struct{}{}; attempt == 1 {
+			ready = overlaps
 		}
-		time.Sleep(2 * time.Second) // The watchdog must have seen the memory before it grows.
-		var held [][]byte
-		for range gigabytes {
-			held = append(held, make([]byte, 1<<30))
+		select {
+		case <-ready:
+		case <-t.Context().Done():
+		}
+		var held [][]byte // Until the test ends, since memory that is used again has to be touched.
+		for c.restarts.Load() < attempt && machine.AwaitBeat(t.Context(), 200*time.Millisecond) {
+			held = append(held, make([]byte, 1<<29))
 		}
 		<-t.Context().Done()
 		runtime.KeepAlive(held)
@@ -112,10 +114,10 @@ func TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater(t *testing.T) {
 
 	runaway := c.submit(&pb.SubmitRunRequest{Key: "runaway", Deadline: fiveMinutes, FromPeriod: 1, WhatIf: true})
 	<-began
-	time.Sleep(time.Second) // So that the sound step begins at a later beat.
 	beside := c.submit(&pb.SubmitRunRequest{Key: "beside", Deadline: fiveMinutes, FromPeriod: 2})
 	<-began
 	later := c.submit(&pb.SubmitRunRequest{Key: "later", Deadline: fiveMinutes, FromPeriod: 2})
+	close(laterIsStored)
 	for _, run := range []*pb.Run{c.outcome(beside), c.outcome(later)} {
 		if run.Outcome != pb.Run_OUTCOME_COMMITTED {
 			t.Fatalf("a sound run: %v", run)

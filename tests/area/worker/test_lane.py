@@ -193,7 +193,7 @@ def test_our_own_solver_is_killed_too_if_it_hangs_while_loading(
     call = hanging.start(Job(id="wanted"), [])
     try:
         eventually((tmp_path / "begun").exists)
-        monkeypatch.setattr(hanging._process, "is_operators", False)
+        monkeypatch.setattr(hanging._process, "_is_operators", False)
         for _ in range(100):
             hanging.look_after(5)
     finally:

@@ -4,6 +4,8 @@ The jobs have empty inputs, so the solver answers at once that they are bad. Sto
 stands for a solver that ignores every interrupt, since a worker wakes none whose job is unwanted.
 """
 
+import ctypes
+import errno
 import json
 import math
 import os
@@ -33,7 +35,6 @@ from tests.waiting import PATIENCE_S, eventually
 FLOOR_S = 0.3
 ROOT = Path(__file__).parents[3]
 SCRIPTED = "tests.area.worker.scripted:Scripted"
-LICENSED = "tests.area.worker.licensed:Licensed"
 # A test machine may be saturated itself, so each test says whether a solver can count as starved.
 WORKER = """
 from tieline.area.worker import ration
@@ -134,8 +135,7 @@ def rig(tmp_path: Path, settings: dict[str, object], starved_after_s: float) -> 
             "worker",
             str(tmp_path / "worker.json"),
         ]
-        environment = os.environ | {"PYTHONPATH": str(ROOT), "LICENCES": str(tmp_path)}
-        with subprocess.Popen(command, env=environment) as worker:
+        with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": str(ROOT)}) as worker:
             try:
                 eventually(lambda: gateway.asked)
                 yield Rig(gateway, psutil.Process(worker.pid))
@@ -225,35 +225,9 @@ def test_a_solver_that_the_machine_holds_up_is_not_idle(threads: set[Thread], id
 
 
 def test_a_solver_that_dies_while_idle_is_replaced_before_it_is_needed(rig: Rig) -> None:
-    doomed, known = rig.solver(), rig.worker.children()
+    doomed = rig.solver()
     doomed.kill()
-    eventually(lambda: [child for child in rig.worker.children() if child not in known])
-
-
-def has_loaded(solver: psutil.Process, library: str) -> bool:
-    return any(library in mapped.path for mapped in solver.memory_maps())
-
-
-def test_the_background_solver_is_loaded_before_the_first_what_if(rig: Rig) -> None:
-    assert len(rig.worker.children()) == 2
-    solver = rig.solver("background")
-    rig.gateway.give("what-if", background=True)
-    rig.gateway.finished.get(timeout=PATIENCE_S)
-    assert rig.solver("background") == solver
-
-
-@pytest.mark.parametrize("settings", [{"solver": LICENSED}])
-def test_an_operators_engine_takes_no_second_licence_until_a_what_if_needs_it(
-    rig: Rig, tmp_path: Path
-) -> None:
-    solver = rig.solver("background")
-    eventually(lambda: has_loaded(solver, "numpy") and solver.status() == psutil.STATUS_SLEEPING)
-    asked = rig.gateway.asked
-    eventually(lambda: rig.gateway.asked > asked + 5)
-    assert len(list(tmp_path.glob("licence-*"))) == 1
-    rig.gateway.give("what-if", background=True)
-    rig.gateway.finished.get(timeout=PATIENCE_S)
-    assert (tmp_path / f"licence-{solver.pid}").exists()
+    eventually(lambda: [child for child in rig.worker.children() if child != doomed])
 
 
 def test_the_solver_yields_to_its_worker_and_dies_with_it(rig: Rig) -> None:
@@ -326,7 +300,7 @@ def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     assert gateway.inputs_read == ["w", "run"]
 
 
-@pytest.mark.parametrize("settings", [{"solver": LICENSED}])
+@pytest.mark.parametrize("settings", [{"solver": SCRIPTED}])
 def test_a_background_solver_is_paused_only_once_it_has_loaded(rig: Rig, tmp_path: Path) -> None:
     rig.gateway.unwanted.add("what-if")
     rig.gateway.give("what-if", "w", background=True)
@@ -334,8 +308,7 @@ def test_a_background_solver_is_paused_only_once_it_has_loaded(rig: Rig, tmp_pat
     eventually((tmp_path / "endless").exists)
     solver = rig.solver("background")
     eventually(lambda: processes.is_paused(solver))
-    assert has_loaded(solver, "numpy")
-    assert (tmp_path / f"licence-{solver.pid}").exists()
+    assert any("numpy" in mapped.path for mapped in solver.memory_maps())
 
 
 def test_a_pre_empted_call_that_is_withdrawn_is_stopped_although_its_run_goes_on(rig: Rig) -> None:
@@ -396,19 +369,28 @@ def test_each_busy_worker_takes_a_processor_from_the_half_that_is_left(
     assert rooms == [8, 3, 2, 1, 1, 1]
 
 
+@pytest.mark.skipif(
+    ctypes.CDLL(None, use_errno=True).syscall(448, -1, 0) and ctypes.get_errno() != errno.EBADF,
+    reason="the kernel has no process_mrelease",
+)
 @pytest.mark.usefixtures("one_processor")
-def test_stopping_a_worker_waits_for_a_background_solver_that_needs_a_processor_to_die(
-    rig: Rig, rival: psutil.Process, monkeypatch: pytest.MonkeyPatch
+def test_whoever_stops_a_worker_frees_the_memory_of_its_background_solver(
+    rig: Rig, request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    rig.gateway.give("what-if", background=True)
+    rig.gateway.finished.get(timeout=PATIENCE_S)
+    request.getfixturevalue("rival")  # Only now, or the solver would take long to load.
     solver, outliving = rig.solver("background"), processes._outliving
-    eventually(lambda: os.sched_getscheduler(solver.pid) == os.SCHED_IDLE)
+    loaded, left = solver.memory_info().rss, []
 
-    def without_time_for_solvers(them: list[psutil.Process], limit_s: float) -> object:
-        outliving([rig.worker], limit_s)
-        return outliving(them, 0 if limit_s <= processes._KILL_S else limit_s)
+    def noting_what_is_left(them: list[psutil.Process], limit_s: float) -> object:
+        with suppress(psutil.NoSuchProcess):
+            left.append(solver.memory_info().rss)
+        return outliving(them, limit_s)
 
-    monkeypatch.setattr(processes, "_outliving", without_time_for_solvers)
+    monkeypatch.setattr(processes, "_outliving", noting_what_is_left)
     processes.stop([rig.worker])
+    assert max(left, default=0) < loaded / 10
     assert not processes.is_alive(solver)
 
 

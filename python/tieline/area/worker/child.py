@@ -1,9 +1,7 @@
 """The process in which a worker solves.
 
 A solver may overrun its time limit, ignore an interrupt or crash, so it gets a process of its own
-that the worker can kill. It loads the solver itself once the worker has sent LOAD.
-
-The protocol, after READY: the worker sends a job, its inputs unless
+that the worker can kill. The protocol, after READY: the worker sends a job, its inputs unless
 the child is warm for them, and the inputs to stay warm for; the child sends the result, with the
 seconds that it spent solving. Before that, it sends a number as each call to an operator's engine
 begins and ends: the seconds for which it may then be silent.
@@ -20,7 +18,7 @@ from multiprocessing.connection import Connection
 from tieline.area.worker.priority import Priority, assume
 from tieline.common import time_limit
 
-STARTED, LOAD, READY = "started", "load", "ready"
+STARTED, READY = "started", "ready"
 
 _PR_SET_PDEATHSIG = 1
 # Reading a file or writing a plan makes tens of thousands of objects, and none of them is garbage.
@@ -38,7 +36,6 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     from tieline.area.tasks.recent_models import RecentModels
     from tieline.area.tasks.responder import Responder
 
-    worker.recv()
     # A worker whose solver cannot be loaded must never say that it is ready.
     load_solver(solver)
     # Or each full collection would spend a tenth of a second on what has been imported.
@@ -69,5 +66,5 @@ if __name__ == "__main__":
     # an exception, so that the solver can give back its licence.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     # If the worker died before we could ask to die with it, the pipe is closed.
-    with suppress(EOFError, ConnectionError, KeyboardInterrupt):
+    with suppress(EOFError, BrokenPipeError, KeyboardInterrupt):
         main(int(sys.argv[1]), sys.argv[2], Priority(sys.argv[3]))

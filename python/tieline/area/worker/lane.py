@@ -51,7 +51,7 @@ class Call:
 
 
 class Lane:
-    """A solver process, started again when it is needed, and the thread that talks to it.
+    """A solver process, started when it is needed, and the thread that talks to it.
 
     The worker's own thread must never block on a solver that is stuck, starved or paused.
     """
@@ -79,21 +79,6 @@ class Lane:
         """Waits until the lane can start a call without delay."""
         if self.busy() or self._process is None or self._process.has_ended():
             self._thread.submit(self._ready_process).result()
-
-    def load_ahead(self, compiled: threading.Event) -> None:
-        """Starts the process, so that the first call need not wait for it. Does not wait itself.
-
-        It loads our own solver once another process has that compiled, since the others would have
-        to wait for this one to do so. An operator's engine may take a licence, and is left alone.
-        """
-
-        def load() -> None:
-            self._process = SolverProcess(self._solver, self._next_priority)
-            if not self._process.is_operators:
-                compiled.wait()
-                self._ready_process()
-
-        self._thread.submit(load)
 
     def start(self, job: pb.Job, keep_warm: Collection[str]) -> Call:
         """Returns the job's call. If it was left earlier, it has lost nothing."""
@@ -201,7 +186,6 @@ class Lane:
     def _ready_process(self) -> SolverProcess:
         if self._process is None or self._process.has_ended():
             self._process = SolverProcess(self._solver, self._next_priority)
-        if not self._process.ready:
             try:
                 self._process.wait_until_ready()
             except (CrashedError, DismissedError):

@@ -40,7 +40,7 @@ class Worker:
         self._config = config
         self._gateway = renewal.connect(config)
         self._activity = ActivityFiles(config.beacons)
-        self._job_began, self._has_loaded = threading.Event(), threading.Event()
+        self._job_began = threading.Event()
         self._foreground = Lane(config.solver, Priority.FOREGROUND, self._read_inputs)
         self._background = Lane(config.solver, Priority.BACKGROUND, self._read_inputs)
 
@@ -50,7 +50,6 @@ class Worker:
             monitor.serve(self._config.monitor, self._obstacle)
         probes.answer_probes(self._gateway)
         threading.Thread(target=self._tend_solvers, daemon=True).start()
-        self._background.load_ahead(self._has_loaded)
         while True:
             try:
                 self.step()
@@ -70,7 +69,6 @@ class Worker:
         """Waits a second for a job, and does it."""
         # Asking for a job tells the gateway that we are ready for one.
         self._foreground.make_ready()
-        self._has_loaded.set()
         warm_runs = self._foreground.warm_runs() + self._background.warm_runs()
         request = pb.TakeJobRequest(
             seats=self._config.warm_runs, warm_runs=warm_runs, paused_job=self._background.job_id()

@@ -74,20 +74,17 @@ class SolverProcess:
         threading.Thread(target=self._clear_up_when_ended, daemon=True).start()
         self.priority, self.ration, self._dismissed = priority, Ration(), False
         self.held_to_ration = priority == Priority.RATIONED
-        self.is_operators, self._loading_s = ":" in solver, 0.0
+        self._is_operators, self._loading_s = ":" in solver, 0.0
         # For each run that the process is warm for, the name of its inputs.
         self.warm: dict[str, str] = {}
         self._started = self._overran = False
         self.ready = False
         self._processors: list[int] | None = None
         # Set while we wait for the process's reply.
-        self._watchdog: Watchdog | None = None
+        self._watchdog: Watchdog | None = Watchdog()
         monitor.SOLVER_STARTS.inc()
 
     def wait_until_ready(self) -> None:
-        self._watchdog = Watchdog()
-        with suppress(OSError):  # It has ended, which we learn next.
-            self._pipe.send(child.LOAD)
         self._started = self._receive() == child.STARTED
         self._receive()
         self._watchdog, self.ready = None, True
@@ -191,7 +188,7 @@ class SolverProcess:
     def _is_wedged(self, idle_s: float, idle_limit_s: float) -> bool:
         if self.ready:
             return idle_s >= idle_limit_s
-        if not self.is_operators:
+        if not self._is_operators:
             return idle_s >= LOADING_IDLE_S
         limit_s = idle_limit_s if idle_limit_s < math.inf else LOADING_IDLE_S
         return idle_s >= limit_s or self._loading_s >= LOADING_S + limit_s

@@ -1,5 +1,6 @@
 """Starting, finding and stopping the processes of a cluster's nodes."""
 
+import ctypes
 import os
 import subprocess
 import sys
@@ -19,9 +20,9 @@ from tieline.operations.cluster.layout import Node
 # How long a node may take to stop in good order. It loses nothing by being killed.
 _STOP_S = 3.0
 _KILL_S = 30.0
-# A solver at idle priority needs a processor even to die, and on a busy machine it gets little.
-_STARVED_KILL_S = 300.0
 _REAP_S = 2.0
+# System calls that not every build of Python offers.
+_PIDFD_OPEN, _PROCESS_MRELEASE = 434, 448
 # Go wakes a spare thread for every message. Dozens of gateways on one machine have no processors to
 # spare, and with one thread each they use a quarter less.
 _GATEWAY_THREADS = {"GOMAXPROCS": "1"}
@@ -106,25 +107,39 @@ def busiest_child_s(process: psutil.Process) -> float:
 
 def stop(nodes: Iterable[psutil.Process]) -> None:
     """Ends these processes and their children, paused or not, and waits until they are gone."""
-    everyone, solvers = list(nodes), []
-    for process in everyone:
+    children = {}
+    for process in nodes:
         with suppress(psutil.Error):
-            solvers += process.children()
-    everyone += solvers
+            children[process] = process.children()
+    everyone = [each for node, its in children.items() for each in (node, *its)]
     for process in everyone:
         with suppress(psutil.Error):
             process.terminate()
             process.resume()
+        for solver in children.get(process, ()):
+            _end_if_idle(solver)
     stubborn = _outliving(everyone, _STOP_S)
     for process in stubborn:
         with suppress(psutil.Error):
             process.kill()
-    stuck = _outliving(stubborn, _KILL_S)
-    if all(process in solvers for process in stuck):
-        stuck = _outliving(stuck, _STARVED_KILL_S)
-    if stuck:
+    if stuck := _outliving(stubborn, _KILL_S):
         raise UnavailableError(f"process {stuck[0].pid} does not end")
     _reap(everyone)
+
+
+def _end_if_idle(solver: psutil.Process) -> None:
+    """Frees its memory for it. At idle priority, that would take it many seconds on a busy machine.
+
+    It is about to be killed anyway, by its worker's death. Linux has had this call since 5.15.
+    """
+    with suppress(psutil.Error, OSError):
+        if os.sched_getscheduler(solver.pid) == os.SCHED_IDLE:
+            descriptor = ctypes.CDLL(None).syscall(_PIDFD_OPEN, solver.pid, 0)
+            try:
+                solver.kill()
+                ctypes.CDLL(None).syscall(_PROCESS_MRELEASE, descriptor, 0)
+            finally:
+                os.close(descriptor)
 
 
 def _reap(ended: list[psutil.Process]) -> None:
