@@ -246,7 +246,7 @@ func archived(h *history, complain complain) {
 	}
 }
 
-// admission: a run that was turned away never starts, and none is turned away while there is room.
+// admission: a run that was turned away never starts, none is turned away while there is room, and no what-if gets in without.
 func admission(h *history, complain complain) {
 	day := h.Setup.Day
 	for _, call := range h.Calls {
@@ -263,6 +263,11 @@ func admission(h *history, complain complain) {
 			complain("%s was turned away with at most %d what-ifs open: %s", describe(call), open, call.Error)
 		}
 	}
+	for _, r := range h.runs {
+		if open := h.whatIfsOpenAround(r); r.request.WhatIf && open >= day.RunningWhatIfs+day.QueuedWhatIfs {
+			complain("%s was accepted with %d what-ifs open", r, open)
+		}
+	}
 	lists := h.answered(record.ListRuns)
 	if len(lists) == 0 {
 		complain("the runs were never listed")
@@ -274,6 +279,24 @@ func admission(h *history, complain complain) {
 			}
 		}
 	}
+}
+
+// whatIfsOpenAround counts the what-ifs that were surely open for as long as the run may have been submitted.
+func (h *history) whatIfsOpenAround(r *run) (open int) {
+	first := slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.ID != "" })
+	if first < 0 {
+		return 0
+	}
+	before := func(c record.Call) bool { return c.Run.ID != "" && c.End.Before(r.known.Start) }
+	after := func(c record.Call) bool {
+		return c.Run.ID != "" && c.Run.Outcome == "" && c.Start.After(r.calls[first].End)
+	}
+	for _, other := range h.runs {
+		if other.request.WhatIf && slices.ContainsFunc(other.calls, before) && slices.ContainsFunc(other.calls, after) {
+			open++
+		}
+	}
+	return open
 }
 
 // turnedAway reports whether every submission of the run was.

@@ -145,6 +145,10 @@ func TestDoctoredDaysBreakExactlyTheirPromises(t *testing.T) {
 		{"an archived version is not served", func(s *story) { s.Shelves[0].Versions = 2 }, []string{"archived"}},
 		{"a turned-away what-if starts", func(s *story) { s.first(record.ListRuns).Keys["id"] = "more" }, []string{"admission"}},
 		{"a what-if is turned away with room", func(s *story) { s.Setup.Day.QueuedWhatIfs = 1 }, []string{"admission"}},
+		{"a what-if gets in without room", func(s *story) {
+			s.run(record.Request{Key: "another", WhatIf: true, Deadline: time.Second}, 60.2, refused("deadline", 3))
+			s.alter("another", func(r *record.Run) { r.Start = at(0) })
+		}, []string{"admission"}},
 		{"a revoked certificate is served", func(s *story) { s.repeat(record.VisitByCertificate, span(72.1, 72.2)) }, []string{"revoked"}},
 		{"a revoked login is served", func(s *story) { s.repeat(record.VisitByLogin, span(74.1, 74.2)) }, []string{"revoked"}},
 		{"a good certificate is refused", func(s *story) { s.repeat(record.VisitByCertificate, span(69, 70)).Code = "permission_denied" }, []string{"revoked"}},
