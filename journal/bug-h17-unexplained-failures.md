@@ -11,4 +11,5 @@ and a short run at 5489f1a had such a read of 5.7 s on busy cores. A restored ru
 That either was the cause is a guess. The review made a run of that size on a quiet machine, with another recorder, and had no late reply.
 
 **What is left.** Repeat [the full-size run](../tests/faults/README.md#at-full-size) with `--slow-area 40s`, on an idle machine and with a witness.
-It has not been repeated on the fixed code, for want of such a machine. [The smaller runs](promise-checks.md) on that code had no late reply.
+[One script](../tests/faults/README.md#at-full-size-on-one-machine) does that on one machine, and has been [rehearsed](promise-checks.md#the-fourth-check) with an area at 2 s.
+The run itself has not been repeated on the fixed code, for want of such a machine. [The smaller runs](promise-checks.md) on that code had no late reply.

@@ -200,9 +200,64 @@ So the condition of P65 seldom held, [as in run 15](#one-worker-that-is-mostly-d
 The system's own share is unchanged. The solver for what-ifs is loaded only at the first such job, which cost 2.3 s of the 7.3. One such load took 15 s, while another area could not solve either.
 The run counts as failed. This kind of run has now failed all three times, at 5489f1a, 4b3ee10 and 4204ead8.
 
+## The fourth check
+
+A fourth reader, who wrote none of the code, repeated the check at e8838a95, and then on the fixes that followed. The machine's other cores were busy, with a load average of up to 119, and
+its host took up to 27% of the processors' time during the first two runs. None was interrupted or repeated. The witness noted one sync of 0.26 s, in run 38.
+
+Two sets of clients are new. Like the recorder, whose cluster they use, they are not in this repository.
+
+- **The desk** has the recorder's faults, and spells in which a group lacks a minority, its majority or its workers. Meanwhile it gives the commands that people type. Two operators revise one file while a third books and ends
+  its outages, two dispatchers do that for ties, and others export, compare, report, trace, back up and ask for the status. Every figure is held against the version that it names, and every change against its exit status.
+- **The crashes** attack [the fix of B19](bug-b19-dead-and-crashed.md). Under a stream of writes, one replica of three is dead while a second is killed, and comes back with its own disk or an older one.
+
+| | Commit | Command | Cores | Faults | Versions | Calls | Verdict |
+|---|---|---|---|---|---|---|---|
+| 37 | e8838a95 | `make faults-events` | 6 | 366 | 199 | 151,021 | All kept. 43 what-ifs were evaluated. |
+| 38 | e8838a95 | The recorder, as run 6 | 3 | 104 | 9 | 7,472 | All kept. |
+| 39 | 8507d20e | `tests/faults/full-size FOLDER 2 60 6` | 6 | 38 | 9 | 19,173 | All kept. This only rehearsed the script, and says nothing of [H17](bug-h17-unexplained-failures.md). |
+| 40 | 62eb0b71 | The recorder, as run 15 | 6 | 179 | 14 | 9,622 | **Failed.** P65: one what-if was late. See below. |
+| 41 | 62eb0b71 | The desk | 6 | 142 | 22 | 470 commands | **Failed** P31 as it was first judged. See below. All else was kept. |
+| 42 | 224e14ba | The crashes | 6 | 229 | 3,583 revisions | 25,224 | All kept. After 35 crashes beside a dead replica, writes went on within 4.5 s. None of 38 older disks was joined with. |
+| 43 | 8c676139 | `faults run --storm 2 --faults 100 --versions 30 --stories forgetful-majority,orderly-restart,lost-majority,bad-blackout,restore-after-commit,lying-replica` | 6 | 103 | 110 | 35,250 | All kept. |
+| 44 | ee40e102 | The desk, with five replicas, priced shortages and another seed | 6 | 131 | 32 | 380 commands | **Failed** P31 as it was judged. See below. All else was kept. |
+
+Runs 39 to 41 also had the script of run 39, which changes nothing in the system. This reader ran no other `make faults*` target.
+
+**Run 40** had the fix that loads a worker's solver for what-ifs at its start, which 8ea1ab93 has since undone. A what-if had 21 rounds when its 150 s were over, in which there were 106 faults and 19 terms of the coordinator. All three areas had a loaded
+solver at once for 12.4 s, and never for more than 3.4 s on end. No new leader resumed it from an earlier round than the one before. So [again](#one-worker-that-is-mostly-down) the condition of P65 seldom held.
+The run counts as failed, and this kind has now failed all four times.
+
+**The desk's check of traces was wrong twice.** It first wanted the rounds numbered without gaps, but side branches have their own numbers, and a round that never finishes has no line. Each of the ten gaps in run 41 is in a run
+that negotiated again as often. So the check now wants consecutive lines, every earlier trace to be the start of the final one, and no more gaps than that. Run 41 passes it. In run 44 one trace
+begins at round 2, because the leader was paused before the last answer of round 1 had been made. No finished round was missing in either. The documents now say that numbers can be skipped.
+
+**The crashes are a weak check of lost writes.** With a build that does not compare a disk with its mark, a run of 88 faults lost none. Its logs do show the bug:
+4 of 15 older disks were joined with. That count, and not the clients' record, is the evidence in run 42.
+
+### The planted bugs
+
+All sixteen of `make planted` were tried at e8838a95, one at a time on three cores, with no witness. Fourteen were caught. One did not compile and one was **missed**, and both were caught [once they had been mended](bug-t9-planted-bugs.md).
+
+Three of those runs also broke *prompt*, which their bugs do not explain. In `plans-the-past` six reads took just over 5 s, while four replicas restarted and a build ran on the same three cores. The runs of `deleted-scenario-runs`
+and of the mended `turned-away-starts` shared three cores by mistake, and had 84 and 20 late replies. The first of those two also broke *once a slot* four times. Overload is the likely cause, but it is **not proven**.
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
+
+### After the fourth check
+
+Promises that are not named here have the verdict of the next table. [The known issues](../README.md#known-issues) say which bugs are still open.
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in run 40 (62eb0b71), as the recorder judges it | P65, for a what-if while an area's only worker is mostly down |
+| **Kept** in run 37 (e8838a95) | Those that were kept in run 31. P82 now includes that no what-if gets in beyond the limits. |
+| **Kept** in run 43 (8c676139) | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P35, P65, P68 to P70, P72, P75, P147 and P169. P96 to P98, for the coordinator. |
+| **Kept** in run 42 (224e14ba) | P49 and P65, for a crash of the process beside a dead replica |
+| **Kept** under faults for the first time, in runs 41 and 44 | P44, P50, P79, P115, P120, P121 and P135, and P29 for revisions. P89's cap, which only run 44 reached. |
+| **Kept** in those runs, in part | P15, for the names of units in other parties' logs and stores. P23, within 10 s of starting the command. P49, for a cap and accepted ties. P86, for exports and traces. P117, in that a version's prices never change. P119, for its figures and its `mRID`. P123, for up to 32 versions. P144, for the logs. |
 
 ### After the third check
 

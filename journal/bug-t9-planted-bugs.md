@@ -1,0 +1,14 @@
+# T9: Two planted bugs showed nothing, and *admission* had a blind spot
+
+**State:** fixed.
+
+The first full `make planted` since the review's fixes, at e8838a95, found both.
+
+- **`no-catch-up` no longer compiled,** which stopped the target. `TestEveryBugCanStillBePlanted` only tried whether each patch applied. It now compiles the packages that
+  the patch changes, and failed on the old one. That adds about 30 s of processor time to `make test`.
+- **`turned-away-starts` was missed.** It stores a run that it turns away. But a submission now looks for its key once more before it fails, so it found that run and returned it.
+  The bug had become one that ignores the limit on what-ifs, and no check saw that: *admission* asked only that nothing be turned away while there was room.
+  It now also complains of a what-if that is accepted while the limit's worth were open throughout. That finds two in the record of the missed run, and none in those of
+  [runs 30, 31, 36 and 37](promise-checks.md). Its test is in `TestDoctoredDaysBreakExactlyTheirPromises`. The patch was then mended to be the bug that it names, and was caught.
+
+Nothing in the system changed, and no limit, timing, workload or seed of a fault run. No second reader has checked these two changes yet. Both only add to what is checked.
