@@ -1,6 +1,6 @@
 # W1: The state at the start of a run had several sources
 
-**State:** fixed.
+**State:** partly fixed. One kind of run is still refused, when nobody has a record of where a ramp starts.
 
 **How it showed.** In fourteen ways, none of which needed a fault. After a roll, a version under a scenario, an outage, a hold,
 a restore or an upgrade, the next run could break a ramp or a minimum time, claim a false gap bound, give a false proof, or price
@@ -70,12 +70,25 @@ run alone, and is never stored as such. It is within 0.25 MW of the published fl
 
 The first attempt asked only about ties that might trip, and left the method without starting flows. A chain that began under 5489f1a, and lost its archive at the upgrade, then priced until its deadline with a mismatch of 0.00 MW.
 The second asked only about ties with a ramp. In another such chain a scenario took a tie's ramp away, its ends recorded a flow of 0, and the next run broke the ramp by 49 MW.
-So every such run asks about every tie: `TestWithoutTheArchiveTheMethodKnowsWhereARampStarts` failed for both. The recording of `tests/privacy` cannot provoke this reply, since only an earlier release leaves
-such a store. `TestOfAPlansInitialStateOnlyTheCarriedFlowsOnTheBriefsTiesCross` checks it instead.
+So every such run asks about every tie: `TestWithoutTheArchiveTheMethodKnowsWhereARampStarts` failed for both. `TestOfAPlansInitialStateOnlyTheCarriedFlowsOnTheBriefsTiesCross` checks what the reply carries.
 
 It costs one round trip in such a run, and `HoldQuestion.starting_flows` and `Report.starting_flows` on the border. An area has sent those flows before, in an answer. An earlier gateway replies with a vote, so nothing hangs.
-One end's record is enough. If neither end of a tie can say, because each has lost its plan or has yet to upgrade its gateway, or if the records contradict each other, all is as before:
-the ends keep their own ramps, pricing may last until the deadline, and a run in which a tie might trip is refused at once. A run that keeps a period or rolls is not affected.
+One end's record is enough. A run that keeps a period or rolls is not affected.
+
+**A reader of that question** found four faults. Their tests are in `starting_flows_stories_test.go`, and all failed first.
+
+- An area that has joined or lost its plan since the roll makes plans that know of no roll. From its second run on, its reply voided the records of all ties. Its gateway now says that it has no record,
+  if the plan's brief told of a roll. Such a reply is also passed over if two other areas know of the roll. One area's word never overrules another's.
+- One tie without a usable record voided the others', even if it had no ramp. Now it is only left out of the brief's starting flows.
+- A lone end could give any finite flow, such as 1e300 MW. One beyond the largest number of a grid now counts as no record.
+- With no usable record the run went on. It could price until its deadline, and two ends without plans started from the first day's `flow_t0_mw`. It is now refused at once, with the tie's name.
+
+The last costs availability: while both ends' gateways have yet to be upgraded, most such runs used to commit. That refusal is what remains open. If both plans are lost, the flow is nowhere but in the archive. The latest version's first flow
+places it only within one ramp, so a run from that could break the ramp by as much, and a run that had to keep that flow would have no true bound or proof. An earlier gateway has the record, but no message for it. To mount the archive once, upgrade one end's gateway, keep a period or roll ends the refusal.
+If the other end has no record, a lone end can misstate the start of its own ties, and nobody has anything to compare that with.
+
+The test that the recording of `tests/privacy` covers every kind of message had been made to exempt this reply, which was less strict. The exemption is gone. The wiretap now puts the question to a real gateway after a roll, so every search for leaks sees the reply.
+`tests/cluster/test_outages.py` has the study of 5489f1a again, with the same assertions and one more, and the dates that moved to 2090 change no assertion's meaning. That file and `test_backups.py` pass.
 
 **Two hundred chains on one build.** At 4204ead8, `python -m tests.chains --seeds 0:200 --jobs 6` passed all 200, on four cores. They had 2,045 runs, 1,841 judged bounds, 130 proofs, 498 forced trips and 122 restores.
 Eight runs were refused at their deadline, and one what-if got no processor time.

@@ -119,16 +119,6 @@ func shapeOf(grid *pb.Grid) *pb.Grid {
 	return &pb.Grid{Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Areas: slices.Sorted(slices.Values(grid.Areas))}
 }
 
-// withoutStartingFlows is the method's grid if those are in an archive that cannot be read, and the ends cannot say.
-// Each end then keeps the ramp from its own record, and no bound or proof rests on a guess.
-func withoutStartingFlows(grid *pb.Grid) *pb.Grid {
-	grid = proto.CloneOf(grid)
-	for _, tie := range grid.Ties {
-		tie.FlowT0Mw = nil
-	}
-	return grid
-}
-
 // gridAfter returns the grid for a run that keeps a version's periods before `from`, with its starting
 // flows and its outages applied. A tie that carried power then, and that has since been removed, stays
 // with no capacity: its past is kept.

@@ -208,34 +208,6 @@ func withOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 	return grid
 }
 
-// mayTrip reports whether it takes a tie's starting flow to say what an outage does to its ramp. It does not if the
-// tie can ramp down in time from any flow that it may have had.
-func mayTrip(grid *pb.Grid, base publish.Base) bool {
-	for _, sign := range []float64{-1, 1} {
-		worst := proto.CloneOf(grid)
-		for _, tie := range worst.Ties {
-			tie.FlowT0Mw = proto.Float64(sign * mostStartingMW(tie, base))
-		}
-		for k, tie := range withOutages(worst, 0, base).Ties {
-			if !slices.Equal(tie.RampMw, grid.Ties[k].RampMw) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// mostStartingMW bounds a tie's flow before a version's horizon by its limits, and by the version's first flow and ramp.
-func mostStartingMW(tie *pb.Tie, base publish.Base) float64 {
-	mostMW := max(slices.Max(tie.LimitMw), slices.Max(tie.ReverseLimitMw), math.Abs(tie.GetFlowT0Mw()))
-	for _, was := range base.Basis.GetGrid().GetTies() {
-		if flows := publish.FlowsOn([]*pb.Tie{was}, base.Version.GetFlows()); was.Name == tie.Name && len(was.RampMw) > 0 && len(flows) > 0 && len(flows[0].Mw) > 0 {
-			mostMW = max(mostMW, math.Abs(flows[0].Mw[0])+was.RampMw[0])
-		}
-	}
-	return mostMW + publish.ToleranceMW
-}
-
 // periodsOf returns the first period of a horizon that an outage touches, and the one after the last.
 func periodsOf(o *pb.TieOutage, h publish.Horizon) (first, end int) {
 	first, end = int(o.FromPeriod), cmp.Or(int(o.UntilPeriod), h.Periods)

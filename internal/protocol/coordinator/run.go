@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -187,12 +188,14 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 // negotiate starts a negotiation from the latest version, in place of any earlier one.
 func (l *Leader) negotiate(r *run, warmStart []byte) {
 	from, past := int(r.Request.FromPeriod), l.pastOf(r)
+	var unknown []*pb.Tie
 	if r.unrecalled = nil; past.LacksFlowsBefore(r.horizon(), from) {
-		past = r.withRecalledFlows(past)
+		past, unknown = r.withRecalledFlows(past)
 	}
-	unknownStart := past.LacksFlowsBefore(r.horizon(), from)
-	if unknownStart && len(r.unrecalled) == 0 && mayTrip(r.submittedGrid, past) {
-		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, publish.ErrCarriedArchived.Error()+", and the ties' ends cannot say: keep a period, or roll the horizon")
+	// From a guess the schedule could break the ramp, and without a start pricing could last until the deadline.
+	if k := slices.IndexFunc(unknown, hasRamp); k >= 0 {
+		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf("%v, and the ends cannot say what %s carried: keep a period, or roll the horizon",
+			publish.ErrCarriedArchived, unknown[k].Name))
 		return
 	}
 	grid, err := gridAfter(r.submittedGrid, from, past)
@@ -218,12 +221,9 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 		r.base, r.holding = l.latest.Version.Number, holding{}
 	}
 	r.grid, r.unsaved, r.headway = grid, true, headway{}
-	r.past, r.startingFlows = past, past.StartingFlows(grid.Ties, r.horizon(), from)
+	r.past, r.startingFlows = past, withoutFlowsOn(unknown, past.StartingFlows(grid.Ties, r.horizon(), from))
 	clear(r.orders)
 	flows := past.FlowsIn(r.horizon())
-	if unknownStart {
-		grid = withoutStartingFlows(grid)
-	}
 	r.negotiation = l.Method.New(method.Problem{
 		Grid: r.withHeldFlows(grid, flows), Held: r.held, FromPeriod: from, Base: flows, WarmStart: warmStart, Settings: l.settingsFor(r),
 	})

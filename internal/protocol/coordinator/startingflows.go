@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -23,21 +24,22 @@ type recalling struct {
 	recalledOf uint64
 }
 
-// withRecalledFlows returns a version with the ends' records in place of the one that it lacks. It returns it as it
-// is if they cannot say, or have yet to.
-func (r *run) withRecalledFlows(past publish.Base) publish.Base {
+// withRecalledFlows returns a version with the ends' records in place of the one that it lacks, and the ties for which
+// they have none. It returns the version as it is if no tie has a ramp, or if the ends have yet to reply.
+func (r *run) withRecalledFlows(past publish.Base) (_ publish.Base, unknown []*pb.Tie) {
 	if r.recalledOf != past.Version.Number {
 		r.recalled, r.recalledOf = map[string]*pb.StartingFlows{}, past.Version.Number
 	}
 	ties := slices.Clone(r.submittedGrid.Ties)
-	if !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return len(tie.RampMw) > 0 }) {
-		return past
+	if !slices.ContainsFunc(ties, hasRamp) {
+		return past, nil
 	}
 	// A tie without a ramp counts too. Its ends record what they are told, and it may have one in the next run.
 	for k, tie := range ties {
 		for _, was := range past.Basis.GetGrid().GetTies() {
 			if was.Name == tie.Name && was.FromArea == tie.ToArea && was.ToArea == tie.FromArea {
-				ties[k] = was // A plan's flows have the signs of its own version's ties.
+				// A plan's flows have the signs of its own version's ties.
+				ties[k] = &pb.Tie{Name: tie.Name, FromArea: was.FromArea, ToArea: was.ToArea, RampMw: tie.RampMw}
 			}
 		}
 		for _, area := range []string{tie.FromArea, tie.ToArea} {
@@ -46,37 +48,52 @@ func (r *run) withRecalledFlows(past publish.Base) publish.Base {
 			}
 		}
 	}
-	if carried := recalledRecord(ties, r.recalled); carried != nil && len(r.unrecalled) == 0 {
+	if len(r.unrecalled) == 0 {
 		past.Basis = proto.CloneOf(past.Basis)
-		past.Basis.Carried = carried
+		past.Basis.Carried, unknown = recalledRecord(ties, r.recalled)
 	}
-	return past
+	return past, unknown
 }
 
-// recalledRecord takes the mean of each tie's two ends, which is as near to both as the published flow was. It returns
-// nil if neither end of a tie can say, or if the replies differ by more than records of one schedule do.
-func recalledRecord(ties []*pb.Tie, replies map[string]*pb.StartingFlows) *records.Carried {
-	carried := &records.Carried{}
+func hasRamp(tie *pb.Tie) bool { return len(tie.RampMw) > 0 }
+
+// recalledRecord takes the mean of each tie's two ends, which is as near to both as the published flow was. A tie is
+// unknown if neither end can say, or if their replies differ by more than records of one schedule do.
+func recalledRecord(ties []*pb.Tie, replies map[string]*pb.StartingFlows) (carried *records.Carried, unknown []*pb.Tie) {
+	witnesses := map[bool]int{}
 	for _, reply := range replies {
-		carried.Rolled = carried.Rolled || reply.GetRolled()
+		if reply != nil {
+			witnesses[reply.Rolled]++
+		}
 	}
+	// An area that has joined or lost its plan since the roll knows of none. But one area's word must not overrule another's.
+	if witnesses[true] == 1 && witnesses[false] > 0 {
+		return &records.Carried{}, ties
+	}
+	carried = &records.Carried{Rolled: witnesses[true] > 0}
 	for _, tie := range ties {
 		var endsMW []float64
 		for _, area := range []string{tie.FromArea, tie.ToArea} {
-			if reply := replies[area]; reply != nil && reply.Rolled != carried.Rolled {
-				return nil
-			} else if reply != nil {
+			if reply := replies[area]; reply != nil && reply.Rolled == carried.Rolled {
 				flows := append(publish.FlowsOn([]*pb.Tie{tie}, reply.Flows), &pb.Flow{Mw: []float64{0}})
 				endsMW = append(endsMW, flows[0].Mw[0])
 			}
 		}
 		if len(endsMW) == 0 || slices.Max(endsMW)-slices.Min(endsMW) > 2*publish.ToleranceMW {
-			return nil
+			unknown = append(unknown, tie)
+			continue
 		}
 		mw := (slices.Max(endsMW) + slices.Min(endsMW)) / 2
 		carried.Ties = append(carried.Ties, &records.Carried_Tie{Name: tie.Name, FromArea: tie.FromArea, ToArea: tie.ToArea, Mw: mw})
 	}
-	return carried
+	return carried, unknown
+}
+
+// withoutFlowsOn leaves out the ties whose flows are unknown, since their ends would record whatever they are told.
+func withoutFlowsOn(unknown []*pb.Tie, flows []*pb.Flow) []*pb.Flow {
+	return slices.DeleteFunc(flows, func(flow *pb.Flow) bool {
+		return slices.ContainsFunc(unknown, func(tie *pb.Tie) bool { return tie.Name == flow.Tie })
+	})
 }
 
 func asksForStartingFlows(order *pb.Instruction) bool {
@@ -108,7 +125,7 @@ func (l *Leader) recallStartingFlows(r *run) {
 // noteStartingFlows only records a reply, because an effect may be using the negotiation.
 func (r *run) noteStartingFlows(area string, open *pb.Instruction, reply *pb.StartingFlows) {
 	r.orders.remove(area, open)
-	if slices.ContainsFunc(reply.GetFlows(), func(flow *pb.Flow) bool { return len(flow.GetMw()) != 1 || !finite(flow.Mw[0]) }) {
+	if slices.ContainsFunc(reply.GetFlows(), func(flow *pb.Flow) bool { return len(flow.GetMw()) != 1 || !(math.Abs(flow.Mw[0]) <= largestNumber) }) {
 		reply = nil
 	}
 	r.recalled[area] = reply

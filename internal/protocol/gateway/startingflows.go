@@ -34,7 +34,16 @@ func startingFlows(ctx context.Context, area publish.Area, brief *pb.Brief) (*pb
 	} else if err != nil {
 		return nil, err
 	}
-	return startingFlowsOf(read.Json, brief.Ties), nil
+	flows := startingFlowsOf(read.Json, brief.Ties)
+	if flows.GetRolled() {
+		return flows, nil
+	}
+	// A plan that follows a lost one, or is the area's first, has no record of a roll that the area was only told of.
+	sources, err := area.Sources(ctx, read.Version, "")
+	if sources.GetBrief().GetRolled() || (err != nil && !errors.Is(err, publish.ErrNotFound)) {
+		return nil, err
+	}
+	return flows, nil
 }
 
 func startingFlowsOf(planJSON []byte, ties []*pb.Tie) *pb.StartingFlows {

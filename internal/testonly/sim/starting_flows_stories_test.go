@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+// withRecords has the first tie out only when any flow can have ramped down. Each area records 7 MW on every tie, unless
+// `instead` has another record for it.
+func withRecords(t *testing.T, instead func(area string, ties []*pb.Tie) (flowsMW map[string]float64, differs bool)) (*story, []*pb.Tie) {
+	s := afterAnUpgrade(t, 2, false)
+	var latest publish.Base
+	s.must(func() (err error) { latest, err = s.ledger().LatestBase(ctx); return err })
+	ties := latest.Basis.Grid.Ties
+	for _, g := range s.areas {
+		flowsMW, differs := instead(g.area, ties)
+		if !differs {
+			flowsMW = map[string]float64{}
+			for _, tie := range ties {
+				flowsMW[tie.Name] = 7
+			}
+		}
+		if flowsMW == nil || len(flowsMW) > 0 { // Otherwise its plan stays one that knows of no roll.
+			t.Cleanup(s.recordsStart(g.area, flowsMW))
+		}
+	}
+	return s, ties
+}
+
+// toldOf returns the brief of an area's plan.
+func (s *story) toldOf(area string, version uint64) *pb.Brief {
+	var used *records.Inputs
+	s.wantLatest(version, s.area(area))
+	s.must(func() (err error) { used, err = s.gateway(s.area(area)).Sources(ctx, version, ""); return err })
+	return used.Brief
+}
+
+func isEndOf(tie *pb.Tie, area string) bool { return area == tie.FromArea || area == tie.ToArea }
+
+func TestAnAreaThatKnowsOfNoRollDoesNotVoidTheOthersRecords(t *testing.T) {
+	s, ties := withRecords(t, func(area string, ties []*pb.Tie) (map[string]float64, bool) {
+		return map[string]float64{}, area == ties[0].FromArea
+	})
+	s.wantCommitted(s.submit(startingAt(dawn)), 3)
+	if told := s.toldOf(ties[0].FromArea, 3).StartingFlows; len(told) == 0 || told[0].Mw[0] != 7 {
+		t.Error("it was told to start from ", told)
+	}
+}
+
+func TestAnEndThatWasOnlyToldOfTheRollDoesNotDenyItInTheNextRun(t *testing.T) {
+	s, ties := withRecords(t, func(area string, ties []*pb.Tie) (map[string]float64, bool) { return nil, area == ties[0].FromArea })
+	s.wantCommitted(s.submit(startingAt(dawn)), 3)
+	// The simulator's workers carry nothing, so now every plan is like one that follows a lost plan.
+	if run := s.await(s.submit(startingAt(dawn))); run.Version != 0 && !s.toldOf(ties[0].FromArea, 4).Rolled {
+		t.Error("the ramp has started from the first day's flow_t0_mw again: ", run)
+	}
+}
+
+func TestARampWhoseStartNobodyKnowsIsNeitherGuessedNorPricedUntilTheDeadline(t *testing.T) {
+	for name, instead := range map[string]func(string, []*pb.Tie) (map[string]float64, bool){
+		"both plans lost": func(area string, ties []*pb.Tie) (map[string]float64, bool) { return nil, isEndOf(ties[0], area) },
+		"a contradiction": func(area string, ties []*pb.Tie) (map[string]float64, bool) {
+			return map[string]float64{ties[0].Name: -7}, area == ties[0].FromArea
+		},
+		"one area alone claims a roll": func(area string, ties []*pb.Tie) (map[string]float64, bool) {
+			return map[string]float64{}, area != ties[0].FromArea
+		},
+		"a lone end's absurd flow": func(area string, ties []*pb.Tie) (map[string]float64, bool) {
+			return map[string]map[string]float64{ties[0].FromArea: {ties[0].Name: 1e300}}[area], isEndOf(ties[0], area)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, ties := withRecords(t, instead)
+			if run := s.await(s.submit(startingAt(dawn))); !strings.Contains(run.Reason, "ends cannot say what "+ties[0].Name) {
+				t.Error(run)
+			}
+		})
+	}
+}
+
+func TestATieWithoutARampOrARecordStopsNoRunAndIsGivenNoFlow(t *testing.T) {
+	s, ties := withRecords(t, func(area string, ties []*pb.Tie) (map[string]float64, bool) {
+		return map[string]float64{ties[0].Name: 7, ties[1].Name: -7}, area == ties[1].FromArea
+	})
+	s.wantCommitted(s.submit(startingAt(dawn)), 3)
+	if told := publish.FlowsOn(ties[1:2], s.toldOf(ties[1].ToArea, 3).StartingFlows); len(told) > 0 {
+		t.Error("its ends would record ", told)
+	}
+	want := &pb.Flow{Tie: ties[0].Name, Mw: []float64{7}}
+	if told := publish.FlowsOn(ties[:1], s.toldOf(ties[0].ToArea, 3).StartingFlows); len(told) == 0 || !proto.Equal(told[0], want) {
+		t.Error("the tie with a ramp starts from ", told)
+	}
+}
+
+func TestARunFromPeriod0GoesOnThoughNeitherTheArchiveNorAnEndHasARampsStart(t *testing.T) {
+	s, _ := withRecords(t, func(area string, ties []*pb.Tie) (map[string]float64, bool) { return nil, isEndOf(ties[0], area) })
+	run := s.await(s.submit(startingAt(dawn)))
+	if strings.Contains(run.Reason, "ends cannot say") {
+		t.Skip("known issue W1: ", run.Reason)
+	}
+	t.Fatal("known issue W1 is gone: make this an ordinary test: ", run)
+}
