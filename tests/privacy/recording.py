@@ -5,7 +5,7 @@ import json
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass, field
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +35,7 @@ from tests.privacy.wiretap import Connection, Half, Wiretap
 from tests.waiting import PATIENCE_S, eventually
 
 DEADLINE = timedelta(seconds=PATIENCE_S)
+_DAWN = datetime(2090, 1, 1, tzinfo=UTC)
 _COMPRESSED = 1
 _END_OF_STREAM = 2  # A flag in the Connect protocol's envelope. The payload is then JSON.
 
@@ -113,7 +114,7 @@ def record(folder: Path) -> Recording:
             Coordinator(cluster.endpoint()) as coordinator,
             Gateway(cluster.endpoint("north")) as north,
         ):
-            _Script(recording, coordinator, north).play()
+            _Script(recording, coordinator, north, wiretap).play()
     return recording
 
 
@@ -122,6 +123,7 @@ class _Script:
     recording: Recording
     coordinator: Coordinator
     north: Gateway
+    wiretap: Wiretap
 
     def play(self) -> None:
         cluster, runs = self.recording.cluster, self.recording.runs
@@ -154,10 +156,13 @@ class _Script:
         runs["bids-only"] = self._run(what_if=True)
         self.north.cap_what_ifs(WhatIfCap(most=0))
         runs["declined"] = self._run(what_if=True)
+        runs["dated"] = self._run(start=_DAWN)
+        runs["rolled"] = self._run(start=_DAWN + timedelta(hours=1))
+        runs["starting-flows"] = self._ask_for_starting_flows(_DAWN + timedelta(hours=1))
         self.recording.failures = {name: self._failure(run) for name, run in runs.items()}
 
         nodes.restore(replica, backup)  # The areas must now tell what they remember.
-        assert self.coordinator.schedule().version == runs["killed-worker"].version
+        assert self.coordinator.schedule().version == runs["rolled"].version
 
     def _run(self, **request: Any) -> Run:
         return self.coordinator.follow(self.coordinator.submit(DEADLINE, **request))
@@ -166,6 +171,17 @@ class _Script:
         """Cancels the run once the north has answered such a task."""
         run = self.coordinator.submit(DEADLINE, scenario=scenario)
         eventually(lambda: self._answered(run, kind))
+        return self.coordinator.cancel(run.id)
+
+    def _ask_for_starting_flows(self, start: datetime) -> Run:
+        def replied() -> bool:
+            reports = (m for _, m in self.recording.messages() if isinstance(m, border.Report))
+            return any(report.HasField("starting_flows") for report in reports)
+
+        self.wiretap.asked_for_starting_flows.add("north")
+        run = self.coordinator.submit(DEADLINE, start=start)
+        eventually(replied)
+        self.wiretap.asked_for_starting_flows.clear()
         return self.coordinator.cancel(run.id)
 
     def _run_past_a_death(self) -> Run:

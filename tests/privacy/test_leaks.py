@@ -88,6 +88,9 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "killed-worker": (Run.OUTCOME_COMMITTED, 0),
         TRANSIT: (Run.OUTCOME_EVALUATED, 0),
         "bids-only": (Run.OUTCOME_EVALUATED, 0),
+        "dated": (Run.OUTCOME_COMMITTED, 0),
+        "rolled": (Run.OUTCOME_COMMITTED, 0),
+        "starting-flows": (Run.OUTCOME_REFUSED, Run.REFUSAL_CANCELLED),
     }
 
 
@@ -95,14 +98,21 @@ def test_the_recording_covers_every_kind_of_message(recording: Recording) -> Non
     messages = [message for area, message in recording.messages() if area == "north"]
     for kind in (Report, Instruction):
         seen = {message.WhichOneof("body") for message in messages if isinstance(message, kind)}
-        # Only a store that an earlier release has archived makes the coordinator ask for starting
-        # flows. The gateway's startingflows_test.go checks that reply, field by field.
-        bodies = {field.name for field in kind.DESCRIPTOR.oneofs_by_name["body"].fields}
-        assert seen == bodies - {"starting_flows"}
+        assert seen == {field.name for field in kind.DESCRIPTOR.oneofs_by_name["body"].fields}
     tasks = {m.order.task.WhichOneof("kind") for m in messages if isinstance(m, Instruction)}
     assert tasks - {None} == {f.name for f in Task.DESCRIPTOR.oneofs_by_name["kind"].fields}
     statuses = {message.answer.status for message in messages if isinstance(message, Report)}
     assert statuses >= set(Answer.Status.values()) - {Answer.STATUS_STATE_LOST}
+
+
+def test_starting_flows_are_what_was_published_before_the_roll(recording: Recording) -> None:
+    north = [message for area, message in recording.messages() if area == "north"]
+    briefs = (m.order.brief for m in north if isinstance(m, Instruction))
+    brief = next(brief for brief in briefs if brief.run == recording.runs["rolled"].id)
+    reply = next(m for m in north if isinstance(m, Report) and m.HasField("starting_flows"))
+    said = {flow.tie: list(flow.mw) for flow in reply.starting_flows.flows}
+    assert said
+    assert said == {f.tie: pytest.approx(list(f.mw), abs=0.25) for f in brief.starting_flows}
 
 
 def test_no_marker_crosses_the_border(recording: Recording) -> None:
