@@ -46,3 +46,9 @@ so a start beyond them had no date. It now judges the whole model, and gives the
 Over whole models it wrongly rejected none of the files that Egret's formulations and PyPSA wrote, nor of 2,500 random ones with lags, cascades, cyclic stores and as many units as periods.
 
 **A seventh reader** gave ten models of eight periods a `start`, and every horizon from one period to eight. The six that were rightly named always passed, and the four that were not were always rejected. The review's three scripts pass.
+
+**An eighth reader** tried twelve budgets. Five that keep the rule for names were rejected, such as seven contracts with deliveries in six of eight periods, and only renaming the variables helped. Each has the text of a misnamed series too,
+so the error stays, but now the author can answer it: a family whose first word is in `period_pattern`, if only as a comment, is taken as read (`test_a_pattern_that_names_a_family_settles_where_its_period_is`, which failed first).
+
+**Why the rest has no fix.** Take eight contracts in eight periods, which are only in a budget. One author writes `delivery_{contract}_{period}`, as documented, and another `delivery_{period}_{contract}`. Their files are the same, byte for byte, and so are their area files.
+Any check gives both the same verdict, and no reading can suit both. The plan is right for the model that the file states under the documented rule, so no promise is broken. To reject it would refuse every rightly named model in which two dimensions have the same size.

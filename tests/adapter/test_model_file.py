@@ -151,6 +151,26 @@ def test_a_budget_may_have_as_many_contracts_as_there_are_periods(
     valley(tmp_path, with_budgets(*budgets))
 
 
+@pytest.mark.parametrize(
+    ("word", "budget"),
+    [
+        ("delivery", [f"delivery_{contract}_{t}" for t in range(6) for contract in range(1, 8)]),
+        ("excess", [f"excess_unit{unit}_7" for unit in range(8)]),
+        ("d", [f"d{k}" for k in range(8)]),
+    ],
+    ids=range(3),
+)
+def test_a_pattern_that_names_a_family_settles_where_its_period_is(
+    tmp_path: Path, word: str, budget: list[str]
+) -> None:
+    (engines_study(tmp_path) / "areas/valley.lp").write_text(with_budgets(budget))
+    patch_file(tmp_path / "areas/valley.json", {"period_pattern": r"^(?:gas|.*)_(\d+)$"})
+    with pytest.raises(InputError, match=re.escape(f"(?#{word})")):
+        load_study(tmp_path, only=["valley"])
+    patch_file(tmp_path / "areas/valley.json", {"period_pattern": rf"^.*_(\d+)$(?#{word})"})
+    assert cost_alone(load_study(tmp_path, only=["valley"])) is not None
+
+
 def test_a_tie_that_the_grid_has_lost_carries_nothing(tmp_path: Path) -> None:
     engines_study(tmp_path)
     patch_file(tmp_path / "grid.json", {"ties": {"ridge": None}})

@@ -5,7 +5,8 @@ names agree date further rows in turn. A family of names is misnumbered if one o
 follows those dates better. A few matches prove nothing, since a unit's number can be a period's.
 
 A series that is only in budgets has no such dates. It shows by running through the periods at
-another place in its names, and not at the one that was read.
+another place in its names, and not at the one that was read. An honest family can do so by chance,
+so a pattern that has the family's first word in it settles the matter.
 """
 
 import re
@@ -17,20 +18,23 @@ from tieline.adapter.model_file.reading import NamedMatrix
 from tieline.common.arrays import Bools, Ints
 
 _NUMBER = re.compile("[0-9]+")
+_WORD = re.compile("[A-Za-z]+")
 _NEVER = np.iinfo(np.int64).max // 2
 _CONVINCING_SHARE = 0.75
 # Three fuels in three periods are a coincidence. Names without a period need more evidence.
 _FEWEST_IN_BUDGET, _FEWEST_WITHOUT_PERIOD = 3, 6
 
 
-def misnumbered(named: NamedMatrix, numbers: range, exports: Ints) -> tuple[str, str] | None:
+def misnumbered(
+    named: NamedMatrix, numbers: range, exports: Ints, period_pattern: str
+) -> tuple[str, str] | None:
     """A variable of such a series, and why its period seems to be another."""
     read = np.full(len(named.variables), _NEVER)
     for series in named.numbered.values():
         read[[*series.values()]] = [n if n in numbers else _NEVER for n in series]
     first, last = _dates(named, read, exports)
     return _against_dates(named, numbers, read, first, last) or _in_budget(
-        named, numbers, first > last
+        named, numbers, first > last, period_pattern
     )
 
 
@@ -62,7 +66,9 @@ def _against_dates(
     return None
 
 
-def _in_budget(named: NamedMatrix, numbers: range, is_undated: Bools) -> tuple[str, str] | None:
+def _in_budget(
+    named: NamedMatrix, numbers: range, is_undated: Bools, period_pattern: str
+) -> tuple[str, str] | None:
     if not is_undated.any():
         return None
     read = {variable: n for series in named.numbered.values() for n, variable in series.items()}
@@ -74,7 +80,10 @@ def _in_budget(named: NamedMatrix, numbers: range, is_undated: Bools) -> tuple[s
         return len(found.intersection(numbers)) / len(found.union(numbers))
 
     columns = named.matrix.rows.tocsc()
-    for family in families.values():
+    settled = _WORD.findall(re.sub(r"\\.", " ", period_pattern))
+    for shape, family in families.items():
+        if (word := next(iter(_WORD.findall(shape)), "unnamed")) in settled:
+            continue
         undated, taken = (
             [v for v in family if is_undated[v]],
             {read[v] for v in family if v in read},
@@ -93,7 +102,8 @@ def _in_budget(named: NamedMatrix, numbers: range, is_undated: Bools) -> tuple[s
             if is_series and counts and counts[0][1] >= _FEWEST_IN_BUDGET:
                 return named.variables[undated[0]], (
                     f"whose family runs through the periods' numbers in row "
-                    f"{named.rows[counts[0][0]]}. If those are not periods, number them otherwise"
+                    f"{named.rows[counts[0][0]]}. If those are not periods, number them otherwise, "
+                    f"or end the pattern with the comment (?#{word})"
                 )
     return None
 

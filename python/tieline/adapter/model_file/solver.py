@@ -158,7 +158,7 @@ class ModelFileSolver(Solver):
         # The names are judged over the whole model, since a horizon's end cuts rows off.
         series = [self._named.numbered[name] for name in self._file.exports.values()]
         every_export = np.array([each[n] for each in series for n in numbers], np.int64)
-        if found := misnumbered(self._named, numbers, every_export):
+        if found := misnumbered(self._named, numbers, every_export, self._file.period_pattern):
             reason = "does not find the period of {}, {}".format(*found)
             raise FieldError(reason, "period_pattern")
 
