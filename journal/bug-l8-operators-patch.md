@@ -45,3 +45,8 @@ The test of the copy used to expect the loss, and now edits the area's own file.
 
 The cost falls on somebody who has loaded several studies under the earlier release, and edits several files before the first `up`: one failed command, and a `revise` for each edited area.
 A swapped folder in which only some files are newer than the last load gives just the warning for the others.
+
+**A fifth reader** moved another folder into the place of the study, or of its `areas`, and then wrote `grid.json`. A changed file counted as untouched, and `load` ended with status 0. The files in a folder that has been moved
+now count as written (`test_an_old_file_in_a_folder_that_was_swapped_in_may_have_changed`, which failed first). By reading, a checkout writes just the files that differ, and a copy or a restore of the study writes all, so both are judged safely.
+The times can still mislead if an entry of the moved folder is made afterwards, or if the cluster's folder is copied without its times between two edits. Then a file is kept with the warning and its `revise`, or is replaced and kept as a copy. Neither loses anything or is silent.
+The changed test of the copy is as strict: it keeps its assertions and gains one, and its old case now expects the revision to stay.

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from tieline.client import Gateway, UnavailableError
-from tieline.operations.cluster import Cluster, Node, processes
+from tieline.operations.cluster import Cluster, processes
 
 from tests.cluster.rig import BASIN, NORTH, Rig, tieline
 from tests.privacy import nodes
@@ -162,7 +162,7 @@ def founded_again(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
         nodes.back_up(cluster.replicas(None)[0], rig.folder.with_name("with-a-version"))
         rig("down")
         for area in (None, NORTH, BASIN):
-            give_a_new_store(cluster.replicas(area)[0])
+            nodes.give_a_new_store(cluster.replicas(area)[0])
         rig.up()
         yield rig
 
@@ -206,12 +206,6 @@ def test_a_new_machine_refuses_the_backup_of_a_trial_with_the_same_authorities(
     assert status
 
 
-def give_a_new_store(node: Node) -> None:
-    nodes.stop(node)
-    shutil.rmtree(node.data_dir)
-    subprocess.run([processes.program("tielined"), "init", node.config], check=True)
-
-
 def test_the_first_version_is_recovered_though_its_other_area_has_a_new_store(
     tmp_path: Path,
 ) -> None:
@@ -223,7 +217,7 @@ def test_the_first_version_is_recovered_though_its_other_area_has_a_new_store(
         schedule = rig.schedule()
 
         nodes.stop(coordinator)
-        give_a_new_store(gateway)
+        nodes.give_a_new_store(gateway)
         processes.start(gateway)
         nodes.restore(coordinator, backup)
         eventually(lambda: rig("schedule").status == 0)
@@ -238,7 +232,7 @@ def test_a_person_can_settle_a_contradiction_that_holds_up_a_restore(
         cluster = Cluster.open(rig.folder)
         coordinator, gateway = cluster.replicas(None)[0], cluster.replicas(BASIN)[0]
         nodes.back_up(coordinator, backup := tmp_path / "backup")
-        give_a_new_store(coordinator)  # So the backup cannot check the version's voucher.
+        nodes.give_a_new_store(coordinator)  # So the backup cannot check the version's voucher.
         rig.up()
         assert rig("load").status == 0
         rig.commit()
@@ -246,7 +240,7 @@ def test_a_person_can_settle_a_contradiction_that_holds_up_a_restore(
 
         nodes.stop(coordinator)
         (coordinator.folder / "trust.json.group").unlink()
-        give_a_new_store(gateway)
+        nodes.give_a_new_store(gateway)
         processes.start(gateway)
         nodes.restore(coordinator, backup)
         eventually(lambda: f"only {NORTH} knows of version 1" in coordinator.log.read_text())

@@ -15,10 +15,11 @@ from tieline.cli import exits
 from tieline.client import BadRequestError, Coordinator, Gateway, outages
 from tieline.common import changed
 from tieline.generate import Networks, Settings, generate
-from tieline.operations.cluster import Cluster, founding, layout, lifecycle, loading
+from tieline.operations.cluster import Cluster, founding, layout, lifecycle, loading, processes
 from tieline.v1.coordinator_pb2 import Schedule
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
+from tests.privacy import nodes
 
 pytestmark = pytest.mark.xdist_group("loading")
 
@@ -256,6 +257,47 @@ def test_a_revision_that_is_replaced_in_an_upgrade_can_be_loaded_again(upgraded:
     assert (str(copy) in said, copy.stat().st_mode & 0o077) == (True, 0)
     assert upgraded("revise", copy, "--area", NORTH).status == 0
     assert file_in_force(upgraded)["reserves"] == 1
+
+
+@pytest.mark.parametrize("swapped", [".", "areas"])
+def test_an_old_file_in_a_folder_that_was_swapped_in_may_have_changed(
+    upgraded: Rig, swapped: str
+) -> None:
+    folder = upgraded.study / swapped
+    other = shutil.copytree(folder, upgraded.folder.with_name("other"))
+    (file,) = other.rglob(f"{NORTH}.json")
+    write_json(file, json.loads(file.read_bytes()) | {"reserves": 2})
+    # The other folder is older than the last load, whichever way the file system rounds its times.
+    record = upgraded.folder / "loaded.json"
+    while record.stat().st_mtime_ns <= file.stat().st_ctime_ns:
+        record.touch()
+    with edited(upgraded.study / "grid.json", **{"x-note": "edited"}):
+        folder.rename(upgraded.folder.with_name("replaced"))
+        other.rename(folder)
+        (upgraded.study / "grid.json").touch()
+        assert upgraded("load").status == 4
+    assert file_in_force(upgraded)["reserves"] == 1
+
+
+@pytest.mark.parametrize("revised", [False, True])
+def test_a_load_gives_a_gateway_with_a_new_store_what_it_lacks(
+    tmp_path: Path, revised: bool
+) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    write_json(rig.study / f"scenarios/mild/{AREA}", {"reserves": 0})
+    file = json.loads((rig.study / AREA).read_bytes())
+    with rig.running():
+        cluster = Cluster.open(rig.folder)
+        nodes.give_a_new_store(gateway := cluster.replicas(NORTH)[0])
+        processes.start(gateway)
+        if revised:
+            write_json(revision := tmp_path / "revision.json", file := file | {"reserves": 1})
+            assert rig("revise", revision, "--area", NORTH).status == 0
+        assert rig("load").status == 0
+        with Gateway(cluster.endpoint(NORTH)) as north:
+            assert "mild" in north.scenarios().scenarios
+        assert file_in_force(rig) == file
+        assert rig.run().status == 0
 
 
 def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> None:

@@ -1,6 +1,7 @@
 """A cluster of single replicas, whose files a test may change before the nodes start."""
 
 import json
+import shutil
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -34,6 +35,12 @@ def up(cluster: Cluster) -> None:
 
 def stop(node: Node) -> None:
     processes.stop(processes.find([node]).values())
+
+
+def give_a_new_store(node: Node) -> None:
+    stop(node)
+    shutil.rmtree(node.data_dir)
+    subprocess.run([processes.program("tielined"), "init", node.config], check=True)
 
 
 def back_up(node: Node, file: Path) -> None:

@@ -110,6 +110,7 @@ def load(
             loading.load_checked(cluster, checked)
         else:
             loading.reload_public_files(cluster)
+        loading.load_lost(cluster)
         loading.load_scenarios(cluster, skip_unusable=False)
         loading.load_restored(cluster)
         study, parts = Path(cluster.settings.study), ["grid", *cluster.members]

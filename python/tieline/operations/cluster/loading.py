@@ -145,7 +145,7 @@ def _judge_unrecorded(
     if not loaded.study:
         return dict.fromkeys(areas, Verdict.DUE)
     if loaded.study != _PARTLY_LOADED:
-        written = unrecorded.written_since(cluster.folder / "loaded.json", _files(folder))
+        written = unrecorded.written_since(cluster.folder / "loaded.json", folder, _files(folder))
 
     def judge(gateway: Gateway, area: str) -> Verdict:
         return unrecorded.judge(gateway, folder / f"areas/{area}.json", contents[area], written)
@@ -239,6 +239,30 @@ def reload_public_files(cluster: Cluster) -> None:
             for name in _Loaded.read(cluster).scenarios:
                 if (folder / "scenarios" / name).is_dir() and _is_loaded(cluster, name):
                     coordinator.load_scenario(name, load_study(folder, name, only=[]).grid_patch)
+
+
+def load_lost(cluster: Cluster) -> None:
+    """The digests do not know of a gateway that has been given a new store.
+
+    One that has no file gets the study's, and a scenario of which a gateway lacks the study's patch
+    is due again.
+    """
+    folder, access = Path(cluster.settings.study), cluster.access()
+    if not (folder / "grid.json").exists():
+        return
+    with files.locked(cluster.folder / ".load.lock"):
+        statuses = ask_gateways(access, access.areas, lambda gateway, _: gateway.status())
+        if blank := [area for area, status in statuses.items() if status.no_file]:
+            contents = _loadable(folder, None, blank).area_json
+            _load_areas(cluster, {area: contents[area] for area in blank}, blank, blank)
+            log.warning("the study's file is loaded for %s, which had none", ", ".join(blank))
+        held = ask_gateways(access, access.areas, lambda gateway, _: gateway.scenarios().scenarios)
+        loaded = _Loaded.read(cluster)
+        for name in loaded.scenarios:
+            patched = (a for a in held if (folder / f"scenarios/{name}/areas/{a}.json").exists())
+            if any(name not in held[area] for area in patched):
+                loaded.scenarios[name] = ""
+                loaded.write(cluster)
 
 
 def load_scenarios(cluster: Cluster, *, skip_unusable: bool) -> None:

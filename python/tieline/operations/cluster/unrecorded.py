@@ -7,6 +7,7 @@ one of the study's, or its operator's revision, and the gateway's log does not s
 import json
 from enum import Enum, auto
 from pathlib import Path
+from stat import S_ISLNK
 
 from tieline.client import Gateway, unit_outages
 
@@ -17,10 +18,17 @@ class Verdict(Enum):
     UNKNOWN = auto()
 
 
-def written_since(record: Path, files: list[Path]) -> set[Path]:
+def written_since(record: Path, study: Path, files: list[Path]) -> set[Path]:
     """The files that were written, moved or linked after the record, whatever times they claim."""
     since = record.stat().st_mtime_ns
-    return {f for f in files if max(f.stat().st_ctime_ns, f.lstat().st_ctime_ns) >= since}
+
+    def is_written(file: Path) -> bool:
+        # To move a folder changes its inode, but neither its entries nor its files' inodes.
+        folders = (look(f) for f in (study, file.parent) for look in (Path.stat, Path.lstat))
+        moved = (f for f in folders if f.st_ctime_ns != f.st_mtime_ns or S_ISLNK(f.st_mode))
+        return any(inode.st_ctime_ns >= since for inode in (file.stat(), file.lstat(), *moved))
+
+    return {*filter(is_written, files)}
 
 
 def judge(gateway: Gateway, path: Path, content: bytes, written: set[Path]) -> Verdict:
