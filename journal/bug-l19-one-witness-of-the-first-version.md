@@ -10,12 +10,9 @@ The version's secret does not help, because its seal was lost with the store.
 **Fix.** The first argument overlooked that the coordinator can be its own second witness. Every backup has the group's random identity, which no area is told. Each version now carries a *voucher*: an HMAC under that identity
 of its key, which has the digest of its flows, of its origin and of its ties (`publish/voucher.go`). It is made when the version commits, and the areas keep it with the version. One area's word is believed if it has the voucher.
 
-Two neighbouring faults went with it.
+A neighbouring fault went with it. Only version 1 had needed a second witness. So the only witness could invent version 2, or call version 1 void and then invent the next. Once one version has a voucher, the next needs one too.
 
-- Only version 1 had needed a second witness. So the only witness could invent version 2, or call version 1 void and then invent the next. Once one version has a voucher, the next needs one too.
-- If both ends of a tie had new stores, the flows never matched their digest, and the restore waited. That version is now void, as it is if both ends were restored.
-
-**Tests.** `TestTheFirstVersionIsRecoveredThoughItsOtherAreaHasANewStore`, `TestATieThatTwoNewStoresHaveLostDoesNotHoldUpARestore` and `TestTheOnlyWitnessCannotForgeAVersion`, which tells 14 lies, each failed with its part of the fix taken out.
+**Tests.** `TestTheFirstVersionIsRecoveredThoughItsOtherAreaHasANewStore` and `TestTheOnlyWitnessCannotForgeAVersion`, which tells 14 lies, each failed with its part of the fix taken out.
 `test_the_first_version_is_recovered_though_its_other_area_has_a_new_store` is the first case, with real processes.
 
 **Cost.** `Version.voucher`, 21 bytes, crosses the border in both directions. It is pseudorandom, and goes back only to the party that made it. No read or write was added.
@@ -24,5 +21,11 @@ Two neighbouring faults went with it.
 (`TestAFirstVersionWithoutAVoucherNeedsASecondAreaThatMayHaveForgottenIt`). So it does for a later version that a leader of an earlier release committed during an upgrade. An operator ends the wait by backing up a new store and restoring it
 (`test_a_person_can_settle_a_contradiction_that_holds_up_a_restore`). The only witness can still deny a version, or call it void.
 
-**What is left.** A backup from before the first run does not know its areas. If both ends of a tie then have new stores, beside two or more witnesses, the restore waits (`TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore`).
-They look like areas that have only been admitted. To count those would let a dishonest area void a version that an honest one holds, by inventing a tie, which is worse than the wait. Backing up and restoring both new stores ends it.
+**What is left.** If both ends of a tie have new stores, the flows do not match their digest, and the restore waits (`TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore`).
+An attempt made that version void, as it is if both ends were restored. **A second reader undid that, because it lost data.** A new store does not show that the earlier one is gone, and a void version stays void.
+With the wait, a disk that comes back gives every version (`TestATieThatTwoNewStoresHaveLostIsRecoveredOnceADiskIsBack`), and only the operators can give one up (`TestOnlyItsOperatorsGiveUpATieThatTwoNewStoresHaveLost`).
+Both failed with the attempt in place, and they replace its test. The error now names the areas and both ways out. No fix is possible that loses nothing, since the coordinator cannot know what is on a disk that is switched off.
+
+That reader also ran two areas with real processes, gave one a new store, and restored the coordinator without its note, as on a new machine. Every version came back after a tie's outage, an intraday run and a hold of the witness,
+and also when the witness was a gateway of 5489f1a. A version that a coordinator of 5489f1a had committed between two lives of this build made the restore wait, as described above, where that build would have believed the witness.
+By the code, the voucher depends on no certificate or replica, so rotations and replacements do not affect it. The changed test of a person's two ways out is as strict as before.

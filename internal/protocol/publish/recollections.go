@@ -60,17 +60,14 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	witness := areas[first]
 	claim := heading(installed(t[witness], number).Version)
 	var parts []*pb.Holding
-	var holders, present []string
-	unaware, replaced := 0, 0
+	var holders, present, unaware []string
 	unsure := 0 // areas that may have had a part, and cannot describe it
 	for _, area := range areas {
 		part, agrees := corroborate(t[area], claim, known.Version)
 		member, absent := slices.Contains(members, area) && !t[area].Leaving, part.GetVersion().GetAbsent()
 		switch {
 		case !agrees && !member && installed(t[area], number) == nil: // Only a member must know of it.
-			if unaware++; slices.Contains(members, area) { // It may have voted with an earlier store.
-				replaced++
-			}
+			unaware = append(unaware, area)
 			continue
 		case !member && unread(t[area], number):
 			continue
@@ -90,14 +87,11 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	}
 	// If the coordinator vouched for the version before, it did so for this one. Otherwise it may have been of an earlier
 	// release, and only the first needs a second witness.
-	alone := byVote(claim) && unaware > 0 && unaware == len(areas)-1
+	alone := byVote(claim) && len(unaware) > 0 && len(unaware) == len(areas)-1
 	needsVoucher := alone && (len(members) == 0 || known.Version.Key == nil || id.committed(known.Version))
-	if needsVoucher {
-		if !id.committed(installed(t[witness], number).Version) || number != claim.Key.BaseVersion+1 {
-			return Base{}, fmt.Errorf("%w: only %s knows of version %d, and has no voucher for it. If it is true, and another area "+
-				"has a new store, back that store up and restore it", ErrContradiction, witness, number)
-		}
-		replaced = unaware
+	if needsVoucher && (!id.committed(installed(t[witness], number).Version) || number != claim.Key.BaseVersion+1) {
+		return Base{}, fmt.Errorf("%w: only %s knows of version %d, and has no voucher for it. If it is true, and another area "+
+			"has a new store, back that store up and restore it", ErrContradiction, witness, number)
 	}
 	if claim.Void {
 		return void(number), nil
@@ -117,7 +111,7 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	switch {
 	case err != nil:
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
-	case whole && !byVote(claim) && len(holders) < 2 && unaware > 0: // Neither a seal nor a voucher has been asked for.
+	case whole && !byVote(claim) && len(holders) < 2 && len(unaware) > 0: // Neither a seal nor a voucher has been asked for.
 		return Base{}, fmt.Errorf("%w: only %s knows of version %d, which does not repeat the last one", ErrContradiction, witness, number)
 	case whole:
 		base.Version.Secret, base.Version.Origin, base.Version.OriginSignature = proof.Secret, proof.Origin, proof.OriginSignature
@@ -127,7 +121,11 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 		// Only a flow tells the number of periods, and the version may have no ties.
 		base.Basis.Grid.Periods = cmp.Or(base.Basis.Grid.Periods, known.Basis.GetGrid().GetPeriods())
 		return base, nil
-	case unsure+replaced < 2:
+	case unsure < 2 && len(unaware) > 0: // A void version stays void, so only a person may say that no earlier store will come back.
+		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest. %s may have had the rest in an earlier store. "+
+			"Restore each such gateway from its newest backup, or, to give the version up, from a backup of its new store",
+			ErrContradiction, number, strings.Join(unaware, " and "))
+	case unsure < 2:
 		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest", ErrContradiction, number)
 	}
 	return void(number), nil // Both ends of a tie have lost their disks too.

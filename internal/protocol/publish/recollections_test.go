@@ -104,17 +104,31 @@ func TestAFirstVersionWithoutAVoucherNeedsASecondAreaThatMayHaveForgottenIt(t *t
 	}
 }
 
-// The backup is from before the first run, so c and d could as well be areas that have only been admitted.
-func TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore(t *testing.T) {
+// Areas c and d share a tie, and have new stores. Each other area has its part of the first version.
+func twoNewStores() (areas Recollections, none Base) {
 	ties, flows := []*pb.Tie{{Name: "ab", FromArea: "a", ToArea: "b"}}, []*pb.Flow{{Tie: "ab", Mw: []float64{7}}, {Tie: "cd", Mw: []float64{8}}}
 	part := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest(flows)}, Flows: flows[:1]}
 	kept, empty := &pb.Recollection{InstalledVersion: 1, Installed: []*pb.Holding{{Version: part, Ties: ties}}}, &pb.Recollection{Leaving: true}
-	areas, none := Recollections{"a": kept, "b": kept, "c": empty, "d": empty}, Base{Version: &pb.Version{}}
-	if got, err := areas.version(1, none, areas.areas(), nil); err != nil || !got.Version.Void {
-		t.Fatalf("if the backup knows the areas: got %v, %v", got.Version, err)
+	return Recollections{"a": kept, "b": kept, "c": empty, "d": empty}, Base{Version: &pb.Version{}}
+}
+
+func TestOnlyItsOperatorsGiveUpATieThatTwoNewStoresHaveLost(t *testing.T) {
+	areas, none := twoNewStores()
+	for _, area := range []string{"c", "d"} {
+		if got, err := areas.version(1, none, areas.areas(), nil); !errors.Is(err, ErrContradiction) || !strings.Contains(err.Error(), "d may have") {
+			t.Fatalf("before %s is restored: got %v, %v", area, got.Version, err)
+		}
+		areas[area] = &pb.Recollection{Restored: true}
 	}
+	if got, err := areas.version(1, none, areas.areas(), nil); err != nil || !got.Version.Void {
+		t.Fatalf("got %v, %v", got.Version, err)
+	}
+}
+
+func TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore(t *testing.T) {
+	areas, none := twoNewStores()
 	if _, err := areas.version(1, none, nil, nil); !errors.Is(err, ErrContradiction) {
 		t.Fatalf("known issue L19 is gone: %v", err)
 	}
-	t.Skip("known issue L19: a restore from before the first run waits if both ends of a tie have new stores, and two other areas do not")
+	t.Skip("known issue L19: a restore waits for a person if both ends of a tie have new stores")
 }

@@ -31,8 +31,8 @@ func loneWitness(t *testing.T, grid *pb.Grid) *history {
 	return h
 }
 
-// recoverFrom returns the versions that the coordinator ends with, or nil if it waits.
-func (h *history) recoverFrom(lie func(*pb.Recollection)) (versions []*pb.Version) {
+// recoverFrom returns the versions that the coordinator ends with, or nil if it waits. Some areas may have their disks back.
+func (h *history) recoverFrom(lie func(*pb.Recollection), back ...string) (versions []*pb.Version) {
 	for range 3 {
 		h.lead()
 		answer := func(l letter) {
@@ -40,6 +40,8 @@ func (h *history) recoverFrom(lie func(*pb.Recollection)) (versions []*pb.Versio
 			if after := l.GetRecall().GetAfterVersion(); l.area == "rogue" {
 				memory = altered(h.memoryOf(l.area, 0), lie)
 				memory.Installed = memory.Installed[min(int(after), len(memory.Installed)):]
+			} else if slices.Contains(back, l.area) {
+				memory = h.memoryOf(l.area, after)
 			}
 			h.reply(l, &pb.Report{Body: &pb.Report_Recollection{Recollection: memory}})
 		}
@@ -53,20 +55,27 @@ func (h *history) recoverFrom(lie func(*pb.Recollection)) (versions []*pb.Versio
 	return versions
 }
 
+func (h *history) areItsVersions(got []*pb.Version) bool {
+	return slices.EqualFunc(got, h.versions, func(got *pb.Version, want publish.Base) bool { return proto.Equal(got, want.Version) })
+}
+
 func truth(*pb.Recollection) {}
 
 func TestTheFirstVersionIsRecoveredThoughItsOtherAreaHasANewStore(t *testing.T) {
 	h := loneWitness(t, toy.Grid("rogue", "south"))
-	got := h.recoverFrom(truth)
-	if !slices.EqualFunc(got, h.versions, func(got *pb.Version, want publish.Base) bool { return proto.Equal(got, want.Version) }) {
+	if got := h.recoverFrom(truth); !h.areItsVersions(got) {
 		t.Errorf("recovered %v instead of %v", got, h.versions)
 	}
 }
 
-func TestATieThatTwoNewStoresHaveLostDoesNotHoldUpARestore(t *testing.T) {
-	got := loneWitness(t, toy.Grid("rogue", "south", "west")).recoverFrom(truth)
-	if len(got) < 3 || !got[0].Void || !got[1].Void {
-		t.Errorf("recovered %v", got)
+// An operator may yet find a backup of a new store's earlier one, or its old disk. A void version would stay void.
+func TestATieThatTwoNewStoresHaveLostIsRecoveredOnceADiskIsBack(t *testing.T) {
+	h := loneWitness(t, toy.Grid("rogue", "south", "west"))
+	if got := h.recoverFrom(truth); got != nil {
+		t.Fatalf("it did not wait, and has %v", got)
+	}
+	if got := h.recoverFrom(truth, "west"); !h.areItsVersions(got) {
+		t.Errorf("recovered %v instead of %v", got, h.versions)
 	}
 }
 
