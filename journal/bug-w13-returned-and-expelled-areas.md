@@ -51,3 +51,6 @@ Before version 1 one replica's no is still enough, because a first vote must not
 
 **A ninth reader** found that replicas which fail were not counted with those that dissent. So a silent one still held up the poll once a restore had left three replicas of five.
 Both now count (`TestReplicasThatAreGoneDoNotLetASilentOneHoldUpAPoll` failed first). Another reader checked, by reading, that the loop always has an answer left to wait for, and ends only when a majority is out of reach.
+
+**A tenth reader** left that false no before version 1 as it is, because no promise covers it. It takes a replica of the coordinator that lies, and [the guarantees](../docs/guarantees.md) assume that the coordinator is truthful.
+An honest replica that is behind or cut off does not answer, since it reads the grid through its group. The checks of a majority are a defence beyond that promise.

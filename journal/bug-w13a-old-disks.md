@@ -60,6 +60,17 @@ A first attempt only waited for every area, and failed: once a run was submitted
 **Tests.** `TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn`, `TestAnAreaKeepsItsVoteUntilTheCoordinatorsDiskIsConfirmed` and `TestAnUnconfirmedCoordinatorGivesANewAreaVersionsByNumberOnly`.
 `TestANewLoneCoordinatorKnowsThatItHasNoVersionThoughAnAreaHasSinceGone` shows what a new system keeps. A test which asserted that one blank area is enough encoded the bug, and was replaced.
 
-**Cost.** Only a coordinator of one pays. Until every admitted area has been up once since it started, or one that joined an earlier run, a system without a version does not say so, lists no runs, and its refusals name no version.
+**Cost.** Only a coordinator of one pays. After a restart, until every admitted area has been up, or one that joined an earlier run, a system without a version does not say so, its page has no overview, and its refusals name no version.
 Files can be loaded, and runs submitted and followed. After a restart at which every area that is up has a vote outstanding, it waits for the others, or for the next version. `Order` and `Decisions` each have a new flag,
 which gateways of earlier builds ignore.
+
+**A second reader** found that a new system paid that cost too. With one area admitted and never started, it gave no schedule, listed no runs and put no number in a refusal, for as long as that lasted.
+
+- A store that has never been led, on a machine without [the group's note](bug-l4-group-identity.md), is in its first life. An older copy of `data_dir` finds the note. Such a coordinator hears the areas that attend within a second,
+  and has no version unless one of them objects (`TestANewLoneCoordinatorDoesNotWaitForAnAreaThatHasNeverStarted`). The tests of older disks pass unchanged.
+- After a restart it lists its runs if it has no version, some area has replied, and none objects. Their refusals are marked as unconfirmed
+  (`TestALoneCoordinatorWithoutAVersionListsItsRunsThoughAnAreaHasNeverStarted`). On a disk from before version 1 that list can lack runs, but it names no version.
+
+Both tests failed first. With real processes and one area never started, the schedule, runs, what-ifs, runs that allow a hold, the list of runs and the status all answered, before and after a restart.
+A whole machine that goes back to before its first start, or a mistaken `init`, is a new group with a new identity. It says that it has no version if every area that has one is away, as a new group of three does.
+The test that replaced the one of a blank area is as strict, now that the first test above covers what it had said of a new system.

@@ -98,8 +98,16 @@ func (r *Replica) reportedIdentity(log disk.Log) string {
 
 func identityFile(node *config.Node) string { return node.TLS.Trust + ".group" }
 
+func hasNote(node *config.Node) bool {
+	_, err := os.Stat(identityFile(node))
+	return err == nil
+}
+
+// Newborn reports whether this process found a store that had never been led, and no note that it had run since it was founded.
+func (r *Replica) Newborn() bool { return r.newborn.Load() }
+
 func forgetIdentity(node *config.Node) error {
-	if _, err := os.Stat(identityFile(node)); err != nil {
+	if !hasNote(node) {
 		return nil
 	}
 	return os.Remove(identityFile(node))

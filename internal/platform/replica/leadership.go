@@ -151,6 +151,9 @@ func (r *Replica) claim(ctx context.Context) (Claim, error) {
 	if err != nil {
 		return Claim{}, err
 	}
+	if previous.Epoch == 0 && !hasNote(r.node) {
+		r.newborn.Store(true)
+	}
 	claim := Claim{Epoch: previous.Epoch + 1, Leader: r.node.Name}
 	_, err = r.write(ctx, previous.stands(), store.Change{Put: append(r.naming(found[0]), claim.entry(), store.Counter(recentClaimKey, claim.Epoch))})
 	if err == nil {

@@ -46,6 +46,7 @@ type Replica struct {
 	witness      witness
 	marker       marker
 	identity     atomic.Pointer[[]byte] // see storedIdentity
+	newborn      atomic.Bool            // see Newborn
 	foreign      error                  // what checkOwnDisk said, which is set before held
 	landmarks    atomic.Pointer[rejoin.Landmarks]
 	forked       atomic.Bool // see rejoin.Report

@@ -53,6 +53,16 @@ func (d *Doubt) mayEnd(open []string) bool {
 	return !d.asked || slices.ContainsFunc(d.open, func(run string) bool { return !slices.Contains(open, run) })
 }
 
+// Blank reports whether no area that has replied shows a sign of any version.
+func (areas Recollections) Blank() bool {
+	for _, reply := range areas {
+		if reply.Restored || reply.InstalledVersion > 0 || len(reply.Prepared) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // Confirm reports whether the areas' replies show that no client has been told of a version after `latest`, whose
 // areas are `members`. The next would need a plan from each of them, and is told only once some area has installed it.
 // A new store says that it may be leaving, so before the first run every area must reply.

@@ -119,3 +119,15 @@ func TestAFounderAnswersAloneThoughANewCoordinatorOfOneHasAskedIt(t *testing.T) 
 		t.Errorf("it answers alone, though the coordinator may have forgotten the first run (%v)", asked)
 	}
 }
+
+func TestAnySignOfAVersionOpposesAnEmptyLedger(t *testing.T) {
+	blank := &pb.Recollection{Leaving: true}
+	if !(Recollections{"a": blank}).Blank() {
+		t.Error("a new store opposes it")
+	}
+	for _, sign := range []*pb.Recollection{{InstalledVersion: 1}, {Prepared: []*pb.Holding{{}}}, {Restored: true}} {
+		if (Recollections{"a": blank, "b": sign}).Blank() {
+			t.Errorf("%v does not", sign)
+		}
+	}
+}

@@ -22,7 +22,7 @@ func (s *Service) withholding() connect.HandlerOption {
 	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			response, err := next(ctx, request)
-			if needsLatestDisk(request.Any(), err) {
+			if s.border.doubt.needsLatestDisk(request.Any(), err) {
 				err = cmp.Or(s.border.doubt.await(ctx), err)
 			}
 			if err == nil {

@@ -68,6 +68,11 @@ func (c *cluster) load(grid *pb.Grid) {
 
 // serveCluster loads nothing. It calls `prepare` for each replica before that starts.
 func serveCluster(t testing.TB, method coordinator.Method, replicas int, areas []string, prepare func(replicatest.Member)) *cluster {
+	return serveSome(t, method, replicas, areas, nil, prepare)
+}
+
+// serveSome admits all the areas, and does not start those that are absent.
+func serveSome(t testing.TB, method coordinator.Method, replicas int, areas, absent []string, prepare func(replicatest.Member)) *cluster {
 	c := &cluster{
 		TB: t, authorities: identitytest.New(t, areas...), addresses: map[string]string{},
 		gateways: map[string]*group[api.GatewayServiceClient]{}, stop: map[[2]string]func(){},
@@ -76,6 +81,9 @@ func serveCluster(t testing.TB, method coordinator.Method, replicas int, areas [
 	c.serve(coordinators, method, prepare)
 	c.coordinator = dial(c, coordinators, identity.Dispatcher, api.NewCoordinatorServiceClient)
 	for _, area := range areas {
+		if slices.Contains(absent, area) {
+			continue
+		}
 		members := replicatest.Gateway(t, c.authorities, replicas, area, coordinators)
 		c.serve(members, method, prepare)
 		c.gateways[area] = dial(c, members, identity.Operator, api.NewGatewayServiceClient)

@@ -223,3 +223,37 @@ func TestANewLoneCoordinatorKnowsThatItHasNoVersionThoughAnAreaHasSinceGone(t *t
 	}
 	must(call(t.Context(), c.gateways["south"], atGateway.GetSchedule, &pb.GetScheduleRequest{}))(t)
 }
+
+// startWithout founds groups of one for two areas, and starts all but those of some.
+func startWithout(t *testing.T, absent ...string) loneGroups {
+	t.Parallel()
+	grid, c := toy.Grid("north", "south"), loneGroups{members: map[string]replicatest.Member{}}
+	c.cluster = serveSome(t, coordinator.ADMM, 1, grid.Areas, absent, func(m replicatest.Member) { c.members[m.Area] = m })
+	c.load(grid)
+	return c
+}
+
+func TestANewLoneCoordinatorDoesNotWaitForAnAreaThatHasNeverStarted(t *testing.T) {
+	for _, absent := range [][]string{{"north"}, {"north", "south"}} {
+		t.Run(strings.Join(absent, " and "), func(t *testing.T) {
+			c := startWithout(t, absent...)
+			must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t)
+			run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
+			if run.Outcome != pb.Run_OUTCOME_REFUSED || run.LatestVersionUnconfirmed {
+				t.Errorf("it gives %v", run)
+			}
+		})
+	}
+}
+
+func TestALoneCoordinatorWithoutAVersionListsItsRunsThoughAnAreaHasNeverStarted(t *testing.T) {
+	c := startWithout(t, "north")
+	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t) // Its first life has begun.
+	c.halt("")
+	c.resume("")
+	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
+	runs := must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.ListRuns, &pb.ListRunsRequest{}))(t).Runs
+	if len(runs) != 1 || !runs[0].LatestVersionUnconfirmed {
+		t.Errorf("it lists %v", runs)
+	}
+}
