@@ -11,3 +11,5 @@
 **Test.** `test_a_replica_is_not_enrolled_over_a_worker`, which failed first.
 
 **Cost.** None. A worker's folder can still be given to another worker, and a person's to another person.
+
+**A second reader** enrolled each of seven holders over each other one. A key was replaced only by that of another worker or another operator, in the same role. No node's key was lost to another role.

@@ -37,3 +37,5 @@ between 5 and 5.33 MiB when compressed, which it took before.
 **A fourth reader** found a status 2 that hid a commit. On a local cluster, a `run --scenario` that was repeated with its key, as one does
 after status 4, first loaded the scenario. If that had been removed or spoilt meanwhile it exited 2, although the key's run had committed.
 The command now asks for the key first, which takes one more call (`test_the_same_key_follows_its_run_whatever_has_become_of_the_scenario`, which failed first).
+
+**Another reader** gave 48 more command lines to a cluster, and compared the audit logs, the groups' files and the folders after each. Every one that ended with status 2 had left those as they were.

@@ -223,3 +223,13 @@ def test_ties_keep_their_last_limits() -> None:
     grid = {"periods": 3, "areas": ["a", "b"], "ties": {"t": tie}, "start": DAWN.isoformat()}
     placed = parse_grid(Source("grid.json", json.dumps(grid).encode())).at(DAWN + HOUR)
     assert placed.ties["t"].reverse_limit_mw.tolist() == [2, 3, 3]
+
+
+def test_an_area_that_has_lost_its_plan_does_not_say_that_there_is_no_version() -> None:
+    whole = inputs()
+    whole.brief.from_period = 2
+    with pytest.raises(InputError, match="there is no version"):
+        AreaInputs(whole.name, whole.content, whole.brief)
+    whole.brief.base_version = 9
+    with pytest.raises(InputError, match="has no plan of version 9"):
+        AreaInputs(whole.name, whole.content, whole.brief)

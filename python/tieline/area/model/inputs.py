@@ -45,7 +45,13 @@ class AreaInputs:
 
     def __post_init__(self) -> None:
         if self.brief.from_period > 0 and self.base is None:
-            raise InputError("", "from_period", "there is no version to take the past from")
+            reason = "there is no version to take the past from"
+            if version := self.brief.back_to_version or self.brief.base_version:
+                reason = (
+                    f"the area has no plan of version {version} to keep, as after a restore: run "
+                    "from period 0 or, with a start time, start the horizon at the next period"
+                )
+            raise InputError("", "from_period", reason)
 
     @classmethod
     def over_horizon(
