@@ -47,3 +47,22 @@ Such a what-if needs 5 to 7 s for 27 rounds when everything is up. The check was
 
 **Another reader** finds the changed tests as strict as before. The test of a call that waits for a processor had no bound on its grace, and now has that of its own wait. The test of the interpreter's lock
 still looks at the hung solver as often, and only spares its successor, whose loading has a test of its own.
+
+## Is P65 broken in the runs with one worker?
+
+A further reader finds that it is not. The promise is that "a run can commit as long as a majority of every group, and a worker in every area, can reach each other". The recorder never tests that condition.
+It fails any run that misses a deadline of 150 s. With `--hold --workers 1` it takes some area's only worker down for 8 to 18 s, again and again, with almost no respite.
+
+These are all that it failed under P65 in its four such runs. Each is a what-if. The figures were counted anew from the records, and take a worker as running from its launch, although it then needs seconds to load.
+
+| Commit | Rounds after 150 s | Time in which every area had a running worker |
+|---|---|---|
+| 5489f1a | 26 | 19 s |
+| 4b3ee10 | 18, and 23 | 20 s, and 26 s |
+| 4204ead8 | 33 | 26 s |
+| 5d972531 | 21 | 21 s |
+
+So the condition was false for at least 82% of each deadline. In the last three runs, all the workers had a loaded solver for only 7 to 12 s, and never for over 3.4 s on end. The what-ifs kept their rounds across the outages.
+
+As a control, the same command was run once without the workers' own outages, on three cores instead of six, with [B49](bug-b49-slow-to-stop.md) fixed. The replicas failed as before, with 162 faults in all. Every promise was kept, with 67 versions.
+All 15 what-ifs that were given 150 s and were not cancelled were evaluated, in a median of 8 s and at most 75 s. That is a different workload, so it replaces no run: the four still count as failed by the recorder's check, and that command will probably fail again.

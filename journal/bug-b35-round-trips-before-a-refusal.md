@@ -42,3 +42,7 @@ is now a deadline that passes just as the write begins. No design can do without
 
 **A second reader** of the prefetch committed a version on a later grid between each two round trips of a submission. The run's grid was never older than the version that it had seen
 (`TestAVersionOnALaterGridBetweenAnyTwoRoundTripsOfASubmission`). Nothing was found.
+
+**A reader of the second fix** found no fault by reading. The refusing write has all the conditions of an accepting one, so a key still gives one run. It needs a majority of the clocks, and without one the run is only accepted.
+A deadline that is brought forward is at least a period away, so it need not take this way. Stopping the clock in the first test keeps its count of round trips, and the test that replaced the expected failure has the same limit and more cases.
+[A run of the recorder](bug-b23-restarts-under-overload.md#is-p65-broken-in-the-runs-with-one-worker) with the fix had 20 refusals at a deadline and 691 checks of keys under 162 faults, and kept both promises.

@@ -12,3 +12,5 @@ The second exit now takes the same way, and so has the same trace and status.
 **The test.** Both cases of `test_a_command_whose_engine_hangs_has_printed_its_error_as_json_when_it_ends` fail without the fix.
 
 **The cost.** A command that calls an engine under `--json` has one more process. The trace's last line can appear a moment after the command has ended.
+
+**A second reader** read the fix for forks, for a command that is killed, and for a redirected standard output, and found no fault. No new case was run.

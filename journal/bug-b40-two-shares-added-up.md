@@ -23,3 +23,5 @@ While every processor has a foreground solver, one at idle priority is held to t
 
 **Where it is weakest.** The twelfth is an average over a long run, and counts processor time, not what solvers cost each other in caches. A solver that is loading keeps its ration, which costs about a second of processor time, once.
 If other programs fill some of the processors, a solver at idle priority can still take its 4% from a foreground solver that shares one with it.
+
+**A second reader** found that the pause between slices let a solver at idle priority starve unnoticed, which is [B50](bug-b50-starved-in-time-slices.md). No existing test had been changed.

@@ -79,3 +79,20 @@ def test_a_solver_at_idle_priority_is_held_to_its_ration_only_at_a_publishing_ru
     for step in range(10):
         ration.count(Use(step * STEP_S, share * step * STEP_S, "call"), demand)
     assert ration.is_exceeded_at_idle_priority(demand) == paused
+
+
+@pytest.mark.parametrize(("processors", "solvers"), [(2, 2), (2, 3), (3, 12), (8, 12)])
+@pytest.mark.parametrize("share", [0.01, 0.043, 0.1, 0.2])
+def test_a_solver_at_idle_priority_does_not_starve_unnoticed_in_time_slices(
+    processors: int, solvers: int, share: float
+) -> None:
+    """The machine has so many foreground solvers that a slice frees no processor."""
+    ration, used_s, cycle, paused = Ration(), 0.0, round(13 / STEP_S), False
+    for step in range(20 * cycle):
+        demand = Demand(processors, True, solvers, step % cycle * STEP_S - 1, crowded=True)
+        ration.count(Use(step * STEP_S, used_s, None if paused else "call"), demand)
+        if ration.starves:  # It is replaced.
+            return
+        paused = ration.is_exceeded_at_idle_priority(demand)
+        used_s += 0 if paused else share * STEP_S
+    assert 0.4 <= used_s / (20 * 13) / demand.due() <= 1.1

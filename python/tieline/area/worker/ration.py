@@ -40,6 +40,12 @@ class Demand(NamedTuple):
         part = _BESIDE_PUBLISHING if self.publishing else _OTHERWISE
         return min(_MOST_DUE, part * self.processors / max(1, self.background_solvers))
 
+    def due_at_once(self) -> float:
+        """A solver that is paused between time slices must get all that it is due in them."""
+        if self.crowded and self.since_slice_s < 0:
+            return min(1, self.processors / max(1, self.background_solvers))
+        return self.due()
+
 
 class Use(NamedTuple):
     """A solver, with the programs that it has started, at one moment."""
@@ -74,7 +80,7 @@ class Ration:
         if use.runnable_for and use.runnable_for is last.runnable_for:
             wanted_s = min(passed_s, 1.0)
             self._wanted_s += wanted_s
-            self._shortfall_s += due * wanted_s / 2
+            self._shortfall_s += demand.due_at_once() * wanted_s / 2
         if self._wanted_s >= STARVED_AFTER_S:
             self.starves = self._shortfall_s > 0
             self._wanted_s = self._shortfall_s = 0.0
