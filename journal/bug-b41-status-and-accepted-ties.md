@@ -9,7 +9,7 @@
 **Fix.** `ListTieOutages` returns, on request, the limits that a run would have now. `status` hands them to each gateway whose keys it has, which applies the
 same checks as to a run: ties, limits, periods and the consent to market flows. Outages and the periods that a run would keep do not count.
 
-**Test.** `test_status_fails_while_an_area_would_decline_the_grid`, which fails without the fix.
+**Test.** `test_status_fails_while_an_area_would_decline_the_grid`, which fails without the fix. See also `test_status_judges_the_open_periods_and_the_consent_to_market_flows`.
 
 **Cost.** Four new fields, none of which crosses the border, and one more call to the coordinator and to each gateway. Nodes of an earlier release ignore them, and `status` is then as before.
 

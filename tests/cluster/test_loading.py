@@ -516,3 +516,27 @@ def test_adding_an_area_deletes_only_what_an_interrupted_attempt_left(
 )
 def test_an_option_that_would_be_ignored_is_rejected(rig: Rig, command: tuple[str, ...]) -> None:
     rig(*command).assert_bad_input(command[-2])
+
+
+def test_status_judges_the_open_periods_and_the_consent_to_market_flows(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    study_of(rig.study, PERIODS)
+    shutil.rmtree(rig.study / "scenarios")
+    grid = json.loads((rig.study / "grid.json").read_bytes())
+    begun = datetime.now(UTC) - timedelta(minutes=2 * grid["period_minutes"])
+    write_json(rig.study / "grid.json", grid | {"start": f"{begun:%Y-%m-%dT%H:00Z}"})
+    name, dispatcher = min(grid["ties"]), rig.folder / "credentials/coordination"
+
+    def objections(loader: Path, **fields: object) -> str:
+        ties = grid["ties"] | {name: grid["ties"][name] | fields}
+        with edited(rig.study / "grid.json", ties=ties):
+            assert tieline("load", rig.study, "--dir", loader).status == 0
+        return " ".join(json.loads(rig("status", "--json").stdout)["obstacles"])
+
+    with rig.running():
+        assert rig.run("--out", tmp_path / "first").status == 0
+        assert not objections(dispatcher, limit_mw=[99_999] + [1] * (PERIODS - 1))
+        assert "limit_mw is 99999" in objections(
+            dispatcher, limit_mw=[1] * (PERIODS - 1) + [99_999]
+        )
+        assert "share_market_flows" in objections(dispatcher, kind="ac", reactance=1)
