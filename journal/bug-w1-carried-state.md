@@ -86,6 +86,7 @@ One end's record is enough. A run that keeps a period or rolls is not affected.
 The last costs availability: while both ends' gateways have yet to be upgraded, most such runs used to commit. That refusal is what remains open. If both plans are lost, the flow is nowhere but in the archive. The latest version's first flow
 places it only within one ramp, so a run from that could break the ramp by as much, and a run that had to keep that flow would have no true bound or proof. An earlier gateway has the record, but no message for it. To mount the archive once, upgrade one end's gateway, keep a period or roll ends the refusal.
 If the other end has no record, a lone end can misstate the start of its own ties, and nobody has anything to compare that with.
+Nine chains then began under 5489f1a and lost their archive at the upgrade, and all passed. In four of them a gateway also lost its plan in a restore, and every end kept the same starting flows through the next three runs.
 
 The test that the recording of `tests/privacy` covers every kind of message had been made to exempt this reply, which was less strict. The exemption is gone. The wiretap now puts the question to a real gateway after a roll, so every search for leaks sees the reply.
 `tests/cluster/test_outages.py` has the study of 5489f1a again, with the same assertions and one more, and the dates that moved to 2090 change no assertion's meaning. That file and `test_backups.py` pass.
