@@ -18,8 +18,8 @@ A neighbouring fault went with it. Only version 1 had needed a second witness. S
 **Cost.** `Version.voucher`, 21 bytes, crosses the border in both directions. It is pseudorandom, and goes back only to the party that made it. No read or write was added.
 
 **Limits.** A version 1 of an earlier release has no voucher, and a backup of 5489f1a or of an earlier founding cannot check one. The coordinator then hears just what an inventor would say, and waits
-(`TestAFirstVersionWithoutAVoucherNeedsASecondAreaThatMayHaveForgottenIt`). So it does for a later version that a leader of an earlier release committed during an upgrade. An operator ends the wait by backing up a new store and restoring it
-(`test_a_person_can_settle_a_contradiction_that_holds_up_a_restore`). The only witness can still deny a version, or call it void.
+(`TestAFirstVersionWithoutAVoucherNeedsASecondAreaThatMayHaveForgottenIt`). An operator ends the wait by backing up a new store and restoring it
+(`test_a_person_can_settle_a_contradiction_that_holds_up_a_restore`). It also waits for a later version that a leader of an earlier release committed during an upgrade, and [that release must then finish the restore](bug-s13-residuals-and-restores.md). The only witness can still deny a version, or call it void.
 
 **What is left.** If both ends of a tie have new stores, the flows do not match their digest, and the restore waits (`TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore`).
 An attempt made that version void, as it is if both ends were restored. **A second reader undid that, because it lost data.** A new store does not show that the earlier one is gone, and a void version stays void.

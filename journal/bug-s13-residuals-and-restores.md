@@ -1,6 +1,6 @@
 # S13: what a residual reveals, and one area's word after a restore
 
-**State:** partly fixed. The first part has no fix within the fifth promise. The second is fixed.
+**State:** partly fixed. The first part has no fix within the fifth promise. The second is fixed, but one area can still invent a version after one that has no voucher.
 
 **(a) At multipliers of zero, a residual is most of an area's cost.** We considered having the gateway withhold a residual at multipliers far from the area's last ones, or above
 some share of its cost. That would hide nothing. A multiplier is the slope of the area's cost, and the promise lets multipliers and tie values leave, so a coordinator gets the same
@@ -37,4 +37,16 @@ At a real generated area, the exports of 41 whole plans gave 18,900 for a residu
 **A fifth reader** gave the recovery some 130,000 accounts of a refused run, with every mixture of flags, false secrets and members. One kind got through. The area called its version a *repeat* of another than the last.
 A repeat takes no vote, so neither a seal nor a voucher was asked for. That worked if the others were not known to be members, as with a backup from before the first run, and could equally have invented a version.
 One area's word for such a repeat is now a contradiction (`TestOneAreaCannotHaveARefusedRunCommittedByCallingItARepeat`, which failed first), and none of the accounts gets through. This was not run with real processes.
-The documented limit stays: an area can invent a version if nobody can contradict it. That is so if one other area was restored too, and each of the rest was restored, has a new store or is not known to be a member.
+An area could still invent a version if nobody could contradict it. That was so if one other area was restored too, and each of the rest was restored, has a new store or was not known to be a member.
+
+**A sixth reader** found that repair sound, and closed most of that remainder with [L19's voucher](bug-l19-one-witness-of-the-first-version.md). It had been asked for only if every other area *denied* the version, and not if one may have forgotten it.
+Now, once the last known version has a voucher, an area that alone has the next one must show a voucher for it, and cannot call it a repeat of another version.
+`TestOneAreaCannotInventAVersionThatTheOthersMayHaveForgotten` failed first: 16 of its 18 lies got through. A second area's copy or plan still makes up for a voucher (`TestASecondAreaMakesUpForAVoucher`).
+
+**What that cost.** If an earlier release committed the version after a vouched one, and only one area still has it, the restore now waits where it used to go on. Nothing is made void, and the earlier release can finish the restore.
+With real processes, the coordinator and both outer gateways of a chain were restored. A version of this build came back at once, also from gateways of 5489f1a, and so did one from a system that only 5489f1a had run.
+After a roll-back to 5489f1a or e8838a9 this build waited, and the earlier one then recovered the version. The lies were not told by real processes.
+
+**What is left of (b).** The first version, or one after a version without a voucher, may be an earlier release's. Its only witness then says exactly what an inventor would, so to refuse the one is to refuse the other, and
+backups of earlier releases must still be restorable. The same holds if the coordinator has no backup, or if the witness withholds the voucher of the version before, for which another area has only a plan.
+`TestOneAreaCannotInventAVersionAfterOneWithoutAVoucher` is expected to fail.

@@ -61,9 +61,11 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	claim := heading(installed(t[witness], number).Version)
 	var parts []*pb.Holding
 	var holders, present, unaware []string
-	unsure := 0 // areas that may have had a part, and cannot describe it
+	unsure := 0            // areas that may have had a part, and cannot describe it
+	lone := len(areas) > 1 // No other area has the version, or a plan for it.
 	for _, area := range areas {
 		part, agrees := corroborate(t[area], claim, known.Version)
+		lone = lone && (area == witness || part == nil)
 		member, absent := slices.Contains(members, area) && !t[area].Leaving, part.GetVersion().GetAbsent()
 		switch {
 		case !agrees && !member && installed(t[area], number) == nil: // Only a member must know of it.
@@ -86,12 +88,16 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 		}
 	}
 	// If the coordinator vouched for the version before, it did so for this one. Otherwise it may have been of an earlier
-	// release, and only the first needs a second witness.
-	alone := byVote(claim) && len(unaware) > 0 && len(unaware) == len(areas)-1
-	needsVoucher := alone && (len(members) == 0 || known.Version.Key == nil || id.committed(known.Version))
+	// release, and only the first needs a second area, which may have forgotten it.
+	vouches := id.committed(known.Version)
+	unknownToAll := len(unaware) == len(areas)-1
+	needsVoucher := byVote(claim) && lone && (vouches || unknownToAll && (len(members) == 0 || known.Version.Key == nil))
 	if needsVoucher && (!id.committed(installed(t[witness], number).Version) || number != claim.Key.BaseVersion+1) {
-		return Base{}, fmt.Errorf("%w: only %s knows of version %d, and has no voucher for it. If it is true, and another area "+
-			"has a new store, back that store up and restore it", ErrContradiction, witness, number)
+		remedy := "If it is true, and another area has a new store, back that store up and restore it"
+		if vouches {
+			remedy = "If it is true, and dates from an upgrade or a roll-back, let the earlier release finish the restore"
+		}
+		return Base{}, fmt.Errorf("%w: only %s knows of version %d, and has no voucher for it. %s", ErrContradiction, witness, number, remedy)
 	}
 	if claim.Void {
 		return void(number), nil
@@ -111,7 +117,7 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	switch {
 	case err != nil:
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
-	case whole && !byVote(claim) && len(holders) < 2 && len(unaware) > 0: // Neither a seal nor a voucher has been asked for.
+	case whole && !byVote(claim) && lone && (vouches || len(unaware) > 0): // Neither a seal nor a voucher has been asked for.
 		return Base{}, fmt.Errorf("%w: only %s knows of version %d, which does not repeat the last one", ErrContradiction, witness, number)
 	case whole:
 		base.Version.Secret, base.Version.Origin, base.Version.OriginSignature = proof.Secret, proof.Origin, proof.OriginSignature

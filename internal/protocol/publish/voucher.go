@@ -12,7 +12,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
-// A seal needs a second area that has kept it. If all the others have new stores, one area's true version looks like one
+// A seal needs a second area that has kept it. If all the others have lost theirs, one area's true version looks like one
 // that it has invented. So each version also has a voucher, a message authentication code that only the coordinator can check.
 
 // Identity is the value of the coordinator's store.IdentityKey. It is random, no area is told it, and every backup
