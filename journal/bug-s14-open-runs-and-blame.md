@@ -39,3 +39,6 @@ After 905 s the wide brief was declined, also after a narrow one had been answer
 But the accounts began at zero in each run, while the prices came from the version before. An area that raised them 20 or 300 times in each run had its honest neighbour named.
 The warm start now has the accounts too (`TestPricesThatWereRaisedOverSeveralRunsAreBlamedOnTheAreaThatRaisedThem`, which failed first). A run takes over only as much of them as explains prices above 1e7,
 so nothing changes at lower prices. That costs one number for each area in each version. A version that an earlier build made has no accounts.
+
+**A sixth reader** could not break that. A stand-in area raised the prices by 1.5 to a million times in each run, with and without an ordinary price in every third run, from either end or the middle of a chain.
+All 36 refusals named it, after up to 62 runs. The new field is one that an earlier build's decoder skips, which was read and not run.

@@ -20,3 +20,6 @@
 **A fourth reader** altered each field of a worker's, a gateway's and an operator's grant, in 57 ways. None could name a file. But a monitoring token that was no text, or a trust file without the replica, gave a traceback
 after the key had been replaced. Both are now rejected as the grant is read (two more cases of the test above, and `test_a_replicas_grant_must_have_a_trust_file_that_lists_it`, which failed first).
 A grant is not signed as a whole, so a new holder has nothing with which to check the trust file in it.
+
+**A fifth reader** read that repair beside `party sign`, and found no honest grant that it refuses: a replica that is not in the trust file is never signed for, and a person's token is the empty text.
+A node's grant whose token has been emptied is still accepted. It opens nothing, since a node refuses to start with an empty token file, and names that file.
