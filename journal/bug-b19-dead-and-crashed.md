@@ -32,3 +32,14 @@ fields. A replica of an earlier build sends none, and so is no witness. A machin
 that were considered. `TestBareEtcdLosesAnAcknowledgedWrite` shows what going on costs. `TestAMajorityGoesOnAfterACrashWhileOneMemberIsDead` is the expected failure. A crashed process also still waits in
 [a few cases](../docs/nodes.md#restarting-and-lost-disks), chiefly if its witness has restarted too, or if it crashes again before it has rejoined.
 A group of five goes on after these two faults.
+
+**A second reader** found no way to lose a write. Real processes in groups of three and five were killed under writes 161 times, with as many others dead as leaves no majority, and every count was checked against 8,767
+acknowledged writes. All 97 with an untouched disk rejoined. All 64 others waited: the disk had been rolled back, or was the one from before a life by the same mark, with another `/dev/shm`, in a copied folder or under the build of 5489f1a,
+or was as that build had left it. A follower that had been sent a snapshot rejoined, and waited with its disk from before. With that older build as the dead member the group went on, and with it as the witness it waited.
+With `/dev/shm` missing, full or read-only, or the folder another user's, open to all, a link or a pipe, a replica warned once and served. It also served after the folder was removed under it. The systemd unit was read, but not run.
+
+The process tests fail without the final rule, without its check of the log's end, and without its count of callers. `disk/mark_test.go` now covers the real files and the order of the hooks, a snapshot's included. The trial that stalled is now
+`test_a_killed_process_beside_a_dead_replica_only_pauses_publishing`, which waits for the killed process to end. In a loop of 80 such restarts, a run committed after each pair.
+By the code there is one more wait: a mark learns of a witness's restart from the next probe, so a witness that restarted up to a second before the crash may not count.
+
+The changed tests are as strict as before. The three older simulations of rejoining give the same totals over 40 seeds, the simulator's traces of three seeds are the same with its coroutines reused, and the planted bug is the same.

@@ -50,7 +50,7 @@ A replica now locks 1 MiB at a time, and stops once all locked memory reaches a 
 The backlog's limit has one more cost: if the databases of a majority each stall for 64 MiB of writes, as two large defragmentations might, the group waits for one of them.
 With that limit cut to 64 KiB, 16 writers and 13 stalls of up to 3 s in random members' databases, every member had all 6,944 acknowledged writes, and none restarted. The replaced test of the backlog is stricter than the one that showed the bug.
 
-**A page that is not locked** is now dealt with by one thread that stands outside Go's scheduler (`replica/frozen.go`). If no goroutine has run for 3 s of that thread's own time, and Linux says that some thread is in
+**A page that is not locked** is now dealt with by one thread that stands outside Go's scheduler (`replica/frozen.go`). If no goroutine has run for 3 s of that thread's own time, and Linux has said for half of that time that some thread is in
 a page fault, it shuts down every TCP connection of the process, and closes each new one. Callers then fail at once, and the replica carries on without a restart if the page arrives. A pause does not count, and nor does a lack of processors.
 `TestAReplicaAnswersThoughAPageOfItsDatabaseCannotBeReadIn` was the expected failure, and now also limits a later call to 4 s. It and `TestAReplicaCarriesOnOnceThePageHasArrived` fail without the fix. Both withhold the page with `userfaultfd`. No real disk was hung.
 
@@ -61,3 +61,8 @@ a page fault, it shuts down every TCP connection of the process, and closes each
 
 It costs a thread and five wake-ups a second, and it uses the runtime's `entersyscallblock`, which Go keeps for such users. The caller sees a closed connection, and not the reason. The 3 s count from the freeze, which
 may come some time after the fault. A machine that swaps so badly that the process stands still for 3 s has its connections closed too. The thread's own code could itself have to be read in, if the program is on the hung disk.
+
+**A fifth reader** made that thread raise a false alarm. Of two busy replicas that were paused for 300 ms at a time and ran for at most 50 µs between, both had a sound connection closed. One look at the threads was enough, and a brief fault, or a thread that is being paused,
+looks like one that hangs. A fault must now be seen at every beat for 1.5 s, which does not delay the answer to a real one. `TestOnlyAPageFaultThatLastsClosesTheConnections` fails without that, and the same ten patterns of pauses then closed nothing.
+The tests' replicas now listen as the daemon does. Go's own listener uses multipath TCP where the kernel allows it, which the thread would have passed over. We had no such machine to see that on.
+The two tests pass on two cores, are skipped where `userfaultfd` is refused, and fail if nothing is closed. The first is stricter than the expected failure that it replaced. The thread links for arm64 and 386, and without optimisation. No machine was made to swap.

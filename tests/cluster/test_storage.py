@@ -1,9 +1,9 @@
-"""Publishing goes on after an orderly restart beside a dead replica, and after a full store."""
+"""Publishing goes on after a restart beside a dead replica, and after a full store."""
 
 from collections.abc import Iterator
 
 import pytest
-from tieline.operations.cluster import Cluster, processes
+from tieline.operations.cluster import Cluster, Node, processes
 
 from tests.cluster.rig import NORTH, Done, Rig, tieline
 from tests.privacy import nodes
@@ -39,6 +39,24 @@ def test_an_orderly_restart_beside_a_dead_replica_only_pauses_publishing(rig: Ri
             processes.start(group[turn])
         rig.commit()
     rig.up()
+
+
+def test_a_killed_process_beside_a_dead_replica_only_pauses_publishing(rig: Rig) -> None:
+    groups = [Cluster.open(rig.folder).replicas(area) for area in (None, NORTH)]
+    rig.kill(*(group[0].name for group in groups))
+    rig.commit()
+    for turn in (1, 2):
+        for group in groups:
+            kill_and_start(group[turn])
+        rig.commit()
+    rig.up()
+
+
+def kill_and_start(node: Node) -> None:
+    process = processes.find([node])[node.name]
+    process.kill()
+    eventually(lambda: not processes.is_alive(process))  # Until then it holds its ports.
+    processes.start(node)
 
 
 def set_quota(rig: Rig, area: str | None, quota_mib: float) -> None:

@@ -20,6 +20,8 @@ const (
 	frozenBeat = 250 * time.Millisecond
 	// frozenAfter leaves a caller's failure within the four seconds that the API allows.
 	frozenAfter = 3 * time.Second
+	// frozenDoubt is longer than the time between two signs of life.
+	frozenDoubt = frozenAfter / 2
 )
 
 var outsider struct {
@@ -67,10 +69,24 @@ func watchFromOutside() {
 		}
 		if missed += frozenBeat; *ran != seen {
 			seen, missed = *ran, 0
-		} else if missed >= frozenAfter && isAThreadInAPageFault() {
-			closeConnections()
+		} else if missed > frozenDoubt {
+			if missed = putDownToAFault(missed, isAThreadInAPageFault()); missed >= frozenAfter {
+				closeConnections()
+			}
 		}
 	}
+}
+
+// putDownToAFault returns how much of the missed time counts, so that a fault must be seen at every beat from
+// frozenDoubt on. A process that is only starved has brief ones, and a thread that is being paused looks the same.
+//
+//go:nosplit
+//go:norace
+func putDownToAFault(missed time.Duration, inAFault bool) time.Duration {
+	if inAFault {
+		return missed
+	}
+	return min(missed, frozenDoubt)
 }
 
 // isAThreadInAPageFault tells a freeze from a lack of processors. Linux gives the system call of a thread that

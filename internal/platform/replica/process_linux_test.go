@@ -25,6 +25,7 @@ import (
 
 	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
+	"tieline/internal/platform/connlimit"
 	"tieline/internal/platform/identity/identitytest"
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/disk/disktest"
@@ -147,7 +148,12 @@ func serve(file string) error {
 		leader, _ := r.Leader()
 		return []byte(leader.Name), nil
 	})
-	return http.ListenAndServe(node.Listen.API, mux)
+	// This is the daemon's kind of socket. Go's own is multipath TCP where the kernel offers that, which a frozen replica does not close.
+	listener, err := connlimit.Bind(node.Listen.API)
+	if err != nil {
+		return err
+	}
+	return http.Serve(listener, mux)
 }
 
 type process struct {
