@@ -66,3 +66,8 @@ may come some time after the fault. A machine that swaps so badly that the proce
 looks like one that hangs. A fault must now be seen at every beat for 1.5 s, which does not delay the answer to a real one. `TestOnlyAPageFaultThatLastsClosesTheConnections` fails without that, and the same ten patterns of pauses then closed nothing.
 The tests' replicas now listen as the daemon does. Go's own listener uses multipath TCP where the kernel allows it, which the thread would have passed over. We had no such machine to see that on.
 The two tests pass on two cores, are skipped where `userfaultfd` is refused, and fail if nothing is closed. The first is stricter than the expected failure that it replaced. The thread links for arm64 and 386, and without optimisation. No machine was made to swap.
+
+That reader also saw `TestAReplicaCarriesOnOnceThePageHasArrived` fail once on busy cores. For a minute the replica logged that it had no majority, and nothing was closed. By that log some goroutines ran and raft's did not, probably because the fault
+began in the middle of a collection. So once a fault has been seen in two seconds in a row, the process now asks Go to stop the world. That is over at once unless the fault hangs, and then it is the whole freeze that the thread knows.
+`TestALastingPageFaultClosesTheConnectionsThoughOtherGoroutinesRun` fails without that. The first failure itself was not reproduced. The cost is a look at every thread each second, and that a replica with one hung page now stands still within
+about 3 s, and not only at its next collection. Its connections are closed 2 to 3 s after that.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -26,7 +27,9 @@ const (
 
 var outsider struct {
 	// ran counts the times that a goroutine has been seen to run.
-	ran    atomic.Uint32
+	ran atomic.Uint32
+	// faults counts the latest of those times in a row at which a thread was in a page fault.
+	faults atomic.Uint32
 	pause  unix.Timespec
 	folder listing
 	path   [32]byte
@@ -46,6 +49,11 @@ func RefuseCallsWhileFrozen() {
 			ran := make(chan *[64]byte)
 			go func() { ran <- new([64]byte) }()
 			<-ran
+			// It may also spare this goroutine for minutes, and not raft's. So after a fault that lasts, it asks for
+			// something that stops the world. That takes no time unless the fault still hangs.
+			if outsider.faults.Load() >= 2 {
+				runtime.ReadMemStats(new(runtime.MemStats))
+			}
 			outsider.ran.Add(1)
 		}
 	}()
@@ -58,8 +66,8 @@ func entersyscallblock()
 //go:norace
 //go:nocheckptr
 func watchFromOutside() {
-	// It is a plain number to this thread, since a build for the race detector would turn an atomic into a call.
-	ran := (*uint32)(unsafe.Pointer(&outsider.ran))
+	// They are plain numbers to this thread, since a build for the race detector would turn an atomic into a call.
+	ran, faults := (*uint32)(unsafe.Pointer(&outsider.ran)), (*uint32)(unsafe.Pointer(&outsider.faults))
 	var seen uint32
 	var missed time.Duration // in beats that this thread has lived through, so that a pause adds nothing
 	entersyscallblock()
@@ -68,7 +76,11 @@ func watchFromOutside() {
 			continue
 		}
 		if missed += frozenBeat; *ran != seen {
-			seen, missed = *ran, 0
+			if seen, missed = *ran, 0; isAThreadInAPageFault() {
+				*faults++
+			} else {
+				*faults = 0
+			}
 		} else if missed > frozenDoubt {
 			if missed = putDownToAFault(missed, isAThreadInAPageFault()); missed >= frozenAfter {
 				closeConnections()

@@ -69,9 +69,16 @@ func TestAReplicaAnswersThoughAPageOfItsDatabaseCannotBeReadIn(t *testing.T) {
 	}
 }
 
-func TestAReplicaCarriesOnOnceThePageHasArrived(t *testing.T) {
-	only := damageable(t, "version", "GODEBUG=asyncpreemptoff=1", "GOMAXPROCS=4")[0]
-	_, err := only.callWithin(time.Minute, "/wait-for-a-late-page", "")
+func TestAReplicaCarriesOnOnceThePageHasArrived(t *testing.T) { awaitALatePage(t, "collect") }
+
+// A fault that begins in the middle of a collection can hold up some goroutines and spare the rest. This one holds up only its own.
+func TestALastingPageFaultClosesTheConnectionsThoughOtherGoroutinesRun(t *testing.T) {
+	awaitALatePage(t, "", "GOGC=off")
+}
+
+func awaitALatePage(t *testing.T, collect string, env ...string) {
+	only := damageable(t, "version", append(env, "GODEBUG=asyncpreemptoff=1", "GOMAXPROCS=4")...)[0]
+	_, err := only.callWithin(time.Minute, "/wait-for-a-late-page", collect)
 	if err != nil && strings.Contains(err.Error(), noUserFaults) {
 		t.Skip(err)
 	}
@@ -90,9 +97,9 @@ func TestAReplicaCarriesOnOnceThePageHasArrived(t *testing.T) {
 	}
 }
 
-// waitForALatePage collects garbage while a goroutine waits for a page. That arrives when a child ends, which alone
+// waitForALatePage may collect garbage while a goroutine waits for a page. That arrives when a child ends, which alone
 // holds the file that tells of the faults. The child ends with this process too, since its input is then closed.
-func waitForALatePage(dataDir string) error {
+func waitForALatePage(dataDir string, collect bool) error {
 	name := filepath.Join(dataDir, "late-page")
 	file, err := os.Create(name)
 	if err != nil {
@@ -118,7 +125,7 @@ func waitForALatePage(dataDir string) error {
 	}
 	read := make(chan byte, 1)
 	go func() { read <- page[0] }()
-	for len(read) == 0 {
+	for collect && len(read) == 0 {
 		runtime.GC()
 	}
 	return holder.Wait()

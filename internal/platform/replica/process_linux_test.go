@@ -129,7 +129,9 @@ func serve(file string) error {
 		return nil, r.ReadStorageVersionAfter(func() error { return flipRootPageNumber(node.DataDir) })
 	})
 	handle("/read-from-hung-pages", func(ctx context.Context, _ string, _ []byte) ([]byte, error) { return nil, readFromHungPages(ctx, r) })
-	handle("/wait-for-a-late-page", func(context.Context, string, []byte) ([]byte, error) { return nil, waitForALatePage(node.DataDir) })
+	handle("/wait-for-a-late-page", func(_ context.Context, _ string, collect []byte) ([]byte, error) {
+		return nil, waitForALatePage(node.DataDir, len(collect) > 0)
+	})
 	handle("/flip/{key...}", func(_ context.Context, key string, part []byte) ([]byte, error) {
 		return nil, r.BetweenCommits(func() error { return disktest.Flip(node.DataDir, key, disktest.Part(part)) })
 	})
