@@ -15,3 +15,9 @@ same checks as to a run: ties, limits, periods and the consent to market flows. 
 
 **What is left.** A dispatcher has no gateway's keys, and an area tells the coordinator of an objection only in a run, as in [B3](bug-b3-status-without-files.md).
 A fix needs a new message across the border, which has not been tried. `test_a_dispatchers_status_fails_while_an_area_would_decline_the_grid` shows it.
+
+**A second reader** found a false alarm. With a tie out of service and no longer accepted by one end, `status` exited 4 while intraday runs committed, since those may list a closed tie of their version.
+Such a tie is now left out of the question (`test_status_passes_a_closed_tie_that_only_the_kept_periods_need`, which failed first). A missing consent then goes unseen if only such ties have reactances.
+There was no false alarm for a removed tie, an area that had left or a gateway that had been paused. The grid that an operator is given has no ramps or initial flows, so [S10](bug-s10-other-areas-ties.md) holds.
+
+The latest refusal cannot stand in for the missing message. The coordinator does not learn that the operator has loaded the grid since, so `status` would fail on a mended cluster until the next run.

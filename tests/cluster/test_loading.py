@@ -540,3 +540,21 @@ def test_status_judges_the_open_periods_and_the_consent_to_market_flows(tmp_path
             dispatcher, limit_mw=[1] * (PERIODS - 1) + [99_999]
         )
         assert "share_market_flows" in objections(dispatcher, kind="ac", reactance=1)
+
+
+def test_status_passes_a_closed_tie_that_only_the_kept_periods_need(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    shutil.rmtree(rig.study / "scenarios")
+    grid = json.loads((rig.study / "grid.json").read_bytes())
+    begun = datetime.now(UTC) - timedelta(minutes=2 * grid["period_minutes"])
+    write_json(rig.study / "grid.json", grid | {"start": f"{begun:%Y-%m-%dT%H:00Z}"})
+    name, own = min(grid["ties"]), rig.folder / "credentials/areas" / NORTH
+    with rig.running():
+        assert rig.run("--out", tmp_path / "first").status == 0
+        others = {other: tie for other, tie in grid["ties"].items() if other != name}
+        with edited(rig.study / "grid.json", ties=others):
+            assert tieline("load", rig.study, "--dir", own).status == 0
+        assert tieline("status", "--dir", own).status == 4
+        assert rig("outage", name).status == 0
+        assert rig.run("--out", tmp_path / "second").status == 0
+        assert tieline("status", "--dir", own).status == 0

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -39,5 +40,15 @@ func (d Frontend) NextGrid(ctx context.Context) (*pb.Grid, error) {
 		clear(tie.LimitMw[:from])
 		clear(tie.ReverseLimitMw[:from])
 	}
-	return withOutages(grid, from, latest), nil
+	if grid = withOutages(grid, from, latest); from > 0 {
+		grid.Ties = slices.DeleteFunc(grid.Ties, func(tie *pb.Tie) bool { return onlyKept(tie, latest) })
+	}
+	return grid, nil
+}
+
+// onlyKept reports whether a tie is closed, and is one of a version. A run that keeps that version's past may list
+// such a tie although an area no longer accepts it.
+func onlyKept(tie *pb.Tie, version publish.Base) bool {
+	isOpen := slices.ContainsFunc(slices.Concat(tie.LimitMw, tie.ReverseLimitMw), func(mw float64) bool { return mw != 0 })
+	return !isOpen && slices.ContainsFunc(version.Basis.GetGrid().GetTies(), func(old *pb.Tie) bool { return old.Name == tie.Name })
 }
