@@ -202,6 +202,24 @@ def test_a_grant_goes_through_a_link_and_replaces_nothing_but_a_file(
     assert enrolment.Grant.read(tmp_path / "grant.json").name == "bob"
 
 
+@pytest.mark.parametrize(
+    "out",
+    ["north/ca.key", "north/trust.json", "north/monitor.token", "person/request.key", "link"],
+)
+def test_a_grant_replaces_no_key_and_no_file_of_its_party(
+    out: str, north: Party, tmp_path: Path
+) -> None:
+    (tmp_path / "link").symlink_to(north.folder / "ca.key")
+    request = enrolment.request(tmp_path / "person")
+    for elsewhere in (north.folder / "grant.json", north.folder / "grant.json", tmp_path / "note"):
+        (tmp_path / "note").write_text("Another file may be replaced.")
+        parties.sign(north.folder, request, "operator", "bob", elsewhere)
+    before = contents(tmp_path)
+    with pytest.raises(BadRequestError, match="--out"):
+        parties.sign(north.folder, request, "operator", "bob", tmp_path / out)
+    assert contents(tmp_path) == before
+
+
 def test_a_late_grant_does_not_undo_a_revocation(north: Party, tmp_path: Path) -> None:
     grant = north.sign(enrolment.request(person := tmp_path / "person"), "operator", "bob")
     north.revoke("operator")

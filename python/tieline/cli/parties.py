@@ -135,6 +135,8 @@ def sign(
         raise BadRequestError(f"--out: {out} is a folder")
     if out.exists() and not out.is_file():
         raise BadRequestError(f"--out: {out} is a device or a pipe, and not a file")
+    if out.exists():
+        _check_replaceable(out, folder)
     options.check_out(out.resolve().parent)
     with _signing(folder) as party:
         party.sign(request, role, name, days).write(out.resolve())
@@ -329,6 +331,21 @@ def _settings(pairs: list[str]) -> dict[str, object]:
         return {field: json.loads(text) for field, _, text in (p.partition("=") for p in pairs)}
     except ValueError as error:
         raise BadRequestError(f"--set: must be FIELD=JSON: {error}") from None
+
+
+def _check_replaceable(out: Path, party: Path) -> None:
+    """A key cannot be made again, and without its own files a party can change nothing."""
+    from tieline.operations.party.enrolment import Grant
+
+    if b"PRIVATE KEY-----" in out.read_bytes():
+        raise BadRequestError(f"--out: {out} holds a private key: give another file")
+    if out.resolve().is_relative_to(party.resolve()):
+        try:
+            Grant.read(out)
+        except BadRequestError:
+            raise BadRequestError(
+                f"--out: {out} is in the party's folder, and is no grant: give another file"
+            ) from None
 
 
 def _check_sender(party: Party, card: Card, area: str) -> None:
