@@ -128,3 +128,6 @@ The hard studies were chosen because they fail, so any change mends some of them
 
 **Tests that were owed.** `TestASmallLackMayDoubleAPriceThatIsClimbing` and `TestAPriceThatWaversWhileEveryPlanStandsStillHasNotSettled` each fail with their change taken out, and so does the test of an area of one bus in the table of causes.
 The proof after five rounds of confirming weakens no promise: it is an earlier try, and the one after a failed attempt remains.
+
+**A second reader** of these changes ran seed 44105 again, which is still refused, and seed 41000 of `engines`, which still commits 25% too dear with no time for improving.
+On seeds 50000 to 50029 of all thirteen kinds, 995 runs had no invalid result, false bound or false proof. One was refused, 18 were unfinished after 8 s of processor time, and one showed [H30](bug-h30-flows-that-were-not-numbers.md).

@@ -46,3 +46,7 @@ The example gives HiGHS costs from 55 to 1e12 and more as they are, and then ret
 **Cost.** A study with no schedule makes about four more calls to such a solver before it is refused: the example's famine took 12 rounds where it had taken 8. On the raised scale the tolerances are those of the
 dear plant, so ordinary hours are priced roughly. These runs take 100 to 200 rounds, so with that solver at 40 s a call they miss a deadline of 15 minutes, which is [H19](bug-h19-random-studies-that-are-refused.md).
 Only the coordinator has changed. One of an earlier build cannot read a checkpoint that was taken during these calls, and begins the run again.
+
+**A reader of outbidding** rehearsed 24 shortages of the example, with plants at 900 to 1e13 an hour and calls of 2 and 40 s. No refusal changed to a false reason, and at 40 s it comes up to 160 s later.
+Runs that began warm from a rescaled one returned to the ordinary scale and prices. But a solver that hung at such a price held the run to its deadline, which lost the reason. The search now ends when a tenth of the time is left:
+`TestACertificateStillRefusesTheRunIfASolverHangsAtAHigherPrice`. The cap on rescaling has gained a test too, and both fail without their change.

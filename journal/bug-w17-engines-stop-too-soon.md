@@ -106,10 +106,15 @@ In the random kinds, costs are compared in the runs that both published, and a r
 The scarce studies that had shown relief now show sparing, with the same limits, and two of those tests have gained cases with time for relief. `relief_test.go` has the limits of both.
 
 **Cost.** A spared run has no agreement to fall back on while it makes its extra call, and cannot keep the cheaper of two, so single studies move both ways. If that call is overdue, the others follow the old plan after all.
-The two scarce tests that were too late for relief now agree at 870 to 880 s, in the time that is kept for publishing. A price that is out by less than four usual prices refutes nothing: one variant has the cheapest schedule, and a price of 2,500 where 5,000 is right.
+The two scarce tests that were too late for relief now agree at 870 to 880 s, in the time that is kept for publishing. A price that is out by less than four usual prices refutes nothing: one variant had the cheapest schedule, and a price of 2,500 where 5,000 is right. That is [W35](bug-w35-price-of-a-scarce-hour.md).
 Sparing also made a small shortage beside a slow area fail its attempt just too late for a proof, so a hurried run now makes that one call too. `test_a_small_shortage_is_proved` showed it. Of 100 fresh shortages beside a slow area,
 the same nine as before are refused only at their deadline.
 
 **What failed.** Rounds under the ceiling counted as misses, so the pump began to jump, and one study was 23% too dear. To share the mismatch under the ceiling sent the flows to a tie's limit: 278% where it had been 10%.
 To spare only in the first attempt let a side attempt publish the dear agreement. To value an unlimited tie by what it carries did not mend `test_a_large_unit_is_not_kept_on_to_follow_a_slow_areas_plan`.
 There the unit's last MW costs under the least premium, so no ceiling keeps it off, and that test is still expected to fail.
+
+**A second reader** of sparing rehearsed 100 more scarce variants. None was refused, and two were over 0.5% too dear where e8838a95 had three. But seven more had a wrong price, which is [W35](bug-w35-price-of-a-scarce-hour.md).
+The two tests that agree at 872 and 878 s run on the simulated clock alone. They are now cases of `test_these_runs_do_not_depend_on_the_speed_of_the_machine`, and kept their times and rounds with every cost moved by up to 1e-9 of itself.
+The guards on `Run.Stuck` and `PinnedCalls` have gained tests, which fail without them. The changed tests keep their data and limits, but `test_a_relief_that_drags_on_does_not_hold_back_the_agreement` had come to test sparing alone,
+and passed with relief's time limit taken out. It now has a case for each, with the same limit, and each fails without its own guard.

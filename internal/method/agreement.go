@@ -107,6 +107,7 @@ func (r *Run) publishable() *Agreement {
 		result.States[name] = r.Best.States[i]
 	}
 	middles, spreads := r.Equilibrium.publishedPrices()
+	r.correctPrices(middles)
 	for k, tie := range r.Coupling.RealTies() {
 		result.Flows = append(result.Flows, &pb.Flow{Tie: tie.Name, Mw: slices.Concat(r.PastMW[k], r.Best.FlowsMW[k])})
 		result.Prices[tie.Name] = TiePrices{Middle: middles[k], Spread: spreads[k]}

@@ -118,6 +118,9 @@ func (b *branch) withdrawOverdueCalls() {
 		} else if task.GetQuote() != nil && open.Left != 0 && r.standInsAllowed() && r.Budget.lagging(taken) {
 			// It is too soon to call the area slow, but not for the others to begin pricing.
 			open.Late = true
+		} else if o, ok := b.Stage.(*outbidding); ok && r.Budget.spare() < 0 { // A solver may hang at such a price.
+			delete(b.Calls, i)
+			o.Failed = true
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (o *outbidding) step(b *branch) event {
 	case !o.Failed && c.ExcessMW <= provenExcessMW:
 		// The plant's price lies between the highest of the last two calls. This scale leaves that to be a scarce hour's.
 		r.rescale(b, o.TypicalPrice*certifyingPrices/rescaledPrices)
-	case o.Failed || certifyingPrices*o.TypicalPrice >= largestNumber || !r.Budget.affordsALastCall():
+	case o.Failed || certifyingPrices*o.TypicalPrice >= largestNumber || r.Budget.spare() < 0:
 		c.refuse(b)
 		return infeasible
 	default:

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -127,5 +128,34 @@ func TestAMismatchThatNeverReachesTheSlowAreaIsNotKeptUnderTheCeiling(t *testing
 	m.area("east").IntegerOnly, m.run.Budget.Paces[m.area("east").Index].Last = true, slowCall
 	if mustSpare(b) {
 		t.Error("a slow engine is to spend its calls under the ceiling")
+	}
+}
+
+func TestRoundsUnderTheCeilingDoNotRaiseAnEnginesPremiumWithoutEnd(t *testing.T) {
+	m := slowTrial(t, "west")
+	m.run.Settings.Improve.MostTime = 0
+	m.answers = func(Call) bool { return !m.in(confirmStage) }
+	m.playUntilDeadline()
+	m.run.Budget.Left = trialDeadline / 2
+	c, east := startConfirming(m.main()).(*confirming), m.area("east").Index
+	c.PinnedCalls[east], c.Pump.Misses[0] = 3*mostSparedMisses, 3*mostSparedMisses
+	if c.noteCeiling(m.main()); c.PinnedCalls[east] != mostSparedMisses || c.Pump.Misses[0] != mostSparedMisses {
+		t.Errorf("it counts %d calls and %d misses", c.PinnedCalls[east], c.Pump.Misses[0])
+	}
+}
+
+func TestThereIsNoCeilingOnceAnAttemptHasFailedToConfirm(t *testing.T) {
+	m := edgy(t)
+	m.run.Settings.Improve.MostTime, m.run.Settings.Improve.SideAttempts = 0, 0
+	m.traders["west"].takes, m.traders["east"].stubborn = each(slowCall/4), true
+	var ceilings []bool
+	var latest *confirming
+	m.watch = func() {
+		if c, ok := m.main().Stage.(*confirming); ok && c != latest {
+			latest, ceilings = c, append(ceilings, c.Sparing)
+		}
+	}
+	if m.playUntilDeadline(); len(ceilings) < 2 || !ceilings[0] || slices.Contains(ceilings[1:], true) {
+		t.Errorf("these attempts had a ceiling: %v", ceilings)
 	}
 }

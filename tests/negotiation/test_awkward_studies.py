@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterable, Sequence
 from itertools import count
+from math import inf, isnan
 from pathlib import Path
 from typing import Any
 
@@ -151,28 +152,78 @@ def test_an_engine_that_is_spared_is_not_sent_past_its_answer(
     assert excess_cost(scarce, play(scarce, negotiator, slow="a", engines="b")) < 1e-3
 
 
-def test_these_runs_do_not_depend_on_the_speed_of_the_machine(
-    negotiator: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+def scarce_prices(run: Rehearsal) -> list[float]:
+    if not run.prices:
+        raise RefusedError(run.reason)
+    return [prices[hour] for prices in run.prices.values() for hour in (0, 4, 5)]
+
+
+@pytest.mark.parametrize("hours", [(10, 5000), (5, 300, "ac cb")])
+def test_a_scarce_hour_is_published_at_the_cost_that_the_slow_area_has_shown(
+    hours: Any, negotiator: Path, tmp_path: Path
 ) -> None:
-    scarce = scarce_hours(tmp_path, 10, 1000)
-    usual = play(scarce, negotiator, "a", "a")
+    prices = scarce_prices(play(scarce_hours(tmp_path, *hours), negotiator, "a", "b"))
+    assert prices == pytest.approx([hours[1]] * len(prices), rel=0.01)
+
+
+def test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    run = play(scarce_hours(tmp_path, 10, 300), negotiator, engines="a")
+    assert all(isnan(price) or abs(price - 300) < 30 for price in scarce_prices(run))
+    assert run.prices and not any(map(isnan, run.prices["ab0"][1:4]))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W35: pricing ends while the price of a scarce hour is still climbing",
+)
+def test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    north = area([5000] * 23 + [10000], unit(10000, 20), unit(2000, 1000, rise=0))
+    south = area([6000] * 23 + [10005], unit(10000, 30), shedding_price=20000)
+    run = play(study(tmp_path, ["ab"], 2000, a=north, b=south), negotiator)
+    if not run.prices:
+        raise RefusedError(run.reason)
+    assert run.prices["ab0"][-1] == pytest.approx(1000, rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("hours", "engines"),
+    # The last two agree in the last half minute before their deadline.
+    [((10, 1000), "a"), ((50, 5000, "ac cb"), "b"), ((10, 5000, "ac cb"), "b")],
+)
+def test_these_runs_do_not_depend_on_the_speed_of_the_machine(
+    hours: Any, engines: str, negotiator: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    scarce = scarce_hours(tmp_path, *hours)
+    usual = play(scarce, negotiator, "a", engines)
     monkeypatch.setattr("bench.rehearsal._processor_s", count(step=3).__next__)
-    laboured = play(scarce, negotiator, "a", "a")
+    laboured = play(scarce, negotiator, "a", engines)
     assert laboured.processor_seconds >= 3 * laboured.rounds
     assert (laboured.seconds, laboured.result) == (usual.seconds, usual.result)
 
 
+@pytest.mark.parametrize(
+    "no_time",
+    # Only the default time for improving allows relief once it is over.
+    [{"without": ("Improve.MostShare=0",)}, {"improve_for_s": 0}],
+    ids=["relieving", "sparing"],
+)
 def test_a_relief_that_drags_on_does_not_hold_back_the_agreement(
-    negotiator: Path, tmp_path: Path
+    no_time: Any, negotiator: Path, tmp_path: Path
 ) -> None:
-    scarce = scarce_hours(tmp_path, 10, 300, "ac cb")
-    relieved = play(scarce, negotiator, slow="a")
-    last_call_s = relieved.seconds - 60
+    scarce, last_call_s = scarce_hours(tmp_path, 10, 300, "ac cb"), inf
 
     def floor(area: str, seconds: float) -> float:
         return 2 if area != "a" else 40 if seconds < last_call_s else 1000
 
-    run = rehearse(scarce, Setting(negotiator, floor=floor, floors_only=True, improve_for_s=0))
+    setting = Setting(negotiator, floor=floor, floors_only=True, **no_time)
+    relieved = rehearse(scarce, setting)
+    last_call_s = relieved.seconds - 60
+    run = rehearse(scarce, setting)
     assert excess_cost(scarce, run) > excess_cost(scarce, relieved)
     assert run.seconds < last_call_s + 3 * 40 + 20
 

@@ -64,11 +64,12 @@ func (c *Coupling) clearPeriods(curves []Curve, startMW table.Table, adjust func
 	}
 	problem, z := c.newPeriodProblem(), make([]float64, len(c.Ties))
 	for t := range c.Periods {
-		for k := range z {
-			z[k] = startMW[k][t]
-		}
 		c.fill(problem, curves, t)
 		adjust(problem, t)
+		for k := range z {
+			// Rounding can leave a flow just outside, where no share of a step of zero would reach the limit.
+			z[k] = table.Clamp(startMW[k][t], problem.low[k], problem.high[k])
+		}
 		problem.solve(z)
 		for k := range z {
 			flowsMW[k][t] = z[k]

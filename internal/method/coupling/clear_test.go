@@ -109,3 +109,23 @@ func BenchmarkClear(b *testing.B) {
 		})
 	}
 }
+
+// Taking a loop off a tie whose flow is forced can leave it just outside its limits.
+func TestClearingBeginsFromAFlowThatRoundingHasLeftOutsideItsLimits(t *testing.T) {
+	const forcedMW = 29.592
+	grid := &pb.Grid{Periods: 1, Areas: []string{"a", "b"}}
+	for _, leastMW := range []float64{forcedMW, -300} {
+		grid.Ties = append(grid.Ties, &pb.Tie{FromArea: "a", ToArea: "b", LimitMw: []float64{300}, ReverseLimitMw: []float64{-leastMW}})
+	}
+	c := New(grid, 0)
+	for _, optimumMW := range []float64{forcedMW - 50, math.Nextafter(forcedMW, 0), forcedMW + 50} {
+		startMW, bestMW := table.Table{{math.Nextafter(forcedMW, 0)}, {0}}, table.Table{{optimumMW}, {0}}
+		var curves []Curve
+		for area := range 2 {
+			curves = append(curves, Curve{ExportsMW: c.Exports(area, bestMW), Multipliers: table.Zeros(2, 1), Net: []float64{0}, Split: []float64{1}})
+		}
+		if got := c.Clear(curves, startMW).Flatten(); !near(got, []float64{max(optimumMW, forcedMW), 0}) {
+			t.Errorf("for an optimum at %v the flows are %v", optimumMW, got)
+		}
+	}
+}

@@ -1,0 +1,29 @@
+# W35: a scarce hour was published at a fraction of its price
+
+**State:** partly fixed. It is left where the missing MW come from an area that is called in every round.
+
+**How it showed.** A second reader of [sparing](bug-w17-engines-stop-too-soon.md#sparing-in-place-of-relief) compared the published prices of 100 fresh scarce studies with the cost of the unit that
+sets them. Schedules at the optimum had prices of 2,510 for 5,000, 83 for 300, and 52 for 5,000. Sparing had made that more frequent, but it was there before.
+
+**Cause.** The stopping test values the few MW that are lacking at the present price, and passes while that price is still climbing. Only an agreement that is too dear refutes the prices.
+If the right area supplies those MW in confirming, as sparing brings about, the schedule is cheap and nothing corrected its price.
+
+**Fix.** `contradiction.go` looks at each zone of free ties in which pricing left a lack. If an area with a stand-in supplied it, at a marginal cost over a quarter above the price, and little else moved,
+that cost is published. The price is published as unknown if the area is an engine, which shows only what it was offered, or if another area was never asked to confirm.
+
+| 100 scarce studies | A price over 25% off | Unknown |
+|---|---|---|
+| At e8838a95 | 22 | 0 |
+| With sparing | 29 | 0 |
+| With this fix | 11 | 12 |
+
+The rule was chosen on these studies. Every price that became unknown had been over 25% off.
+
+**What failed.** To trust the marginal cost of any area left five wrong. But it changed a price in 3 of about 40 generated days, once from 64 to 1,546: an area that has fixed its units shows the cost of
+what it left on, and published prices are those of the relaxation. A slow area's confirmed plan has whole units too, so that may still happen there, although it did not in the 14 generated days with a slow area that we rehearsed.
+To correct after a surplus as well withheld five prices that were right. For holding the stopping test back, see [W41](bug-w41-prices-near-a-step.md).
+
+**Tests.** `test_a_scarce_hour_is_published_at_the_cost_that_the_slow_area_has_shown` and `test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published` fail without the fix.
+`test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost` is expected to fail.
+
+**Cost.** No round or call, and no schedule changes. Some prices beside engines are unknown. The warm start keeps the converged prices, so a run that keeps these flows may publish the low price again.
