@@ -83,13 +83,18 @@ One end's record is enough. A run that keeps a period or rolls is not affected.
 - A lone end could give any finite flow, such as 1e300 MW. One beyond the largest number of a grid now counts as no record.
 - With no usable record the run went on. It could price until its deadline, and two ends without plans started from the first day's `flow_t0_mw`. It is now refused at once, with the tie's name.
 
-The last costs availability: while both ends' gateways have yet to be upgraded, most such runs used to commit. That refusal is what remains open. If both plans are lost, the flow is nowhere but in the archive. The latest version's first flow
+That refusal is what remains open. If both plans are lost, the flow is nowhere but in the archive. The latest version's first flow
 places it only within one ramp, so a run from that could break the ramp by as much, and a run that had to keep that flow would have no true bound or proof. An earlier gateway has the record, but no message for it. To mount the archive once, upgrade one end's gateway, keep a period or roll ends the refusal.
 If the other end has no record, a lone end can misstate the start of its own ties, and nobody has anything to compare that with.
 Nine chains then began under 5489f1a and lost their archive at the upgrade, and all passed. In four of them a gateway also lost its plan in a restore, and every end kept the same starting flows through the next three runs.
 
 The test that the recording of `tests/privacy` covers every kind of message had been made to exempt this reply, which was less strict. The exemption is gone. The wiretap now puts the question to a real gateway after a roll, so every search for leaks sees the reply.
 `tests/cluster/test_outages.py` has the study of 5489f1a again, with the same assertions and one more, and the dates that moved to 2090 change no assertion's meaning. That file and `test_backups.py` pass.
+
+**A reader of that refusal** upgraded only the coordinator of six clusters of 5489f1a, whose archives were out of reach. Three had never rolled. The next run was refused in all six, though the ends had all that it needed.
+An earlier gateway's vote shows whether it has its plan. If both ends do, they keep the ramp from their own records again, and the method assumes no start for that tie. All six runs then committed, and passed the chains' judge.
+`TestEndsThatHaveYetToUpgradeKeepTheirRampFromTheirOwnRecords` failed first. The refusal stays if an outage may trip such a tie, or if one of the two has lost its plan.
+The cost is the earlier one: until one end's gateway is upgraded, such a run can price until its deadline.
 
 **Two hundred chains on one build.** At 4204ead8, `python -m tests.chains --seeds 0:200 --jobs 6` passed all 200, on four cores. They had 2,045 runs, 1,841 judged bounds, 130 proofs, 498 forced trips and 122 restores.
 Eight runs were refused at their deadline, and one what-if got no processor time.

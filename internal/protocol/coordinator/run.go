@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"time"
 
@@ -192,10 +191,9 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	if r.unrecalled = nil; past.LacksFlowsBefore(r.horizon(), from) {
 		past, unknown = r.withRecalledFlows(past)
 	}
-	// From a guess the schedule could break the ramp, and without a start pricing could last until the deadline.
-	if k := slices.IndexFunc(unknown, hasRamp); k >= 0 {
+	if tie := r.withoutAStart(unknown, l.pastOf(r)); tie != nil { // From a guess the schedule could break its ramp.
 		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf("%v, and the ends cannot say what %s carried: keep a period, or roll the horizon",
-			publish.ErrCarriedArchived, unknown[k].Name))
+			publish.ErrCarriedArchived, tie.Name))
 		return
 	}
 	grid, err := gridAfter(r.submittedGrid, from, past)
@@ -225,7 +223,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	clear(r.orders)
 	flows := past.FlowsIn(r.horizon())
 	r.negotiation = l.Method.New(method.Problem{
-		Grid: r.withHeldFlows(grid, flows), Held: r.held, FromPeriod: from, Base: flows, WarmStart: warmStart, Settings: l.settingsFor(r),
+		Grid: r.withHeldFlows(withoutStartsOf(unknown, grid), flows), Held: r.held, FromPeriod: from, Base: flows, WarmStart: warmStart, Settings: l.settingsFor(r),
 	})
 }
 
@@ -255,7 +253,7 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 		l.step(r)
 		return
 	case asksForStartingFlows(open):
-		r.noteStartingFlows(area, open, report.GetStartingFlows())
+		r.noteStartingFlows(area, open, report)
 	case r.isAboutHolding(area, open, report.GetVote()):
 		r.countHoldVote(area, open, report.GetVote())
 	case order.GetPrepare() != nil:

@@ -22,13 +22,15 @@ type recalling struct {
 	// recalled has the replies about the version recalledOf. One is nil if the area cannot say.
 	recalled   map[string]*pb.StartingFlows
 	recalledOf uint64
+	// keepsOwn has the areas whose gateways are too old to say, but have the plan from which their workers start.
+	keepsOwn map[string]bool
 }
 
 // withRecalledFlows returns a version with the ends' records in place of the one that it lacks, and the ties for which
 // they have none. It returns the version as it is if no tie has a ramp, or if the ends have yet to reply.
 func (r *run) withRecalledFlows(past publish.Base) (_ publish.Base, unknown []*pb.Tie) {
 	if r.recalledOf != past.Version.Number {
-		r.recalled, r.recalledOf = map[string]*pb.StartingFlows{}, past.Version.Number
+		r.recalled, r.keepsOwn, r.recalledOf = map[string]*pb.StartingFlows{}, map[string]bool{}, past.Version.Number
 	}
 	ties := slices.Clone(r.submittedGrid.Ties)
 	if !slices.ContainsFunc(ties, hasRamp) {
@@ -89,11 +91,60 @@ func recalledRecord(ties []*pb.Tie, replies map[string]*pb.StartingFlows) (carri
 	return carried, unknown
 }
 
+// withoutAStart returns one of the unknown ties that the run cannot do without knowing, if there is any. Two ends that
+// keep their own records keep the ramp too, but only the coordinator can lift it for an outage.
+func (r *run) withoutAStart(unknown []*pb.Tie, past publish.Base) *pb.Tie {
+	for _, tie := range r.submittedGrid.Ties {
+		if hasRamp(tie) && isAmong(unknown, tie.Name) && (!r.keepsOwn[tie.FromArea] || !r.keepsOwn[tie.ToArea] || mayTrip(tie, r.submittedGrid, past)) {
+			return tie
+		}
+	}
+	return nil
+}
+
+// mayTrip reports whether it takes a tie's starting flow to say what an outage does to its ramp. It does not if the
+// tie can ramp down in time from any flow that it may have had.
+func mayTrip(tie *pb.Tie, grid *pb.Grid, base publish.Base) bool {
+	return slices.ContainsFunc([]float64{-1, 1}, func(sign float64) bool {
+		worst := proto.CloneOf(grid)
+		worst.Ties = []*pb.Tie{proto.CloneOf(tie)}
+		worst.Ties[0].FlowT0Mw = proto.Float64(sign * mostStartingMW(tie, base))
+		return !slices.Equal(withOutages(worst, 0, base).Ties[0].RampMw, tie.RampMw)
+	})
+}
+
+// mostStartingMW bounds a tie's flow before a version's horizon by its limits, and by the version's first flow and ramp.
+func mostStartingMW(tie *pb.Tie, base publish.Base) float64 {
+	mostMW := max(slices.Max(tie.LimitMw), slices.Max(tie.ReverseLimitMw), math.Abs(tie.GetFlowT0Mw()))
+	for _, was := range base.Basis.GetGrid().GetTies() {
+		if flows := publish.FlowsOn([]*pb.Tie{was}, base.Version.GetFlows()); was.Name == tie.Name && len(was.RampMw) > 0 && len(flows) > 0 && len(flows[0].Mw) > 0 {
+			mostMW = max(mostMW, math.Abs(flows[0].Mw[0])+was.RampMw[0])
+		}
+	}
+	return mostMW + publish.ToleranceMW
+}
+
+// withoutStartsOf is the method's grid, in which no bound or proof rests on a guess.
+func withoutStartsOf(unknown []*pb.Tie, grid *pb.Grid) *pb.Grid {
+	if len(unknown) == 0 {
+		return grid
+	}
+	grid = proto.CloneOf(grid)
+	for _, tie := range grid.Ties {
+		if isAmong(unknown, tie.Name) {
+			tie.FlowT0Mw = nil
+		}
+	}
+	return grid
+}
+
+func isAmong(ties []*pb.Tie, name string) bool {
+	return slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return tie.Name == name })
+}
+
 // withoutFlowsOn leaves out the ties whose flows are unknown, since their ends would record whatever they are told.
 func withoutFlowsOn(unknown []*pb.Tie, flows []*pb.Flow) []*pb.Flow {
-	return slices.DeleteFunc(flows, func(flow *pb.Flow) bool {
-		return slices.ContainsFunc(unknown, func(tie *pb.Tie) bool { return tie.Name == flow.Tie })
-	})
+	return slices.DeleteFunc(flows, func(flow *pb.Flow) bool { return isAmong(unknown, flow.Tie) })
 }
 
 func asksForStartingFlows(order *pb.Instruction) bool {
@@ -123,8 +174,11 @@ func (l *Leader) recallStartingFlows(r *run) {
 }
 
 // noteStartingFlows only records a reply, because an effect may be using the negotiation.
-func (r *run) noteStartingFlows(area string, open *pb.Instruction, reply *pb.StartingFlows) {
+func (r *run) noteStartingFlows(area string, open *pb.Instruction, report *pb.Report) {
 	r.orders.remove(area, open)
+	reply, vote := report.GetStartingFlows(), report.GetVote()
+	// An earlier gateway takes the question for whether its plan stands.
+	r.keepsOwn[area] = vote != pb.Vote_VOTE_UNSPECIFIED && vote != pb.Vote_VOTE_PLAN_LOST
 	if slices.ContainsFunc(reply.GetFlows(), func(flow *pb.Flow) bool { return len(flow.GetMw()) != 1 || !(math.Abs(flow.Mw[0]) <= largestNumber) }) {
 		reply = nil
 	}

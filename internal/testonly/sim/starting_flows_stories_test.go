@@ -8,7 +8,10 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method"
+	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/testonly/toy"
 )
 
 // withRecords has the first tie out only when any flow can have ramped down. Each area records 7 MW on every tie, unless
@@ -95,6 +98,61 @@ func TestATieWithoutARampOrARecordStopsNoRunAndIsGivenNoFlow(t *testing.T) {
 	want := &pb.Flow{Tie: ties[0].Name, Mw: []float64{7}}
 	if told := publish.FlowsOn(ties[:1], s.toldOf(ties[0].ToArea, 3).StartingFlows); len(told) == 0 || !proto.Equal(told[0], want) {
 		t.Error("the tie with a ramp starts from ", told)
+	}
+}
+
+// withEarlierGateways has them take the question for whether their plans stand. The first tie is out from a period on.
+func withEarlierGateways(t *testing.T, outFrom int, isEarlier func(*pb.Tie, string) bool) (*story, *pb.Tie) {
+	s := afterAnUpgrade(t, outFrom, false)
+	var latest publish.Base
+	s.must(func() (err error) { latest, err = s.ledger().LatestBase(ctx); return err })
+	tie := latest.Basis.Grid.Ties[0]
+	s.onStep = func(at step) {
+		if at.report.GetStartingFlows() != nil && isEarlier(tie, at.area) {
+			at.report.Body = &pb.Report_Vote{Vote: pb.Vote_VOTE_PLAN_STANDS}
+		}
+	}
+	return s, tie
+}
+
+func TestEndsThatHaveYetToUpgradeKeepTheirRampFromTheirOwnRecords(t *testing.T) {
+	for name, isEarlier := range map[string]func(*pb.Tie, string) bool{
+		"every area": func(*pb.Tie, string) bool { return true }, "the two ends": isEndOf,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, tie := withEarlierGateways(t, 2, isEarlier)
+			for _, g := range s.areas {
+				defer s.recordsStart(g.area, map[string]float64{tie.Name: 7})()
+			}
+			var startMW *float64
+			s.method.New = func(problem method.Problem) coordinator.Negotiation {
+				startMW = problem.Grid.Ties[0].FlowT0Mw
+				return toy.Method(1).New(problem)
+			}
+			s.elect(s.coordinator, 1)
+			s.wantCommitted(s.submit(startingAt(dawn)), 3)
+			if told := publish.FlowsOn([]*pb.Tie{tie}, s.toldOf(tie.FromArea, 3).StartingFlows); len(told) > 0 || startMW != nil {
+				t.Error("the ends or the method were given a guess: ", told, startMW)
+			}
+		})
+	}
+}
+
+func TestEndsThatHaveYetToUpgradeCannotSettleATripOrDoWithoutAPlan(t *testing.T) {
+	for name, outFrom := range map[string]int{"a trip": 0, "a lost plan": 2} {
+		t.Run(name, func(t *testing.T) {
+			s, tie := withEarlierGateways(t, outFrom, isEndOf)
+			for _, g := range s.areas {
+				flowsMW := map[string]float64{tie.Name: 7}
+				if name == "a lost plan" && g.area == tie.ToArea {
+					flowsMW = nil
+				}
+				defer s.recordsStart(g.area, flowsMW)()
+			}
+			if run := s.await(s.submit(startingAt(dawn))); !strings.Contains(run.Reason, "ends cannot say what "+tie.Name) {
+				t.Error(run)
+			}
+		})
 	}
 }
 
