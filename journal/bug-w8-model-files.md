@@ -52,3 +52,7 @@ so the error stays, but now the author can answer it: a family whose first word 
 
 **Why the rest has no fix.** Take eight contracts in eight periods, which are only in a budget. One author writes `delivery_{contract}_{period}`, as documented, and another `delivery_{period}_{contract}`. Their files are the same, byte for byte, and so are their area files.
 Any check gives both the same verdict, and no reading can suit both. The plan is right for the model that the file states under the documented rule, so no promise is broken. To reject it would refuse every rightly named model in which two dimensions have the same size.
+
+**A ninth reader** found that any letters in the pattern settled a family. So `[a-z]`, `(?P<t>` and `(?x)` let misnamed series called `z`, `P` and `x` through, and `(?#fuel)` settled every family whose name began so.
+Now only a comment with all of the family's words does (`test_a_misnamed_series_is_not_settled_by_chance`). The error gives the whole pattern, since a file that relies on the default had none to add the comment to
+(`test_the_error_gives_the_whole_pattern_to_a_file_that_has_none`). Both failed first. One case of the earlier test now writes `(?#excess_unit)` for `(?#excess)`.

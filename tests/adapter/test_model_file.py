@@ -155,7 +155,7 @@ def test_a_budget_may_have_as_many_contracts_as_there_are_periods(
     ("word", "budget"),
     [
         ("delivery", [f"delivery_{contract}_{t}" for t in range(6) for contract in range(1, 8)]),
-        ("excess", [f"excess_unit{unit}_7" for unit in range(8)]),
+        ("excess_unit", [f"excess_unit{unit}_7" for unit in range(8)]),
         ("d", [f"d{k}" for k in range(8)]),
     ],
     ids=range(3),
@@ -168,6 +168,35 @@ def test_a_pattern_that_names_a_family_settles_where_its_period_is(
     with pytest.raises(InputError, match=re.escape(f"(?#{word})")):
         load_study(tmp_path, only=["valley"])
     patch_file(tmp_path / "areas/valley.json", {"period_pattern": rf"^.*_(\d+)$(?#{word})"})
+    assert cost_alone(load_study(tmp_path, only=["valley"])) is not None
+
+
+@pytest.mark.parametrize(
+    ("name", "pattern"),
+    [
+        ("z", r"^[a-z_0-9]*_(\d+)$"),
+        ("P", r"^.*_(?P<period>\d+)$"),
+        ("x", r"(?x) ^.* _ (\d+) $"),
+        ("gas_bought", r"^(?:gas|.*)_(\d+)$"),
+        ("fuel_spot", r"^.*_(\d+)$(?#fuel)(?#fuel_contract)"),
+    ],
+)
+def test_a_misnamed_series_is_not_settled_by_chance(
+    tmp_path: Path, name: str, pattern: str
+) -> None:
+    model = with_budgets([f"{name}_{t}_1" for t in range(8)])
+    (engines_study(tmp_path) / "areas/valley.lp").write_text(model)
+    patch_file(tmp_path / "areas/valley.json", {"period_pattern": pattern})
+    with pytest.raises(InputError, match=f"period_pattern: .* {name}_"):
+        load_study(tmp_path, only=["valley"])
+
+
+def test_the_error_gives_the_whole_pattern_to_a_file_that_has_none(tmp_path: Path) -> None:
+    budget = [f"delivery_{contract}_{t}" for t in range(6) for contract in range(1, 8)]
+    with pytest.raises(InputError, match="set it to ") as raised:
+        valley(tmp_path, with_budgets(budget))
+    pattern = json.loads(str(raised.value).partition("set it to ")[2])
+    patch_file(tmp_path / "areas/valley.json", {"period_pattern": pattern})
     assert cost_alone(load_study(tmp_path, only=["valley"])) is not None
 
 

@@ -6,9 +6,10 @@ follows those dates better. A few matches prove nothing, since a unit's number c
 
 A series that is only in budgets has no such dates. It shows by running through the periods at
 another place in its names, and not at the one that was read. An honest family can do so by chance,
-so a pattern that has the family's first word in it settles the matter.
+so a comment in the pattern that names the family settles the matter.
 """
 
+import json
 import re
 from collections import Counter, defaultdict
 
@@ -80,9 +81,8 @@ def _in_budget(
         return len(found.intersection(numbers)) / len(found.union(numbers))
 
     columns = named.matrix.rows.tocsc()
-    settled = _WORD.findall(re.sub(r"\\.", " ", period_pattern))
     for shape, family in families.items():
-        if (word := next(iter(_WORD.findall(shape)), "unnamed")) in settled:
+        if (comment := f"(?#{'_'.join(_WORD.findall(shape))})") in period_pattern:
             continue
         undated, taken = (
             [v for v in family if is_undated[v]],
@@ -103,7 +103,7 @@ def _in_budget(
                 return named.variables[undated[0]], (
                     f"whose family runs through the periods' numbers in row "
                     f"{named.rows[counts[0][0]]}. If those are not periods, number them otherwise, "
-                    f"or end the pattern with the comment (?#{word})"
+                    f"or set it to {json.dumps(period_pattern + comment)}"
                 )
     return None
 
