@@ -12,3 +12,8 @@ If its operator then loaded one with `revise`, the area still lacked the study's
 **Test.** `test_a_load_gives_a_gateway_with_a_new_store_what_it_lacks`, whose two cases failed first.
 
 **Cost.** Two more requests to each gateway in a `load`. `up` and `run` still go by the digests, and `status` names an area that has no file.
+
+**A second reader** gave a gateway a new store before `up`, `run`, `run --scenario`, `revise`, and a `load` or `up` with an edited grid. `up` and `run` are safe with the digests: the new store has accepted no ties,
+so every run is refused at once and names `tieline load`. Another area's revised patch stayed in force.
+But a `load` accepted the ties before it looked for lost patches. If it was interrupted between the two, a scenario committed without the area's patch.
+It now looks first (`test_an_interrupted_load_lets_no_scenario_run_without_a_new_stores_patch`, which failed first).

@@ -50,3 +50,6 @@ A swapped folder in which only some files are newer than the last load gives jus
 now count as written (`test_an_old_file_in_a_folder_that_was_swapped_in_may_have_changed`, which failed first). By reading, a checkout writes just the files that differ, and a copy or a restore of the study writes all, so both are judged safely.
 The times can still mislead if an entry of the moved folder is made afterwards, or if the cluster's folder is copied without its times between two edits. Then a file is kept with the warning and its `revise`, or is replaced and kept as a copy. Neither loses anything or is silent.
 The changed test of the copy is as strict: it keeps its assertions and gains one, and its old case now expects the revision to stay.
+
+**A sixth reader** tried five swaps. A swapped folder above the study went unnoticed, and now counts too (`test_the_files_of_a_study_in_a_folder_that_was_swapped_in_count_as_written`, which failed first).
+A swap that is followed by `sed -i` in the same folder still gives only the warning. Its times are those of an ordinary `sed -i` beside any new file in the folder above, which should not fail a command.

@@ -15,7 +15,15 @@ from tieline.cli import exits
 from tieline.client import BadRequestError, Coordinator, Gateway, outages
 from tieline.common import changed
 from tieline.generate import Networks, Settings, generate
-from tieline.operations.cluster import Cluster, founding, layout, lifecycle, loading, processes
+from tieline.operations.cluster import (
+    Cluster,
+    founding,
+    layout,
+    lifecycle,
+    loading,
+    processes,
+    unrecorded,
+)
 from tieline.v1.coordinator_pb2 import Schedule
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
@@ -279,6 +287,18 @@ def test_an_old_file_in_a_folder_that_was_swapped_in_may_have_changed(
     assert file_in_force(upgraded)["reserves"] == 1
 
 
+def test_the_files_of_a_study_in_a_folder_that_was_swapped_in_count_as_written(
+    tmp_path: Path,
+) -> None:
+    write_json(old := tmp_path / "other/study" / AREA, {})
+    (record := tmp_path / "loaded.json").touch()
+    while record.stat().st_mtime_ns <= old.stat().st_ctime_ns:
+        record.touch()
+    assert not unrecorded.written_since(record, tmp_path / "other/study", [old])
+    study = (tmp_path / "other").rename(tmp_path / "current") / "study"
+    assert unrecorded.written_since(record, study, [study / AREA]) == {study / AREA}
+
+
 @pytest.mark.parametrize("revised", [False, True])
 def test_a_load_gives_a_gateway_with_a_new_store_what_it_lacks(
     tmp_path: Path, revised: bool
@@ -298,6 +318,28 @@ def test_a_load_gives_a_gateway_with_a_new_store_what_it_lacks(
             assert "mild" in north.scenarios().scenarios
         assert file_in_force(rig) == file
         assert rig.run().status == 0
+
+
+def test_an_interrupted_load_lets_no_scenario_run_without_a_new_stores_patch(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(*_: object) -> None:
+        raise InterruptedError
+
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    write_json(rig.study / f"scenarios/mild/{AREA}", {"reserves": 0})
+    with rig.running():
+        cluster = Cluster.open(rig.folder)
+        nodes.give_a_new_store(gateway := cluster.replicas(NORTH)[0])
+        processes.start(gateway)
+        assert rig("revise", rig.study / AREA, "--area", NORTH).status == 0
+        monkeypatch.setattr(loading, "_load_grid", interrupt)  # The ties are accepted by then.
+        with pytest.raises(InterruptedError):
+            loading.reload_public_files(cluster)
+        monkeypatch.undo()
+        assert rig.run("--scenario", "mild").status == 0
+        with Gateway(cluster.endpoint(NORTH)) as north:
+            assert "mild" in north.scenarios().scenarios
 
 
 def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> None:

@@ -233,6 +233,7 @@ def reload_public_files(cluster: Cluster) -> None:
     with files.locked(cluster.folder / ".load.lock"):
         check_grid(cluster, public := load_study(folder, only=[]))
         _record_areas(cluster)
+        _note_lost_patches(cluster)
         accept_study(cluster)
         _load_grid(cluster, public)
         with Coordinator(cluster.endpoint()) as coordinator:
@@ -242,11 +243,7 @@ def reload_public_files(cluster: Cluster) -> None:
 
 
 def load_lost(cluster: Cluster) -> None:
-    """The digests do not know of a gateway that has been given a new store.
-
-    One that has no file gets the study's, and a scenario of which a gateway lacks the study's patch
-    is due again.
-    """
+    """Gives the study's file to a gateway with a new store, of which the digests do not know."""
     folder, access = Path(cluster.settings.study), cluster.access()
     if not (folder / "grid.json").exists():
         return
@@ -256,13 +253,21 @@ def load_lost(cluster: Cluster) -> None:
             contents = _loadable(folder, None, blank).area_json
             _load_areas(cluster, {area: contents[area] for area in blank}, blank, blank)
             log.warning("the study's file is loaded for %s, which had none", ", ".join(blank))
-        held = ask_gateways(access, access.areas, lambda gateway, _: gateway.scenarios().scenarios)
-        loaded = _Loaded.read(cluster)
-        for name in loaded.scenarios:
-            patched = (a for a in held if (folder / f"scenarios/{name}/areas/{a}.json").exists())
-            if any(name not in held[area] for area in patched):
-                loaded.scenarios[name] = ""
-                loaded.write(cluster)
+
+
+def _note_lost_patches(cluster: Cluster) -> None:
+    """Makes a scenario due again if a gateway lacks the study's patch for it.
+
+    A new store declines every run until it has accepted its ties, so this must come before that.
+    """
+    folder, access = Path(cluster.settings.study), cluster.access()
+    held = ask_gateways(access, access.areas, lambda gateway, _: gateway.scenarios().scenarios)
+    loaded = _Loaded.read(cluster)
+    for name in loaded.scenarios:
+        patched = (a for a in held if (folder / f"scenarios/{name}/areas/{a}.json").exists())
+        if any(name not in held[area] for area in patched):
+            loaded.scenarios[name] = ""
+            loaded.write(cluster)
 
 
 def load_scenarios(cluster: Cluster, *, skip_unusable: bool) -> None:

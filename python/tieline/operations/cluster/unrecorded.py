@@ -21,10 +21,13 @@ class Verdict(Enum):
 def written_since(record: Path, study: Path, files: list[Path]) -> set[Path]:
     """The files that were written, moved or linked after the record, whatever times they claim."""
     since = record.stat().st_mtime_ns
+    above = {*study.parents} - {*record.resolve().parents}  # The others move with the record.
 
     def is_written(file: Path) -> bool:
         # To move a folder changes its inode, but neither its entries nor its files' inodes.
-        folders = (look(f) for f in (study, file.parent) for look in (Path.stat, Path.lstat))
+        folders = (
+            look(f) for f in (*above, study, file.parent) for look in (Path.stat, Path.lstat)
+        )
         moved = (f for f in folders if f.st_ctime_ns != f.st_mtime_ns or S_ISLNK(f.st_mode))
         return any(inode.st_ctime_ns >= since for inode in (file.stat(), file.lstat(), *moved))
 
