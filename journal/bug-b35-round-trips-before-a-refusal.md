@@ -46,3 +46,8 @@ is now a deadline that passes just as the write begins. No design can do without
 **A reader of the second fix** found no fault by reading. The refusing write has all the conditions of an accepting one, so a key still gives one run. It needs a majority of the clocks, and without one the run is only accepted.
 A deadline that is brought forward is at least a period away, so it need not take this way. Stopping the clock in the first test keeps its count of round trips, and the test that replaced the expected failure has the same limit and more cases.
 [A run of the recorder](bug-b23-restarts-under-overload.md#is-p65-broken-in-the-runs-with-one-worker) with the fix had 20 refusals at a deadline and 691 checks of keys under 162 faults, and kept both promises.
+
+**Another reader** ran real clusters on two busy cores. The command, the client and the API submitted runs with deadlines from a microsecond to 5 s, beside three streams of runs with 200 s. Each key was sent twice at once, and once afterwards.
+With three replicas, the leader was ended twice, and one clock at a time was wrong by 0.45 s, 3 s or an hour. Of 244 runs, none was refused early or over 2 s late, none that had 200 s was refused, and each key gave one report.
+No refusal named a version that had been replaced before it was submitted. With one replica, which was ended twice, the same held of 88 runs, except that three outcomes were unknown while it was down and one refusal was 3.8 s late.
+A lone replica that no area had confirmed said so in such a refusal too.

@@ -14,3 +14,6 @@ The second exit now takes the same way, and so has the same trace and status.
 **The cost.** A command that calls an engine under `--json` has one more process. The trace's last line can appear a moment after the command has ended.
 
 **A second reader** read the fix for forks, for a command that is killed, and for a redirected standard output, and found no fault. No new case was run.
+
+**A third reader** ran `conform` and `validate` with their real limits, on engines that hang with and without the lock, and after forking a daemon. Each printed one object and exited with status 1. A command that was killed printed nothing, and left its pipes closed.
+But the second process made a sound engine hang, which is [B52](bug-b52-child-that-an-engine-waits-for.md).

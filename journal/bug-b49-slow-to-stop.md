@@ -16,3 +16,6 @@
 **The test.** `test_whoever_stops_a_worker_frees_the_memory_of_its_background_solver` fails without the second part. The three tests of the early loading went with it, and the two that it had changed are as they were before.
 
 **The cost.** The first what-if of a worker waits for its solver to load, as it always did. Before Linux 5.15, and under systemd, a worker that has solved a what-if is as slow to stop as it always was. The 18 s are within systemd's default limit of 90 s. This was not run under systemd.
+
+**A second reader** stopped real workers whose solvers for what-ifs were at idle priority or rationed, and busy. No process was left. The test failed beside two busy programs on its processor, because its solver took over two minutes to load at idle priority.
+It now makes a loaded solver idle, and passes there. So does B40's test of the pause at idle priority, which took 30 s under load for the same reason. Both were again seen to fail without their fixes. For that to happen every time, the first now holds back the signal with which the solver might end by itself.

@@ -73,3 +73,9 @@ That costs a second restart, and publishing runs wait for each step of a what-if
 **A reader of the suspects** found that their test could fail by chance: it allocated once, two seconds after the step began, so a watchdog that looked later than that saw no growth. The memory now grows until the replica has restarted,
 and the test waits on conditions alone. It still fails, by its time limit, if the marks are ignored. The test that expects both suspects is stricter than the guess that it replaced, and `moreRestarts` leaves the other tests their one restart.
 By reading, a mark changes only how steps are scheduled, so a failover by itself still refuses no run.
+
+**A reader of that test** finds it as strict, and far from the watchdog's 15 s: it takes 2 s of processor time in all, and 11 s under the race detector. But it could use real memory by chance, since Go clears the whole of an allocation that overlaps used pages.
+Three repeats in one process took 2.1 GB. It now allocates in pieces of 16 MB, and gives them back at its end, and they took 96 MB. It still reserves tens of gigabytes of addresses, so it needs Linux's default of overcommitting, and no `ulimit -v`.
+In [real clusters](bug-b35-round-trips-before-a-refusal.md), four failovers and restarts with several runs in flight refused none that had time. No memory ran away in those.
+The test passed three times on one processor beside six busy programs. In three trials with three replicas, the marks reached the next leader, only the runaway was refused, and a later what-if was again calculated outside the loop.
+Those trials let the sound step wait only once: the test's own hook goes by the count of restarts, which a hand-over precedes, and so had hung a sound step under the new leader.

@@ -12,3 +12,5 @@ hung in an import stayed alive and never asked for a job.
 **The cost.** A solver that waits over a minute for another's compilation may be started again, with a warning in the log.
 
 **A second reader** read the fix and ran its test, and found no fault. A solver that is paused, or waits for a processor, does not count as idle.
+
+**A third reader** made a real worker's two solvers hang in an import, with the interpreter's lock. Each was killed after 60 s, and the foreground's was replaced. The one for what-ifs was not, which is [H29](bug-h29-what-if-repeats-an-error.md).

@@ -96,6 +96,37 @@ def test_a_command_whose_engine_hangs_has_printed_its_error_as_json_when_it_ends
     eventually(lambda: "hanging.py" in (tmp_path / "log").read_text())
 
 
+# An engine that waits until all its helpers have ended would wait for ever for one of ours.
+CHILDLESS = """
+import os
+from valley import Valley
+
+class Waits(Valley):
+    def __init__(self, area):
+        try:
+            os.waitpid(-1, os.WNOHANG)
+        except ChildProcessError:
+            super().__init__(area)
+        else:
+            raise ValueError("it has a child that it did not start")
+"""
+
+
+@pytest.mark.usefixtures("named_engines")
+def test_an_engine_finds_no_child_of_ours_to_wait_for(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code/waiting.py").write_text(CHILDLESS)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "code"), prepend=":")
+    study = example_study(tmp_path / "study", solver="waiting:Waits")
+    program = "from tieline.cli import main; main()"
+    command = [sys.executable, "-c", program, "validate", str(study), "--json"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    assert done.returncode == 0, done.stderr
+    assert "error" not in json.loads(done.stdout)
+
+
 # A child that inherited a timer would wait for ever to cancel it, as Python does when it exits.
 FORKING = """
 import faulthandler, os, sys

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -73,7 +74,7 @@ func (h hooked) Receive(call method.CallName, answer *pb.Answer, left time.Durat
 // It grows until the watchdog has seen it, however late that looks.
 func TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater(t *testing.T) {
 	var allocating sync.WaitGroup
-	t.Cleanup(func() { allocating.Wait(); runtime.GC() })
+	t.Cleanup(func() { allocating.Wait(); debug.FreeOSMemory() })
 	var c *cluster
 	var attempts atomic.Int32
 	began, overlaps := make(chan struct{}, 3), make(chan struct{}, 3)
@@ -91,7 +92,9 @@ func TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater(t *testing.T) {
 		}
 		var held [][]byte // Until the test ends, since memory that is used again has to be touched.
 		for c.restarts.Load() < attempt && machine.AwaitBeat(t.Context(), 200*time.Millisecond) {
-			held = append(held, make([]byte, 1<<29))
+			for range 32 { // Go clears all of a piece that overlaps used memory, so the pieces are small.
+				held = append(held, make([]byte, 16<<20))
+			}
 		}
 		<-t.Context().Done()
 		runtime.KeepAlive(held)

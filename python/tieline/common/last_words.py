@@ -3,13 +3,15 @@
 import atexit
 import fcntl
 import os
+import signal
 import subprocess
 import sys
 from contextlib import suppress
 
+# It forks so as not to be our child, since an engine may wait until no child is left.
 _RELAY = """
 import os, sys
-if text := os.read(0, 4096):
+if not os.fork() and (text := os.read(0, 4096)):
     try:
         os.write(1, os.fsencode(sys.argv[1]) + b"\\n")
     finally:
@@ -33,11 +35,12 @@ def stderr_after(line: str) -> int:
         relay = subprocess.Popen(command, stdin=theirs, start_new_session=True)
     finally:
         os.close(theirs)
-    atexit.register(_end, relay, os.getpid())
+    relay.wait()
+    atexit.register(_end, relay.pid, os.getpid())
     return ours
 
 
-def _end(relay: subprocess.Popen[bytes], owner: int) -> None:
+def _end(group: int, owner: int) -> None:
     if os.getpid() == owner:  # Not in a child that an engine has forked.
-        relay.kill()
-        relay.wait()
+        with suppress(OSError):
+            os.killpg(group, signal.SIGKILL)

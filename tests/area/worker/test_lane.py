@@ -165,11 +165,13 @@ def test_a_solver_at_idle_priority_is_paused_beyond_its_ration(
 ) -> None:
     monkeypatch.setattr(ration.Ration, "is_exceeded_at_idle_priority", lambda _, d: d.crowded)
     solver, room = "tests.area.worker.scripted:Scripted", list(os.sched_getaffinity(0))
-    idle = lane.Lane(solver, Priority.BACKGROUND, lambda _: GetInputsResponse())
+    # It is only called idle, since it could otherwise take minutes to load on a busy machine.
+    idle = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
     idle.start(Job(id=f"compute 1000 {tmp_path / 'begun'}", state=b"any"), [])
     eventually((tmp_path / "begun").exists)
     process = idle._process
     assert process
+    process.priority = Priority.BACKGROUND
     try:
         for crowded in (True, False):
             idle.share(room, ration.Demand(1, True, 1, crowded=crowded))

@@ -181,6 +181,19 @@ def test_a_solver_that_crashes_in_mid_job_is_replaced(rig: Rig) -> None:
     assert (result.job, result.answer.status) == ("long", Answer.STATUS_BAD_INPUT)
 
 
+@pytest.mark.parametrize("starved_after_s", [1])
+def test_a_what_if_is_tried_anew_if_its_solver_died_while_loading(rig: Rig) -> None:
+    rig.gateway.give("what-if", background=True)
+    (doomed,) = eventually(
+        lambda: [c for c in rig.worker.children() if "background" in c.cmdline()]
+    )
+    doomed.kill()
+    rig.gateway.give("what-if", background=True)
+    asked = rig.gateway.asked
+    eventually(lambda: not rig.gateway.finished.empty() or rig.gateway.asked > asked + 3)
+    assert not rig.gateway.finished.empty()
+
+
 def test_a_solver_that_somebody_stops_is_woken(rig: Rig) -> None:
     solver = rig.solver()
     solver.suspend()
@@ -373,21 +386,29 @@ def test_each_busy_worker_takes_a_processor_from_the_half_that_is_left(
     ctypes.CDLL(None, use_errno=True).syscall(448, -1, 0) and ctypes.get_errno() != errno.EBADF,
     reason="the kernel has no process_mrelease",
 )
-@pytest.mark.usefixtures("one_processor")
 def test_whoever_stops_a_worker_frees_the_memory_of_its_background_solver(
     rig: Rig, request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    rig.gateway.give("what-if", background=True)
-    rig.gateway.finished.get(timeout=PATIENCE_S)
-    request.getfixturevalue("rival")  # Only now, or the solver would take long to load.
-    solver, outliving = rig.solver("background"), processes._outliving
+    """It is made idle only once it has loaded, which would otherwise take minutes beside others."""
+    solver, outliving = rig.solver(), processes._outliving
+    request.getfixturevalue("one_processor")
+    request.getfixturevalue("rival")
+    with suppress(OSError):  # As in priority.py.
+        Path(f"/proc/{solver.pid}/autogroup").write_text("19")
+    for thread in solver.threads():
+        os.sched_setaffinity(thread.id, os.sched_getaffinity(0))
+        os.sched_setscheduler(thread.id, os.SCHED_IDLE, os.sched_param(0))
     loaded, left = solver.memory_info().rss, []
 
     def noting_what_is_left(them: list[psutil.Process], limit_s: float) -> object:
         with suppress(psutil.NoSuchProcess):
             left.append(solver.memory_info().rss)
+        with suppress(psutil.NoSuchProcess):
+            rig.worker.kill()
         return outliving(them, limit_s)
 
+    # Or the solver might get a moment on the processor, and let go of its memory by itself.
+    monkeypatch.setattr(psutil.Process, "terminate", lambda _: None)
     monkeypatch.setattr(processes, "_outliving", noting_what_is_left)
     processes.stop([rig.worker])
     assert max(left, default=0) < loaded / 10

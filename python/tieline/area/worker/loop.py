@@ -95,6 +95,8 @@ class Worker:
         with Lease(self._gateway, job.id, RECALLABLE_AFTER_S[lane.priority]) as lease:
             either: list[Future[Any]] = [call.solved, lease.lost]
             wait(either, return_when=FIRST_COMPLETED)
+            if call.solved.done() and call.solved.exception():
+                lane.abandon()  # Or the same job would get the same error for ever.
             served_s = call.served_s + time.monotonic() - started
             padding_s = max(0.0, self._config.solve_floor_s - served_s)
             if call.solved.done() and call.solved.result()[0].answer.no_solver_call:
