@@ -19,3 +19,5 @@ may miss a deadline that it would have met. `Agenda.giving_way` crosses the bord
 A gateway of protocol 3 ignores it, so the rule holds once all have upgraded.
 
 **What failed.** At first a run did not give way to one that had stalled too. The later run then lost the worker again on its first plateau.
+
+**A second reader** used real processes, one worker an area and calls of 0.4 s. A run without a schedule had 60 s, and a later one 62 s. The later one committed after 46 s.

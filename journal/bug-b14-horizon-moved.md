@@ -45,3 +45,5 @@ that was not brought forward, and a what-if with no version, an archived one, a 
 **The same reader read the checks** that were replaced for this fix ([T4](bug-t4-blind-spots.md)). *One outcome* and *passed hours*, as tightened in cc5b1d3, are as strict as at 5489f1a
 except for what this fix requires, and *deadline* is unchanged. *Survives* was stricter except in one case: it excused `horizon_moved` for a plain run that was planning the horizon's last period
 while that lasted, with no roll. The old check did not, and now this one does not. The doctored record `a plain run is refused while it can still plan the last period` passed before.
+
+**A third reader** held a plain run and a what-if open through a roll on a real cluster, and then killed the coordinator. The first committed, the second was evaluated, and no count of rounds or solves fell.

@@ -21,3 +21,5 @@ Such a tie is now left out of the question (`test_status_passes_a_closed_tie_tha
 There was no false alarm for a removed tie, an area that had left or a gateway that had been paused. The grid that an operator is given has no ramps or initial flows, so [S10](bug-s10-other-areas-ties.md) holds.
 
 The latest refusal cannot stand in for the missing message. The coordinator does not learn that the operator has loaded the grid since, so `status` would fail on a mended cluster until the next run.
+
+With 5489f1a at every node, at the coordinator alone or at the gateways alone, `status` passed a healthy cluster.

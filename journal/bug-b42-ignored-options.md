@@ -11,3 +11,5 @@
 **Test.** `test_an_option_that_would_be_ignored_is_rejected`, which failed first.
 
 **Cost.** A script that gave one of them to no effect now gets status 2.
+
+**A second reader** saw `--every 1h --takes 5m` rejected, and `--most` alone still mean a day.

@@ -14,3 +14,5 @@ the archive, and then puts back those that are missing or damaged. `--without-ar
 **Cost.** A backup grows by the size of the archive, and takes that much longer. Without archived versions its format is unchanged. A plan's or run's file that has been deleted goes unnoticed, since a version need not have one.
 
 **A second reader** restored backups of eb95a54, 5489f1a and this release in turn into a newer archive, at the coordinator and at a gateway. Old versions stayed readable, and archiving went on.
+
+**A third reader** deleted the store and the archive of a gateway, and restored one backup. Its plans of all four versions were the same, byte for byte.

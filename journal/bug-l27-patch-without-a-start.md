@@ -14,3 +14,5 @@
 
 **A second reader** found that the fix turned a single outage into a list before the merge. A patch that also changed that outage's `until` then ended in a traceback.
 The dates are now given after the merge (`test_a_patch_that_removes_the_start_may_also_change_an_outage`, which failed first).
+
+**A third reader** tried eight patches on each of five forms of outage. No outage that a patch left alone was moved.

@@ -12,3 +12,5 @@ limits were 0, so the page called the tie out of service and hid its prices. Aft
 **Test.** `test_a_kept_period_is_not_held_to_limits_that_came_later`, which failed first.
 
 **Cost.** None. A later limit that admits the kept flow is still shown, as what the grid now says of that period. The earlier version has the limit that it was planned under.
+
+**A second reader** gave `detail.js` a real version that followed an outage. The last kept period had no limit, and the first open one was out of service.

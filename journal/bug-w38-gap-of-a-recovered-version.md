@@ -12,3 +12,5 @@
 **Test.** `TestARecoveredVersionWithoutAnOriginClaimsNoGapBound`, which failed first.
 
 **Cost.** None.
+
+**A second reader** restored a coordinator from a backup of 5489f1a that lacked a version of that build. `ListVersions` gave it no bound, and said why.

@@ -16,3 +16,5 @@ Numbers that are not finite, repeated buses and malformed cost curves are reject
 
 **A second reader** found code that was still ignored in silence: a change whose indices have a comparison, such as `mpc.gen(mpc.gen(:, 1) == 1, 8) = 0`, a call with two results,
 a field named by a string, and a table after `if` or `return`. All are now rejected, with six more cases of `test_a_bad_case_is_named`, which failed first.
+
+**A third reader** read the cases under 1.5 MB that come with MATPOWER 8.1. Those corrections turned away none that had been read before. Its distribution cases, which convert their units in code or have formulas, are still rejected.

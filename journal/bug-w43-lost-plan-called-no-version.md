@@ -11,3 +11,5 @@
 **Test.** `test_an_area_that_has_lost_its_plan_does_not_say_that_there_is_no_version`, which failed first.
 
 **Cost.** None.
+
+**A second reader** restored a gateway of a real cluster, got the new message, and followed it: the run from period 0 committed.
