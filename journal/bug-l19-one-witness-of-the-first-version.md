@@ -29,3 +29,8 @@ Both failed with the attempt in place, and they replace its test. The error now 
 That reader also ran two areas with real processes, gave one a new store, and restored the coordinator without its note, as on a new machine. Every version came back after a tie's outage, an intraday run and a hold of the witness,
 and also when the witness was a gateway of 5489f1a. A version that a coordinator of 5489f1a had committed between two lives of this build made the restore wait, as described above, where that build would have believed the witness.
 By the code, the voucher depends on no certificate or replica, so rotations and replacements do not affect it. The changed test of a person's two ways out is as strict as before.
+
+**A third reader** found the tests that replaced the attempt's stricter than it: they demand every version, and still demand the void once both stores are restored. The wait after a roll-back is new since e8838a95, which believed a lone witness's
+invented version too. Nothing in the backup tells the two apart, so it stays, and `TestAVersionOfARollBackIsRecoveredFromItsOnlyWitness` shows it.
+With real processes, a backup from before version 1 was restored after the coordinator's authority had been rotated and retired, and one of two areas had a new store. All three versions came back unchanged, without a person.
+So they did in a group of three, when the backup was restored on a machine that had replaced a replica.

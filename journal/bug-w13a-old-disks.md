@@ -1,6 +1,6 @@
 # W13a: an old version was served from a disk that was damaged after its inspection, or old
 
-**State:** fixed.
+**State:** partly fixed. One case with a coordinator of one is left: see the end.
 
 **How it showed.** A bit of the key `latest` flipped while its replica waited to rejoin. The replica then answered that there was no version.
 
@@ -74,3 +74,25 @@ which gateways of earlier builds ignore.
 Both tests failed first. With real processes and one area never started, the schedule, runs, what-ifs, runs that allow a hold, the list of runs and the status all answered, before and after a restart.
 A whole machine that goes back to before its first start, or a mistaken `init`, is a new group with a new identity. It says that it has no version if every area that has one is away, as a new group of three does.
 The test that replaced the one of a blank area is as strict, now that the first test above covers what it had said of a new system.
+
+**A third reader** compared three builds with real processes, in groups of one, and found two things that had become worse.
+
+| The coordinator's schedule, page and refusals | 5489f1a | e8838a95 | After the second reader | Now |
+|---|---|---|---|---|
+| First start, no area up | 0 | waits | 0 | waits |
+| First start, one area never started | 0 | 0 | 0 | 0 |
+| Restart before any run, one area down | 0 | 0 | waits | 0 |
+| Its whole folder from before the first start, version 1 in areas that are away | **0** | waits | **0**, also once they are back | waits |
+
+A missing note was no evidence of a new store, and the guarantee had been weakened to allow that. So `init` now leaves a mark in the machine's memory, which no copy of a disk brings back (`replica/unpublished.go`).
+The mark goes before the first version is written, or when a leader finds one. `init` leaves none where the replica has run before. With the mark, at least one area must still reply, and none may object. The sentence has left the guarantee.
+`TestALoneCoordinatorThatOnlyLooksNewDoesNotSayThatThereIsNoVersion` (three cases) and `TestALoneCoordinatorThatRestartsBeforeItsFirstRunDoesNotWaitForAnAreaThatIsDown` failed on the code before.
+`TestALoneCoordinatorThatHasFoundAVersionOnItsDiskNoLongerCountsAsNew` failed with its check taken out. The first of them replaces a case which demanded a 0 with no area up.
+The test of the list of runs now restarts without the mark, and asserts the same.
+
+**Cost.** Without the mark, the wait for every admitted area is as above. That follows a reboot, a start more than a day after `init`, or a second founding.
+
+**What is left.** The memory does not know of a version that was committed on another machine, or by an earlier release (`TestALoneCoordinatorThatReturnsToItsFirstMachineDoesNotSayThatThereIsNoVersion`).
+It also takes a disk from before version 1, an area without a version, and the absence of all the others. At e8838a95 those three were enough. The coordinator then sees exactly what a new one sees while an area is down,
+and the command line must say 0 for that one. Two more things were so at e8838a95 too, and break no promise. `init` on a new machine founds a new system, of any size, which has no version.
+And the list of runs from an older disk lacks the later runs, as the guarantee says of everything that such a disk lacks. It names no version as the latest.

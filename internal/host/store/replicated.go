@@ -10,6 +10,9 @@ const MaxChangeBytes = 16 << 20
 // has reconciled the group with the others. All keys under "replica/" are reserved.
 const RestoredKey = "replica/restored"
 
+// LatestKey has the number of the coordinator's latest version, once there is one.
+const LatestKey = "latest"
+
 // IdentityKey has the group's identity, which is random. It is written once, and never leaves the group.
 const IdentityKey = "replica/identity"
 

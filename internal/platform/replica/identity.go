@@ -103,9 +103,6 @@ func hasNote(node *config.Node) bool {
 	return err == nil
 }
 
-// Newborn reports whether this process found a store that had never been led, and no note that it had run since it was founded.
-func (r *Replica) Newborn() bool { return r.newborn.Load() }
-
 func forgetIdentity(node *config.Node) error {
 	if !hasNote(node) {
 		return nil

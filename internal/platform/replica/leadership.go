@@ -147,12 +147,12 @@ func (r *Replica) serveTerm(ctx context.Context, e *etcd, lead func(context.Cont
 }
 
 func (r *Replica) claim(ctx context.Context) (Claim, error) {
-	previous, found, err := r.readWithClaim(ctx, []store.Span{store.Key(disk.IdentityKey)})
+	previous, found, err := r.readWithClaim(ctx, []store.Span{store.Key(disk.IdentityKey), store.Key(store.LatestKey)})
+	if err == nil {
+		err = r.beforeVersions(found[1]) // They were restored, or an earlier release stored them.
+	}
 	if err != nil {
 		return Claim{}, err
-	}
-	if previous.Epoch == 0 && !hasNote(r.node) {
-		r.newborn.Store(true)
 	}
 	claim := Claim{Epoch: previous.Epoch + 1, Leader: r.node.Name}
 	_, err = r.write(ctx, previous.stands(), store.Change{Put: append(r.naming(found[0]), claim.entry(), store.Counter(recentClaimKey, claim.Epoch))})

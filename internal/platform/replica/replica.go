@@ -46,7 +46,7 @@ type Replica struct {
 	witness      witness
 	marker       marker
 	identity     atomic.Pointer[[]byte] // see storedIdentity
-	newborn      atomic.Bool            // see Newborn
+	unpublished  atomic.Bool            // see Unpublished
 	foreign      error                  // what checkOwnDisk said, which is set before held
 	landmarks    atomic.Pointer[rejoin.Landmarks]
 	forked       atomic.Bool // see rejoin.Report
@@ -137,6 +137,7 @@ func (r *Replica) run(ctx context.Context) {
 	if e == nil {
 		return
 	}
+	r.unpublished.Store(r.dir.Unpublished())
 	background.Go(disk.SweepMarks)
 	background.Go(func() { r.watchDatabase(ctx, e) })
 	background.Go(func() { r.answerSuspicions(ctx, e) })

@@ -25,7 +25,7 @@ const (
 	keyPrefix = "key/"
 	// spentPrefix maps each run that ended without a version to its idempotency key.
 	spentPrefix = "spent/"
-	latestKey   = "latest"
+	latestKey   = store.LatestKey
 )
 
 // OpenKey exists for as long as a run is undecided.

@@ -132,3 +132,19 @@ func TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore(t *testing.T) {
 	}
 	t.Skip("known issue L19: a restore waits for a person if both ends of a tie have new stores")
 }
+
+// This release committed version 1. During a roll-back an earlier one, which gives no vouchers, committed version 2.
+func TestAVersionOfARollBackIsRecoveredFromItsOnlyWitness(t *testing.T) {
+	ties, flows, id := []*pb.Tie{{Name: "tie", FromArea: "kept", ToArea: "new"}}, []*pb.Flow{{Tie: "tie", Mw: []float64{7}}}, Identity("random")
+	first := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest(flows)}, Flows: flows}
+	second := &pb.Version{Number: 2, Key: &pb.PlanKey{Run: "second", Digest: Digest(flows), BaseVersion: 1}, Flows: flows}
+	areas := Recollections{"kept": {InstalledVersion: 2, Installed: []*pb.Holding{{Version: second, Ties: ties}}}, "new": {Leaving: true}}
+	if got, err := areas.version(2, Base{Version: first}, areas.areas(), id); err != nil || !proto.Equal(got.Version, second) {
+		t.Fatalf("if the earlier release committed both: got %v, %v", got.Version, err)
+	}
+	first.Voucher = id.vouch(first, ties)
+	if _, err := areas.version(2, Base{Version: first}, areas.areas(), id); !errors.Is(err, ErrContradiction) {
+		t.Fatalf("known issue L19 is gone: %v", err)
+	}
+	t.Skip("known issue L19: a restore waits for a person if only one area remembers a version that has no voucher")
+}

@@ -131,13 +131,13 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 		if len(members) == 0 {
 			members = b.node.Credentials.Areas()
 		}
-		// A store in its first life is no older copy. Its areas are heard all the same, since founding it may have been a mistake.
-		unopposed := now.heardOut && latest == 0 && replies.Blank()
-		if replies.Confirm(latest, members) || unopposed && b.replica.Newborn() && len(replies) >= attending {
+		// A store that has never had a version lacks none. Its areas are heard all the same, since founding it may have been a mistake.
+		unopposed := now.heardOut && latest == 0 && len(replies) > 0 && replies.Blank()
+		if replies.Confirm(latest, members) || unopposed && b.replica.Unpublished() && len(replies) >= attending {
 			b.doubt.settle()
 			return
 		}
-		b.doubt.unopposed.Store(unopposed && len(replies) > 0)
+		b.doubt.unopposed.Store(unopposed)
 		s.loop.Do(func() {
 			for _, area := range members {
 				s.send(area, &pb.Instruction{Epoch: s.epoch, Body: &pb.Instruction_Recall{Recall: &pb.Recall{AfterVersion: latest}}})

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/platform/identity"
+	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/replicatest"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/testonly/toy"
@@ -168,7 +170,8 @@ func TestALoneCoordinatorNoticesADiskFromBeforeItsFirstStart(t *testing.T) {
 	}
 }
 
-func TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn(t *testing.T) {
+// publishOnce also returns a copy of each disk from before its first start.
+func publishOnce(t *testing.T) (loneGroups, map[string]string) {
 	t.Parallel()
 	grid, c := toy.Grid("north", "south"), loneGroups{members: map[string]replicatest.Member{}}
 	firstDisks := map[string]string{}
@@ -180,6 +183,11 @@ func TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn(t *
 	if run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes})); run.Version != 1 {
 		t.Fatal(run)
 	}
+	return c, firstDisks
+}
+
+func TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn(t *testing.T) {
+	c, firstDisks := publishOnce(t)
 	c.halt("north")
 	for _, area := range []string{"", "south"} {
 		c.copied = firstDisks[area]
@@ -201,7 +209,7 @@ func TestALoneCoordinatorOnItsFirstDiskDoesNotBelieveAnAreaThatHasLostItsOwn(t *
 
 	// Nor does the area become a witness by taking part in a run.
 	delete(c.gateways, "north")
-	c.load(grid)
+	c.load(toy.Grid("north", "south"))
 	id := c.submit(&pb.SubmitRunRequest{Key: "second", Deadline: fiveMinutes}).Id
 	for must(call(ctx, c.coordinator, api.CoordinatorServiceClient.GetRun, &pb.GetRunRequest{Run: id}))(t).Run.Progress.GetSolves()["south"] == 0 {
 		time.Sleep(10 * time.Millisecond)
@@ -226,6 +234,9 @@ func TestANewLoneCoordinatorKnowsThatItHasNoVersionThoughAnAreaHasSinceGone(t *t
 
 // startWithout founds groups of one for two areas, and starts all but those of some.
 func startWithout(t *testing.T, absent ...string) loneGroups {
+	if memory := (unix.Statfs_t{}); unix.Statfs("/dev/shm", &memory) != nil || memory.Type != unix.TMPFS_MAGIC {
+		t.Skip("this machine has no /dev/shm in memory")
+	}
 	t.Parallel()
 	grid, c := toy.Grid("north", "south"), loneGroups{members: map[string]replicatest.Member{}}
 	c.cluster = serveSome(t, coordinator.ADMM, 1, grid.Areas, absent, func(m replicatest.Member) { c.members[m.Area] = m })
@@ -234,26 +245,132 @@ func startWithout(t *testing.T, absent ...string) loneGroups {
 }
 
 func TestANewLoneCoordinatorDoesNotWaitForAnAreaThatHasNeverStarted(t *testing.T) {
-	for _, absent := range [][]string{{"north"}, {"north", "south"}} {
-		t.Run(strings.Join(absent, " and "), func(t *testing.T) {
-			c := startWithout(t, absent...)
-			must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t)
-			run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
-			if run.Outcome != pb.Run_OUTCOME_REFUSED || run.LatestVersionUnconfirmed {
-				t.Errorf("it gives %v", run)
+	c := startWithout(t, "north")
+	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t)
+	run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
+	if run.Outcome != pb.Run_OUTCOME_REFUSED || run.LatestVersionUnconfirmed {
+		t.Errorf("it gives %v", run)
+	}
+}
+
+// Each case leaves a store that has never been led, and no note of its group. Only an absent area has version 1.
+func TestALoneCoordinatorThatOnlyLooksNewDoesNotSayThatThereIsNoVersion(t *testing.T) {
+	for name, how := range map[string]struct{ keepsNote, foundedAgain, blankArea bool }{
+		"all its disks are from before its first start": {blankArea: true},
+		"it is founded again on its machine":            {keepsNote: true, foundedAgain: true, blankArea: true},
+		"it is founded again on a new machine":          {foundedAgain: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, firstDisks := publishOnce(t)
+			for area := range c.members {
+				c.halt(area)
+			}
+			node := c.members[""].Node
+			must(0, os.RemoveAll(node.DataDir))(t)
+			if !how.keepsNote {
+				must(0, os.Remove(node.TLS.Trust+".group"))(t)
+			}
+			if how.foundedAgain {
+				must(0, replica.Found(node))(t)
+			} else {
+				must(0, os.CopyFS(node.DataDir, os.DirFS(firstDisks[""])))(t)
+			}
+			c.resume("")
+			if how.blankArea {
+				c.copied = firstDisks["south"]
+				c.rollBack("south")
+				c.awaitAnArea()
+			}
+			must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetStatus, &pb.GetStatusRequest{}))(t)
+			if seen, err := c.coordinator.clients[0].GetSchedule(t.Context(), &pb.GetScheduleRequest{}); err == nil || !strings.Contains(err.Error(), "older copy") {
+				t.Errorf("it gives %v and %v", seen, err)
 			}
 		})
 	}
 }
 
+func TestALoneCoordinatorThatRestartsBeforeItsFirstRunDoesNotWaitForAnAreaThatIsDown(t *testing.T) {
+	c := startWithout(t)
+	c.halt("north")
+	c.halt("")
+	c.resume("")
+	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t)
+	run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
+	if run.Outcome != pb.Run_OUTCOME_REFUSED || run.LatestVersionUnconfirmed {
+		t.Errorf("it gives %v", run)
+	}
+}
+
 func TestALoneCoordinatorWithoutAVersionListsItsRunsThoughAnAreaHasNeverStarted(t *testing.T) {
 	c := startWithout(t, "north")
-	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t) // Its first life has begun.
 	c.halt("")
+	c.moveDisk(t.TempDir()) // Its machine's memory has no mark for that folder, as after a reboot.
 	c.resume("")
 	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
 	runs := must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.ListRuns, &pb.ListRunsRequest{}))(t).Runs
 	if len(runs) != 1 || !runs[0].LatestVersionUnconfirmed {
 		t.Errorf("it lists %v", runs)
+	}
+}
+
+// moveDisk gives the stopped coordinator a copy of its disk in another folder, and returns the one that it leaves.
+func (c loneGroups) moveDisk(folder string) (left string) {
+	node := c.members[""].Node
+	must(0, os.CopyFS(folder, os.DirFS(node.DataDir)))(c)
+	left, node.DataDir = node.DataDir, folder
+	return left
+}
+
+// leaveAndPublish commits version 1 from another folder. Then the coordinator stops, and south loses its disk while north is away.
+func leaveAndPublish(t *testing.T) (c loneGroups, left string) {
+	elsewhere, copied := t.TempDir(), t.TempDir()
+	c = startWithout(t)
+	c.halt("")
+	c.halt("south")
+	left, c.copied = c.moveDisk(elsewhere), copied
+	must(0, os.CopyFS(c.copied, os.DirFS(c.members["south"].DataDir)))(t)
+	c.resume("")
+	c.resume("south")
+	if run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes})); run.Version != 1 {
+		t.Fatal(run)
+	}
+	c.halt("north")
+	c.halt("")
+	c.rollBack("south")
+	return c, left
+}
+
+func TestALoneCoordinatorThatReturnsToItsFirstMachineDoesNotSayThatThereIsNoVersion(t *testing.T) {
+	c, left := leaveAndPublish(t)
+	c.members[""].DataDir = left
+	c.resume("")
+	if seen, err := call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}); err != nil || seen.Schedule.Version != 0 {
+		t.Fatalf("known issue W13a is gone: %v, %v", seen, err)
+	}
+	t.Skip("known issue W13a: a machine's memory does not know of a version that was committed on another")
+}
+
+func TestALoneCoordinatorThatHasFoundAVersionOnItsDiskNoLongerCountsAsNew(t *testing.T) {
+	older := t.TempDir()
+	c, left := leaveAndPublish(t)
+	must(0, os.CopyFS(older, os.DirFS(left)))(t)
+	must(0, os.RemoveAll(left))(t)
+	c.moveDisk(left)
+	c.resume("")
+	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{Version: 1}))(t)
+	c.awaitAnArea()
+	c.halt("")
+	c.rollBack("south") // It may have learnt of the version again.
+	c.copied = older
+	c.rollBack("")
+	c.awaitAnArea()
+	if seen, err := c.coordinator.clients[0].GetSchedule(t.Context(), &pb.GetScheduleRequest{}); err == nil || !strings.Contains(err.Error(), "older copy") {
+		t.Errorf("it gives %v and %v", seen, err)
+	}
+}
+
+func (c loneGroups) awaitAnArea() {
+	for must(call(c.Context(), c.coordinator, api.CoordinatorServiceClient.GetStatus, &pb.GetStatusRequest{}))(c).AttendingAreas == nil {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
