@@ -173,9 +173,16 @@ func (h *history) refusedForARestore(r *run) bool {
 	})
 }
 
-// lostItsBound reports whether a run's commit was first heard of after a restore, which had lost its bound.
+// lostItsBound reports whether a restore lost a run's bound before the record had it. The record of a command has
+// the outcome alone, so the bound comes with a later reply.
 func (h *history) lostItsBound(r *run) bool {
-	return strings.Contains(r.NoGapBound, "restored") && slices.ContainsFunc(h.restores, func(s restore) bool { return r.known.Overlaps(s.down) })
+	untold := r.known
+	if i := slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.Outcome != "" && c.Op != record.Command }); i >= 0 {
+		untold.End = r.calls[i].End
+	}
+	return strings.Contains(r.NoGapBound, "restored") && slices.ContainsFunc(h.restores, func(s restore) bool {
+		return untold.Overlaps(s.down) && r.known.End.After(s.backup.Start)
+	})
 }
 
 // unconfirmed: a restored coordinator commits nothing until its files have been confirmed.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline/tests/faults/check"
 	"tieline/tests/faults/record"
 )
 
@@ -83,4 +84,31 @@ func TestARestoreIsExcusedOnlyForWhatItMayLose(t *testing.T) {
 			s.Faults[1].Span = span(18, 19)
 		}, []string{"unconfirmed"}},
 	})
+}
+
+// The command for run "2" ends at second 23, and the coordinator is restored at 40.
+func TestACommandsRunMayLoseItsBoundOnlyIfTheBackupLacksIt(t *testing.T) {
+	for _, c := range []struct {
+		backup, reply float64
+		excused       bool
+	}{
+		{backup: 16, reply: 60, excused: true},
+		{backup: 24, reply: 60},
+		{backup: 16, reply: 30},
+	} {
+		s := faithfulRestore()
+		s.Faults[0].Span = span(c.backup, c.backup+1)
+		reply := s.again(2, span(c.reply, c.reply+1))
+		reply.Run.GapBound, reply.Run.NoGapBound = -1, "restored"
+		command := record.Call{Span: span(20, 23), Op: record.Command, Request: reply.Request}
+		command.Run = record.Run{ID: reply.Run.ID, Decision: reply.Run.Decision}
+		s.Calls = slices.DeleteFunc(s.Calls, func(c record.Call) bool { return c.Request.Key == "2" && c.End.Before(at(24)) })
+		s.add(command)
+		check.All(&s.Record, func(results []check.Result) ([]string, error) {
+			if results[1].Unbounded != c.excused {
+				t.Errorf("%+v: excused is %v", c, results[1].Unbounded)
+			}
+			return nil, nil
+		})
+	}
 }
