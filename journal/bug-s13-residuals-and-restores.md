@@ -50,3 +50,8 @@ After a roll-back to 5489f1a or e8838a9 this build waited, and the earlier one t
 **What is left of (b).** The first version, or one after a version without a voucher, may be an earlier release's. Its only witness then says exactly what an inventor would, so to refuse the one is to refuse the other, and
 backups of earlier releases must still be restorable. The same holds if the coordinator has no backup, or if the witness withholds the voucher of the version before, for which another area has only a plan.
 `TestOneAreaCannotInventAVersionAfterOneWithoutAVoucher` is expected to fail.
+
+**A seventh reader** looked for an honest restore that this makes wait or lose a version, and found none but the one above. The new conditions only add contradictions, so they make nothing void.
+The voucher now also has to match the witness's ties. A run's ties change only with its base version, which is part of a plan's key, so an area stores those that the coordinator vouches for. That was read.
+With real processes, the coordinator and one of two gateways were restored twice over, and the other gateway proved an intraday version with a tie's outage, one that went back, and one that held an area
+(`test_one_area_can_prove_every_kind_of_version_to_a_restored_coordinator`). With vouchers that leave the ties out, that restore waits. No mixed builds were run.
