@@ -1,22 +1,38 @@
 # W41: near a step in an area's costs, the neighbouring step's price is published
 
-**State:** open.
+**State:** partly fixed. It is left where solver calls are slow, and in the other runs that are listed below.
 
 **How it showed.** In a ring of three areas with six linear units each, published prices were compared with the true marginal costs at the published flows, give or take 1 MW.
 In 5 of 70 rehearsed first runs one was 16 to 28% outside that range. On a cluster, 12.4 was published for 17.8. Each was right for an output at most 12 MW away.
 
-**Cause.** An area that has reached a step stays there while its price moves on to the next. The few MW by which it misses its target cost less than the stopping test allows,
-so pricing ends on the way. The later stages move the flows, and not the prices. The schedule and its gap bound are right.
+**Causes.** There were two, which a central linear programme told apart.
 
-**Attempts.** The stopping test was held back, while rounds are cheap, until each area's net export was near its target.
+- In those five runs the prices were the programme's multipliers, to within 1%, and the flows were a few MW off. A unit that costs nothing to keep on is on by no more than its load
+  in the relaxation. The dive rounded such a marginal unit off, since that lost little, and the flows then went past a step in a neighbour's costs.
+- In three other runs the price itself was 6 to 9% off. The published price is the mean multiplier at the stopping test. An area that has reached a step stays there while that moves on
+  to the next. The MW by which it misses its target cost less than the test allows, so pricing ended on the way.
 
-| Nearness | Runs of 70 with a price over 15% off | Mean rounds |
+**Fix.** The dive rounds up a unit that has no minimum output, no cost of idling and no cost of starting. After the stopping test, `sharpening.go` goes on with ADMM, balancing each period's residuals,
+until every tie's ends answer within 0.25 MW and 2% of their terms. Such prices are exact for demands and costs that are that near the real ones.
+The later stages and the warm start take the sharper curves. The bound and its prices stay as they were. If an area hangs or fails in these rounds, the run goes on without them.
+
+| 100 fresh rings | Before | After |
 |---|---|---|
-| No condition | 5 | 16.4 |
-| 0.5 MW, or 0.25% of the ties' capacity | 2 | 19.1 |
-| 0.25 MW, or 0.1% | 3 | 20.1 |
+| A price over 5% from the central programme's | 6 | 0 |
+| The worst of those | 13% | 1.8% |
+| A price over 5% from the marginal costs at the published flows | 16 | 1 |
+| Mean rounds | 16.3 | 18.0 |
 
-With either, every price was right for an output within 5 MW, but the worst was still 26% off. The stricter rule did no better than the other. Since it adds rounds
-and does not remove the bug, it was not kept. A fix may have to take the prices from a relaxed solve at the final flows, which costs every area another call.
+The one that is left is 36% off at its flows, as it was before. Its prices are within 2% of the central programme's, and its gap bound is 190, so its schedule is not the optimum. We did not find out why.
 
-**Test.** `test_a_price_near_a_step_is_the_marginal_cost` is expected to fail.
+**What is left.** Nothing is sharpened if a round takes a second or more, if an area is slow, takes bids or shares market flows, or if time is short. Nor is it in a run that keeps its flows without pricing,
+or in a period that is not sharp after 30 rounds. To sharpen those would cost slow calls. Published prices are the relaxation's, so units that do cost something to keep on can still leave the flows past a step.
+
+**What failed.** Holding the stopping test back until each net export was within 0.5 MW of its target left 2 of the 70 runs wrong, for 17% more rounds. It did not touch the first cause.
+Balancing the residuals after every round, and not after two alike, kept a price swinging between 25.7 and 28.3.
+
+**Cost.** Up to 30 more rounds of under a second each, and at most 3% of the run's time, before the first agreement. We measured that only on the rings. Nothing new crosses a border.
+An earlier build cannot read a checkpoint that was taken in these rounds.
+
+**Tests.** `test_a_price_near_a_step_is_the_marginal_cost` was expected to fail, and passes with the same seeds and limit. `test_a_price_is_not_left_between_two_steps` fails without sharpening, and `sharpening_test.go` covers checkpoints and
+areas that hang or fail. `test_a_price_of_slow_areas_is_not_left_between_two_steps` is expected to fail.

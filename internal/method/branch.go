@@ -60,6 +60,7 @@ func (b *branch) fork() *branch {
 func (b *branch) advance() {
 	b.withdrawOverdueCalls()
 	b.giveUpSparing()
+	b.giveUpSharpening()
 	for steps := 0; b.Stage != nil && !b.waiting(); steps++ {
 		if steps == mostIdleSteps {
 			b.endStandstill()

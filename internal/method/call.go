@@ -66,6 +66,11 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 		r.advance()
 		return nil
 	}
+	if s, ok := b.Stage.(*sharpening); ok && answer.GetStatus() == pb.Answer_STATUS_SOLVER_FAILED {
+		s.GaveUp = true // The run can do without these rounds, whose weights may be what it failed at.
+		r.advance()
+		return nil
+	}
 	switch answer.GetStatus() {
 	case pb.Answer_STATUS_SOLVED, pb.Answer_STATUS_NOT_CONFIRMED:
 		if open.Task.task.GetCheck() != nil {

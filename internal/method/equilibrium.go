@@ -21,6 +21,8 @@ type equilibrium struct {
 	Converged bool
 	// Quoted then has, by area, the multipliers of its answers to today's data: see prices.go.
 	Quoted map[int]table.Table
+	// Sharp is nil unless the prices have been worked out further for publication: see sharpening.go.
+	Sharp *sharpPrices
 }
 
 func newEquilibrium(m *market, prices table.Table) *equilibrium {

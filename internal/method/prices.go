@@ -43,7 +43,12 @@ func (e *equilibrium) publishedPrices() (middles, spreads table.Table) {
 		}
 		return -means[k][t]
 	})
-	return middles, m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * multiplier(a, i, t) })
+	spreads = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * multiplier(a, i, t) })
+	if sharp := e.Sharp; sharp != nil {
+		isSharp := func(t int) bool { return sharp.Periods[t] }
+		return splice(isSharp, sharp.Middles, middles), splice(isSharp, sharp.Spreads, spreads)
+	}
+	return middles, spreads
 }
 
 func (m *market) isFree(k, t int) bool { return m.coupling.Ties[k].IsFree(m.FlowsMW[k], t) }

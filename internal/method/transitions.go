@@ -31,6 +31,7 @@ const (
 	confirmStage               // close what is left, and have each area validate its plan
 	feasibilityStage           // find out whether even the relaxations can agree exactly
 	outbiddingStage            // find out whether a solver that cannot ignore its costs would deliver at any price
+	sharpenStage               // take the prices that are to be published further than the stopping test needs
 )
 
 type event int
@@ -74,8 +75,12 @@ var transitions = []transition{
 
 	{priceStage, misled, always, startCold},
 	{priceStage, needsPlans, always, startPlanning},
+	{priceStage, finished, worthSharpening, startSharpening},
 	{priceStage, finished, baseMayStand, startKeeping},
 	{priceStage, finished, always, startAttempt},
+
+	{sharpenStage, finished, baseMayStand, startKeeping},
+	{sharpenStage, finished, always, startAttempt},
 
 	{planStage, finished, always, startPricing},
 	{planStage, replanned, always, startCommitting},
@@ -151,6 +156,7 @@ var publicStages = map[stageName]pb.Progress_Stage{
 	keepStage:        pb.Progress_STAGE_PRICE,
 	planStage:        pb.Progress_STAGE_PRICE,
 	priceStage:       pb.Progress_STAGE_PRICE,
+	sharpenStage:     pb.Progress_STAGE_PRICE,
 	outbiddingStage:  pb.Progress_STAGE_PRICE,
 	fixStage:         pb.Progress_STAGE_FIX,
 	tradeStage:       pb.Progress_STAGE_FIX,

@@ -5,15 +5,19 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from scipy.optimize import linprog
+from tieline.common.arrays import Floats
 from tieline.study import load_study
 
-from bench.rehearsal import Setting, rehearse
+from bench.rehearsal import Rehearsal, Setting, rehearse
 
 PERIODS, UNITS, UNIT_MW = 4, 6, 100
 # A ring, in which each tie is named after its ends.
 LIMITS_MW = {"ab": 60, "bc": 150, "ca": 30}
 # Each of an area's two ties may be off by half a MW.
 TOLERANCE_MW = 1
+
+ByArea = dict[str, Floats]
 
 
 def unit(cost: float) -> dict[str, object]:
@@ -33,8 +37,10 @@ def unit(cost: float) -> dict[str, object]:
     }
 
 
-def worst_error(seed: int, folder: Path, negotiator: Path) -> float:
-    """The largest share by which a price misses the marginal costs near the published flows."""
+def ring(
+    seed: int, folder: Path, negotiator: Path, call_s: float = 0.1
+) -> tuple[ByArea, ByArea, Rehearsal]:
+    """The units' costs, the demands, and a run on them."""
     random = np.random.default_rng(seed)
     costs = {
         a: (np.sort(random.uniform(5, 60, UNITS)) * random.uniform(0.5, 2)).round() for a in "abc"
@@ -51,12 +57,17 @@ def worst_error(seed: int, folder: Path, negotiator: Path) -> float:
         file = {"time_periods": PERIODS, "demand": demands[a].tolist(), "reserves": [0] * PERIODS}
         units = {f"u{n}": unit(cost) for n, cost in enumerate(costs[a])}
         (folder / f"areas/{a}.json").write_text(json.dumps(file | {"thermal_generators": units}))
-    setting = Setting(negotiator, floor=lambda *_: 0.1, floors_only=True, improve_for_s=0)
-    run = rehearse(load_study(folder), setting)
+    setting = Setting(negotiator, floor=lambda *_: call_s, floors_only=True, improve_for_s=0)
+    return costs, demands, rehearse(load_study(folder), setting)
+
+
+def worst_error(seed: int, folder: Path, negotiator: Path) -> float:
+    """The largest share by which a price misses the marginal costs near the published flows."""
+    costs, demands, run = ring(seed, folder, negotiator)
     if not run.result or not run.prices:
         raise RuntimeError(run.reason)
     outputs = dict(demands)
-    for name in ties:
+    for name in LIMITS_MW:
         outputs[name[0]] = outputs[name[0]] + run.result.flows_mw[name]
         outputs[name[1]] = outputs[name[1]] - run.result.flows_mw[name]
 
@@ -71,15 +82,45 @@ def worst_error(seed: int, folder: Path, negotiator: Path) -> float:
     return float(max(errors))
 
 
+def worst_central_error(costs: ByArea, demands: ByArea, run: Rehearsal) -> float:
+    """The same for the prices of a central linear programme, with a little more or less demand."""
+    if not run.prices:
+        raise RuntimeError(run.reason)
+    imports = np.array([[(a == tie[1]) - (a == tie[0]) for tie in LIMITS_MW] for a in "abc"])
+    balances = np.hstack([np.kron(np.eye(3), np.ones(UNITS)), imports])
+    objective = np.concatenate([*costs.values(), np.zeros(len(LIMITS_MW))])
+    bounds = [(0, UNIT_MW)] * 3 * UNITS + [(-mw, mw) for mw in LIMITS_MW.values()]
+
+    def central(shift_mw: float) -> Floats:
+        periods = np.transpose(list(demands.values())) + shift_mw
+        optima = [linprog(objective, A_eq=balances, b_eq=mw, bounds=bounds) for mw in periods]
+        return np.array([optimum.eqlin.marginals @ np.abs(imports) / 2 for optimum in optima]).T
+
+    prices = np.array([run.prices[tie] for tie in LIMITS_MW])
+    nearest = np.clip(prices, central(-TOLERANCE_MW / 2), central(TOLERANCE_MW / 2))
+    return float(np.max(np.abs(prices - nearest) / nearest))
+
+
 def test_a_price_away_from_the_steps_is_the_marginal_cost(negotiator: Path, tmp_path: Path) -> None:
     assert worst_error(0, tmp_path, negotiator) < 0.05
+
+
+def test_a_price_near_a_step_is_the_marginal_cost(negotiator: Path, tmp_path: Path) -> None:
+    for seed in (22, 66, 25, 29, 12):
+        assert worst_error(seed, tmp_path / str(seed), negotiator) < 0.1
+
+
+@pytest.mark.parametrize("seed", [8, 24, 44])
+def test_a_price_is_not_left_between_two_steps(seed: int, negotiator: Path, tmp_path: Path) -> None:
+    assert worst_central_error(*ring(seed, tmp_path, negotiator)) < 0.03
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="known issue W41: pricing stops while an area is still on the neighbouring step",
+    reason="known issue W41: where calls are slow, pricing stops between two steps",
 )
-def test_a_price_near_a_step_is_the_marginal_cost(negotiator: Path, tmp_path: Path) -> None:
-    for seed in (22, 66, 25, 29, 12):
-        assert worst_error(seed, tmp_path / str(seed), negotiator) < 0.1
+def test_a_price_of_slow_areas_is_not_left_between_two_steps(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    assert worst_central_error(*ring(24, tmp_path, negotiator, call_s=2)) < 0.03

@@ -11,7 +11,7 @@ from tieline.area.engines.engine import NOISE_MW
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.model.stretch import Stretch, fractional, stretches
 from tieline.common.arrays import Bools
-from tieline.solvers.problem import AreaProblem
+from tieline.solvers.problem import AreaProblem, Unit
 from tieline.solvers.relaxation import (
     OFF,
     ON,
@@ -61,6 +61,7 @@ class Diver:
         self.problem, self.terms, self.settings = problem, terms, settings
         self._solver = solver
         self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
+        self._idles_free = np.array([_idles_free(unit) for unit in problem.units], bool)
         self._random, self._spread = np.random.default_rng(seed), 0.5 * bool(seed)
         self.luck = self._random.lognormal(0, self._spread, len(problem.units))
         self._priorities = self.sizes_mw * self.luck
@@ -171,7 +172,8 @@ class Diver:
         """
         on = node.solution.on
         units = units & (self.sizes_mw >= self.sizes_mw[fractional(on).any(axis=1)].max() / 2)
-        nearest, upward = on > 0.5, on > self.settings.least_rounded_up
+        nearest = (on > 0.5) | fractional(on) & self._idles_free[:, None]
+        upward = nearest | (on > self.settings.least_rounded_up)
 
         def fix(states: Bools) -> Node | None:
             return self.fix(np.where(units[:, None], states, node.fixings).astype(np.int8), [])
@@ -192,7 +194,7 @@ class Diver:
         """Round one stretch each of so many units, or branch on the first if that is not nearly
         free. Return the branch not taken too, and how many to try next."""
         chosen = self._most_pressing(node, units)[:batch]
-        rounded = self.fix(node.fixings, [(stretch, _nearest(stretch)) for stretch in chosen])
+        rounded = self.fix(node.fixings, [(stretch, self._nearest(stretch)) for stretch in chosen])
         if rounded and rounded.objective - node.objective <= len(chosen) * self.negligible(node):
             return rounded, None, batch + 1
         if len(chosen) > 1:
@@ -203,7 +205,7 @@ class Diver:
         self, node: Node, stretch: Stretch, rounded: Node | None
     ) -> tuple[Node, Node | None]:
         """Try a stretch the other way too. Return the cheaper branch, then the dearer."""
-        other = self.fix(node.fixings, [(stretch, ON + OFF - _nearest(stretch))])
+        other = self.fix(node.fixings, [(stretch, ON + OFF - self._nearest(stretch))])
         if rounded and other:
             odds = self._random.lognormal(0, 2 * self._spread)
             if rounded.objective - node.objective <= odds * (other.objective - node.objective):
@@ -214,7 +216,7 @@ class Diver:
         if stretch.stop == stretch.start + 1:
             raise ImpossibleFixingsError
         first = replace(stretch, stop=stretch.start + 1)
-        return self._branch(node, first, self.fix(node.fixings, [(first, _nearest(first))]))
+        return self._branch(node, first, self.fix(node.fixings, [(first, self._nearest(first))]))
 
     def _most_pressing(self, node: Node, units: Bools) -> list[Stretch]:
         """The most doubtful stretch of each fractional unit, largest unit first."""
@@ -223,6 +225,12 @@ class Diver:
         by_unit = {stretch.unit: stretch for stretch in by_doubt}
         return sorted(by_unit.values(), key=lambda stretch: -self._priorities[stretch.unit])
 
+    def _nearest(self, stretch: Stretch) -> int:
+        return ON if stretch.fraction >= 0.5 or self._idles_free[stretch.unit] else OFF
 
-def _nearest(stretch: Stretch) -> int:
-    return ON if stretch.fraction >= 0.5 else OFF
+
+def _idles_free(unit: Unit) -> bool:
+    """Such a unit is on by no more than its load, so a small fraction is no reason to stop it. If
+    it is the marginal one, that would push the flows past a step in another area's costs."""
+    starts_free = not any(startup.cost > 0 for startup in unit.startups)
+    return bool(unit.minimum_mw == 0 and unit.curve_cost[0] <= 0 and starts_free)
