@@ -19,3 +19,5 @@
 
 **A second reader** stopped real workers whose solvers for what-ifs were at idle priority or rationed, and busy. No process was left. The test failed beside two busy programs on its processor, because its solver took over two minutes to load at idle priority.
 It now makes a loaded solver idle, and passes there. So does B40's test of the pause at idle priority, which took 30 s under load for the same reason. Both were again seen to fail without their fixes. For that to happen every time, the first now holds back the signal with which the solver might end by itself.
+
+**A third reader** finds both changed tests as strict. Each passed beside two busy programs, and failed with its fix taken out.

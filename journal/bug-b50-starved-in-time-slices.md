@@ -16,3 +16,5 @@ at the foreground's priority, and told it of a slice every 13 s. It got 0.3% of 
 **A second reader** repeated B40's trial with two real workers, and found no harm from this fix. After the first slice, the what-if had 7.1 to 7.5% of the processor, at idle priority or rationed, and the idle solver was not replaced.
 By B40's measure, the publishing run was slowed by 8.6 to 8.9%. The excess over a twelfth is about 0.03 s after each slice, which is within one look of the worker. In the first 13 s, which had a ration and then the first slice, it was 13 and 19%.
 With a third worker that never paused, the idle solver was replaced in the first 13 s, and then had about 4%.
+
+That excess is [B53](bug-b53-ration-before-the-first-slice.md).

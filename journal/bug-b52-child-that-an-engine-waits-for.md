@@ -11,3 +11,5 @@
 **The test.** `test_an_engine_finds_no_child_of_ours_to_wait_for` fails without the fix.
 
 **The cost.** Such a command waits once for a bare interpreter to start. In a container whose first process reaps no orphans, it leaves a zombie.
+
+**A second reader** found no fault, and saw the test fail without the fix. The group that is killed at the end keeps its number for as long as the second process lives. The tests of hung commands passed beside two busy programs.

@@ -12,3 +12,5 @@ it logged the old error, until the trial ended. In a real cluster, killing such 
 **The test.** `test_a_what_if_is_tried_anew_if_its_solver_died_while_loading` fails without the fix.
 
 **The cost.** A solver for what-ifs that can never load is started again and again, as the foreground's is.
+
+**A second reader** found no fault in the fix. Its test had a second in which to find the solver before that was replaced as starved. It now has no such limit, and was again seen to fail without the fix.

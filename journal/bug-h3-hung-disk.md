@@ -71,3 +71,6 @@ That reader also saw `TestAReplicaCarriesOnOnceThePageHasArrived` fail once on b
 began in the middle of a collection. So once a fault has been seen in two seconds in a row, the process now asks Go to stop the world. That is over at once unless the fault hangs, and then it is the whole freeze that the thread knows.
 `TestALastingPageFaultClosesTheConnectionsThoughOtherGoroutinesRun` fails without that. The first failure itself was not reproduced. The cost is a look at every thread each second, and that a replica with one hung page now stands still within
 about 3 s, and not only at its next collection. Its connections are closed 2 to 3 s after that.
+
+**A reader of the last two changes** (a fault must last, and one that lasts stops the world) found no fault. The replicas' packages passed. The five tests of pages passed twelve times each, on two processors with two busy programs and other tests.
+The changed tests keep their limits. The second change has a cost, by reading: while faults are seen second after second, as under swapping, the process stops for the rest of a fault once a second, and not only at a collection.

@@ -36,10 +36,14 @@ FLOOR_S = 0.3
 ROOT = Path(__file__).parents[3]
 SCRIPTED = "tests.area.worker.scripted:Scripted"
 # A test machine may be saturated itself, so each test says whether a solver can count as starved.
+# One that cannot is spared loading at idle priority.
 WORKER = """
-from tieline.area.worker import ration
+from tests.area.worker import idle_once_loaded
+from tieline.area.worker import ration, solver_process
 from tieline.cli import main
 ration.STARVED_AFTER_S = float("{}")
+if ration.STARVED_AFTER_S == float("inf"):
+    solver_process.child.__name__ = idle_once_loaded.__name__
 main()
 """
 
@@ -181,7 +185,6 @@ def test_a_solver_that_crashes_in_mid_job_is_replaced(rig: Rig) -> None:
     assert (result.job, result.answer.status) == ("long", Answer.STATUS_BAD_INPUT)
 
 
-@pytest.mark.parametrize("starved_after_s", [1])
 def test_a_what_if_is_tried_anew_if_its_solver_died_while_loading(rig: Rig) -> None:
     rig.gateway.give("what-if", background=True)
     (doomed,) = eventually(

@@ -15,7 +15,7 @@ import uuid
 from contextlib import suppress
 from pathlib import Path
 
-from tieline.area.worker.ration import Demand
+from tieline.area.worker.ration import HAND_BACK_S, Demand
 
 # How often a worker touches its own file and looks at the others.
 WATCH_S = 0.05
@@ -52,14 +52,17 @@ class ActivityFiles:
             os.utime(self._folder / (self._name + _SLICE), (time.time(), time.time() + left_s))
 
     def demand(self) -> Demand:
-        since = (age_s for age_s in self._ages_s(_SLICE) if age_s > -_LONGEST_SLICE_S)
-        count, busy = len(self._processors), self._count(_PUBLISHING)
+        slices = self._ages_s(_SLICE)
+        since = (age_s for age_s in slices.values() if age_s > -_LONGEST_SLICE_S)
         since_slice_s = min(since, default=math.inf)
-        return Demand(count, busy > 0, self._count(_BACKGROUND), since_slice_s, busy >= count)
+        # A worker whose slice is ending is about to be busy, and our next look would be too late.
+        resuming = {name for name, age_s in slices.items() if -HAND_BACK_S <= age_s < _BUSY_S}
+        count, busy = len(self._processors), len(self._busy(_PUBLISHING) | resuming)
+        return Demand(count, busy > 0, len(self._busy(_BACKGROUND)), since_slice_s, busy >= count)
 
     def room(self) -> list[int]:
         """The processors that a background solver may use just now."""
-        busy = self._count(_PUBLISHING)
+        busy = len(self._busy(_PUBLISHING))
         count = len(self._processors)
         spare = max(count // 2 - busy, math.ceil(_LEAST_SHARE * count))
         return self._processors[-spare:] if busy else self._processors
@@ -71,13 +74,13 @@ class ActivityFiles:
                 self._folder.chmod(0o1777)  # Other areas' workers may be other users.
             (self._folder / (self._name + suffix)).touch()
 
-    def _count(self, suffix: str) -> int:
-        return sum(abs(age_s) < _BUSY_S for age_s in self._ages_s(suffix))
+    def _busy(self, suffix: str) -> set[str]:
+        return {name for name, age_s in self._ages_s(suffix).items() if abs(age_s) < _BUSY_S}
 
-    def _ages_s(self, suffix: str) -> list[float]:
+    def _ages_s(self, suffix: str) -> dict[str, float]:
         with suppress(OSError):
-            return list(map(_age_s, self._folder.glob(f"*{suffix}")))
-        return []
+            return {file.stem: _age_s(file) for file in self._folder.glob(f"*{suffix}")}
+        return {}
 
 
 def _age_s(file: Path) -> float:

@@ -111,7 +111,7 @@ class Lane:
         if (process := self._process) is None or process.has_ended():
             return
         if not process.ready:  # It would take minutes to load in time slices.
-            demand = demand._replace(since_slice_s=math.inf)
+            demand = demand._replace(since_slice_s=math.inf, after_lull=False)
         process.count_use(self._last, demand)
         if process.priority == Priority.RATIONED:
             process.confine([] if process.ration.is_spent() else room)

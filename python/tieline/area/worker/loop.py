@@ -12,6 +12,7 @@ from tieline.area.worker.config import WorkerConfig
 from tieline.area.worker.lane import Lane
 from tieline.area.worker.lease import Lease
 from tieline.area.worker.priority import Priority
+from tieline.area.worker.ration import Lull
 from tieline.area.worker.solver_process import CrashedError
 from tieline.area.worker.watchdog import LOOK_S
 from tieline.client import BadRequestError, MismatchError, UnavailableError
@@ -40,6 +41,7 @@ class Worker:
         self._config = config
         self._gateway = renewal.connect(config)
         self._activity = ActivityFiles(config.beacons)
+        self._lull = Lull()
         self._job_began = threading.Event()
         self._foreground = Lane(config.solver, Priority.FOREGROUND, self._read_inputs)
         self._background = Lane(config.solver, Priority.BACKGROUND, self._read_inputs)
@@ -116,27 +118,35 @@ class Worker:
         """One thread pauses and wakes them, so it cannot mistake its own pause for another's."""
         idle_limit_s, next_look = self._config.idle_limit(), 0.0
         while True:
-            self._share_machine()
+            slice_left_s = self._share_machine()
             if time.monotonic() >= next_look:
                 self._foreground.look_after(idle_limit_s)
                 self._background.look_after(idle_limit_s)
                 next_look = time.monotonic() + LOOK_S
             solving = self._foreground.busy() or self._background.busy()
-            self._job_began.wait(WATCH_S if solving else LOOK_S)
+            self._job_began.wait(min(WATCH_S, slice_left_s or WATCH_S) if solving else LOOK_S)
             self._job_began.clear()
 
-    def _share_machine(self) -> None:
+    def _share_machine(self) -> float:
         """Pauses our background solver while the other works, and else gives it what is spare.
 
         It may go on loading all the same. That takes seconds, and so minutes of time slices.
+        Returns what is left of a time slice, at whose end we must look again, or else zero.
         """
         if foreground_busy := self._foreground.busy():
             self._activity.mark_busy()
         if foreground_busy and not self._background.loading():
             self._background.confine([])
-        elif self._background.busy():
+            self._lull.count(time.monotonic(), publishing=True)
+            return 0.0
+        if background_busy := self._background.busy():
             self._activity.mark_busy_in_background()
-            self._background.share(self._activity.room(), self._activity.demand())
+        demand = self._activity.demand()
+        self._lull.count(time.monotonic(), demand.publishing)
+        if background_busy:
+            demand = demand._replace(after_lull=self._lull.lasts())
+            self._background.share(self._activity.room(), demand)
+        return demand.slice_left_s()
 
     def _read_inputs(self, job: pb.Job) -> pb.GetInputsResponse:
         request = pb.GetInputsRequest(run=job.run, inputs=job.inputs)

@@ -22,6 +22,10 @@ _SAVED_S = 2.0
 _MOST_OWED_S = 0.5
 # A gateway's time slice of a second takes the place of the ration, until so long after its end.
 _SLICE_LASTS_FOR_S = 12.0
+# A ration then begins with a debt of one look, which takes about so long to repay.
+_REPAYING_S = 0.7
+# Solvers are paused so long before a slice ends, since the publishing run goes on at once.
+HAND_BACK_S = 0.01
 
 
 class Demand(NamedTuple):
@@ -34,6 +38,12 @@ class Demand(NamedTuple):
     since_slice_s: float = math.inf
     # Whether as many workers solve for publishing runs as there are processors.
     crowded: bool = False
+    # Whether a lull in the publishing runs has taken the place of the ration: see Lull.
+    after_lull: bool = False
+
+    def slice_left_s(self) -> float:
+        """For how long background solvers may still use the present time slice, if any."""
+        return max(0.0, -self.since_slice_s - HAND_BACK_S)
 
     def due(self) -> float:
         """To each background solver, in processors."""
@@ -42,9 +52,30 @@ class Demand(NamedTuple):
 
     def due_at_once(self) -> float:
         """A solver that is paused between time slices must get all that it is due in them."""
-        if self.crowded and self.since_slice_s < 0:
+        if self.crowded and self.slice_left_s():
             return min(1, self.processors / max(1, self.background_solvers))
         return self.due()
+
+
+class Lull:
+    """A second in which nobody solves for a publishing run counts as a time slice.
+
+    Otherwise a run would pay for a ration in its first twelve seconds, and then for the slice that
+    what-ifs have earned in them. A shorter lull counts for less, or many would starve what-ifs.
+    """
+
+    def __init__(self) -> None:
+        self._counted_at_s: float | None = None
+        self._lasts_for_s = 0.0
+
+    def count(self, at_s: float, publishing: bool) -> None:
+        passed_s = 0.0 if self._counted_at_s is None else at_s - self._counted_at_s
+        self._counted_at_s = at_s
+        lasts_for_s = self._lasts_for_s + passed_s * (-1 if publishing else _SLICE_LASTS_FOR_S)
+        self._lasts_for_s = min(max(0.0, lasts_for_s), _SLICE_LASTS_FOR_S + _REPAYING_S)
+
+    def lasts(self) -> bool:
+        return self._lasts_for_s > _REPAYING_S
 
 
 class Use(NamedTuple):
@@ -71,9 +102,9 @@ class Ration:
         due = demand.due()
         credit_s = max(self._credit_s + due * passed_s - used_s, -_MOST_OWED_S)
         self._credit_s = min(credit_s, due * _SAVED_S) if demand.publishing else due * _SAVED_S
-        if demand.publishing and demand.since_slice_s < _SLICE_LASTS_FOR_S:
+        if demand.publishing and (demand.after_lull or demand.since_slice_s < _SLICE_LASTS_FOR_S):
             # Afterwards it begins with the debt that it may leave unpaid at the next slice.
-            self._credit_s = 0.0 if demand.since_slice_s < 0 else -passed_s
+            self._credit_s = 0.0 if demand.slice_left_s() else -passed_s
 
         self._shortfall_s -= used_s
         # Between two calls it wanted nothing. Nor is a pause of the whole machine held against it.

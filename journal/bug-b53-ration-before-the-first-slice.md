@@ -1,0 +1,29 @@
+# B53: what-ifs slowed a publishing run by more than a twelfth
+
+**State:** partly fixed. A long run keeps to the twelfth. A run can still pay once for a look, and for a solver that loads.
+
+**How it showed.** In [B40's trial](bug-b50-starved-in-time-slices.md), on one processor, the publishing run was slowed by 8.6 to 8.9%, and by 13 and 19% in its first 13 s. The promise (P81) is "at most a twelfth", as it was at 5489f1a.
+
+**The causes.** Another worker saw only at its next look that a time slice was over. And a run paid for a ration in its first twelve seconds, and then for the slice that what-ifs had earned in those same seconds.
+
+**The fix.** A worker looks again 10 ms before a slice ends, and counts the worker that gave it as busy from then on. A second in which nobody on the machine solves for a publishing run counts as a slice, so no ration follows it for twelve seconds.
+A shorter lull counts in proportion, so that many of them starve nobody (`Lull` in `ration.py`). To charge the overrun to the ration would not have helped, since there is no ration between slices.
+
+| The what-if's solver | Before: first 13 s | later | Now: first 13 s | later |
+|---|---|---|---|---|
+| Rationed | 19.4% | 8.6 to 8.9% | 8.4% | 8.2 to 8.3% |
+| At idle priority | 13.2% | 8.6 to 8.7% | 8.3% | 8.3 to 8.4% |
+
+Each row is one trial of four or five slices, and processor time is counted in hundredths of a second, which is 0.1% here. The second row was measured while a worker counted as busy for only 50 ms after its slice.
+A rationed solver then still cost 8.5 to 8.6%, and up to 11.9% beside a compiler and a test suite on its processor. That overloaded trial was not repeated.
+
+**The tests.** `tests/area/worker/test_twelfth.py` drives a worker's own loop by a simulated clock. One of its tests fails if any of these is taken out: the lull, the allowance for the debt after it, the timely look, or the counting as busy.
+
+**The cost.** On a saturated machine, a what-if can wait twelve seconds when a publishing run begins, as it does at a worker that is never idle. It loses the last 10 ms of each slice. In the trials it got 5.7 to 6.9% of the processor,
+where it had got 7.1 to 7.5% on a quieter machine. An idle worker reads the shared folder once a second.
+
+**What remains** is shown by `test_a_short_run_is_slowed_by_no_more_than_a_twelfth`. Another worker learns that a run has begun only at its next look, which costs the run up to 0.05 s. And a solver that loads keeps its ration,
+which costs about a second of processor time. In time slices alone it would take minutes to load, which is the worse fault.
+
+**The tests of workers** no longer load a solver at idle priority, except the one about starving, because that can take minutes on a busy machine. The solver makes the same call to lower its priority, but once it has loaded (`idle_once_loaded.py`).
+No assertion or limit changed. The tests of the priority and of the pause while loading were seen to fail with those taken out, and the folder passed on two processors that it shared with two busy programs and other tests.
