@@ -96,3 +96,13 @@ The test of the list of runs now restarts without the mark, and asserts the same
 It also takes a disk from before version 1, an area without a version, and the absence of all the others. At e8838a95 those three were enough. The coordinator then sees exactly what a new one sees while an area is down,
 and the command line must say 0 for that one. Two more things were so at e8838a95 too, and break no promise. `init` on a new machine founds a new system, of any size, which has no version.
 And the list of runs from an older disk lacks the later runs, as the guarantee says of everything that such a disk lacks. It names no version as the latest.
+
+**A fourth reader** ran the mark with real processes. `up`, `down` and `up` again, clusters side by side, a folder that was deleted and founded again, a group of three founded over a leftover mark,
+and a `/dev/shm` that was missing or read-only from the start all said version 0 at first, and those that were given a run committed it. One case failed.
+If `init` had left the mark and `serve` saw `/dev/shm` read-only, the mark could not be removed, so no version could be stored and the run was refused at its deadline.
+Such a process now ignores the mark, as one in another container does. `TestAMarkOfNoVersionThatCannotBeRemovedDoesNotCount` failed first, and needs the right to mount.
+The mark then outlasts version 1, until a leader that can remove it finds that version. That is one more way into the case that is left, which at e8838a95 needed none.
+If `/dev/shm` turns read-only under a running coordinator that has no version yet, its log says so, and by the code a restart ends the wait.
+
+Both changed tests are accepted. The case that demanded a 0 with no area up demanded the wrong answer too, since a mistaken founding on a new machine looks the same. Its replacement failed with the demand for one reply taken out.
+The test of the list of runs timed out with the list's exception taken out. It had begun to skip on a machine without `/dev/shm`, which it does not need, and no longer does.

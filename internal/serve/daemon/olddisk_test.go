@@ -232,11 +232,14 @@ func TestANewLoneCoordinatorKnowsThatItHasNoVersionThoughAnAreaHasSinceGone(t *t
 	must(call(t.Context(), c.gateways["south"], atGateway.GetSchedule, &pb.GetScheduleRequest{}))(t)
 }
 
+func needMarks(t *testing.T) {
+	if memory := (unix.Statfs_t{}); unix.Statfs("/dev/shm", &memory) != nil || memory.Type != unix.TMPFS_MAGIC || unix.Access("/dev/shm", unix.W_OK) != nil {
+		t.Skip("this machine has no writable /dev/shm in memory")
+	}
+}
+
 // startWithout founds groups of one for two areas, and starts all but those of some.
 func startWithout(t *testing.T, absent ...string) loneGroups {
-	if memory := (unix.Statfs_t{}); unix.Statfs("/dev/shm", &memory) != nil || memory.Type != unix.TMPFS_MAGIC {
-		t.Skip("this machine has no /dev/shm in memory")
-	}
 	t.Parallel()
 	grid, c := toy.Grid("north", "south"), loneGroups{members: map[string]replicatest.Member{}}
 	c.cluster = serveSome(t, coordinator.ADMM, 1, grid.Areas, absent, func(m replicatest.Member) { c.members[m.Area] = m })
@@ -245,6 +248,7 @@ func startWithout(t *testing.T, absent ...string) loneGroups {
 }
 
 func TestANewLoneCoordinatorDoesNotWaitForAnAreaThatHasNeverStarted(t *testing.T) {
+	needMarks(t)
 	c := startWithout(t, "north")
 	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t)
 	run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
@@ -290,6 +294,7 @@ func TestALoneCoordinatorThatOnlyLooksNewDoesNotSayThatThereIsNoVersion(t *testi
 }
 
 func TestALoneCoordinatorThatRestartsBeforeItsFirstRunDoesNotWaitForAnAreaThatIsDown(t *testing.T) {
+	needMarks(t)
 	c := startWithout(t)
 	c.halt("north")
 	c.halt("")
@@ -341,6 +346,7 @@ func leaveAndPublish(t *testing.T) (c loneGroups, left string) {
 }
 
 func TestALoneCoordinatorThatReturnsToItsFirstMachineDoesNotSayThatThereIsNoVersion(t *testing.T) {
+	needMarks(t)
 	c, left := leaveAndPublish(t)
 	c.members[""].DataDir = left
 	c.resume("")

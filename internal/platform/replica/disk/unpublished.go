@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+
+	"golang.org/x/sys/unix"
 )
 
 // An empty file in the machine's memory says that a member has stored no version here since it was founded.
@@ -21,13 +23,13 @@ func (d *Dir) MarkUnpublished() {
 	}
 }
 
-// Unpublished reports whether the mark is there.
+// Unpublished reports whether the mark is there. One that this process cannot remove does not count, or it could never store a version.
 func (d *Dir) Unpublished() bool {
 	path, err := d.unpublishedPath()
 	if err == nil {
 		_, err = os.Stat(path)
 	}
-	return err == nil
+	return err == nil && unix.Access(markFolder(), unix.W_OK) == nil
 }
 
 // DiscardUnpublished returns nil once the mark cannot be found.
