@@ -96,8 +96,12 @@ func negotiate(in *json.Decoder, out *json.Encoder) error {
 			}
 			listed[c.CallName], now.Calls = true, append(now.Calls, c)
 		}
+		// The other side waits for this line, so nothing may be read if it cannot be written.
+		if err := out.Encode(now); err != nil {
+			return fmt.Errorf("writing the run's standing: %w", err)
+		}
 		var next event
-		if err := errors.Join(out.Encode(now), in.Decode(&next)); err != nil {
+		if err := in.Decode(&next); err != nil {
 			return err
 		}
 		if err := apply(run, next); err != nil {
