@@ -26,4 +26,17 @@ To correct after a surplus as well withheld five prices that were right. For hol
 **Tests.** `test_a_scarce_hour_is_published_at_the_cost_that_the_slow_area_has_shown` and `test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published` fail without the fix.
 `test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost` is expected to fail.
 
-**Cost.** No round or call, and no schedule changes. Some prices beside engines are unknown. The warm start keeps the converged prices, so a run that keeps these flows may publish the low price again.
+**Cost.** No round or call, and no schedule changes. Some prices beside engines are unknown.
+
+**A second reader** judged the rule on fresh studies, by logging each price that it replaced.
+
+| Studies, each with a slow area or an engine unless it is a scarce one | Outcome |
+|---|---|
+| 100 scarce ones | 24 had a price over 25% off. Of those, 6 became right, 12 became unknown, and 6 stayed wrong. No right price changed. |
+| STEPS with large steps in their costs, half with whole units | No price became a wrong number. Beside an engine, prices became unknown in CHG studies: in RIGHT of those, some had been right. |
+| Two generated days of full size, and GEN small ones | No price changed. |
+
+On a real cluster, whose gateways and workers were those of 5489f1a, the next run on the same data published 55 for 300 again. It had kept the flows, so nobody was asked to supply the lacking MW.
+The warm start now has the costs that were shown (`ShownCosts`, a field that earlier builds ignore). A run that keeps the flows publishes such a price as unknown, until its pricing comes near that cost or closes the lack.
+It does not publish the old cost, which may have changed. So a price that has become right, because the dear unit has become cheap, can be unknown too until the flows move.
+`test_runs_that_keep_the_flows_do_not_return_to_a_contradicted_price` and `contradiction_test.go` fail without this.

@@ -100,14 +100,14 @@ func (r *Run) canPublish() bool {
 
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
-	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.GapBound, WarmStart: r.warmStart(), Prices: map[string]TiePrices{}}
+	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.GapBound, Prices: map[string]TiePrices{}}
 	result.NoGapBound = r.noGapBound()
 	result.WideGap = r.gapIsWide() && result.NoGapBound == ""
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]
 	}
 	middles, spreads := r.Equilibrium.publishedPrices()
-	r.correctPrices(middles)
+	result.WarmStart = r.warmStart(r.correctPrices(middles))
 	for k, tie := range r.Coupling.RealTies() {
 		result.Flows = append(result.Flows, &pb.Flow{Tie: tie.Name, Mw: slices.Concat(r.PastMW[k], r.Best.FlowsMW[k])})
 		result.Prices[tie.Name] = TiePrices{Middle: middles[k], Spread: spreads[k]}

@@ -13,11 +13,16 @@ import (
 // contradictingShare is by how much of a price an area's marginal cost must exceed it.
 const contradictingShare = 0.25
 
-// correctPrices replaces each price that the best agreement contradicts.
-func (r *Run) correctPrices(prices table.Table) {
+// noCostShown contradicts no price.
+var noCostShown = math.Inf(-1)
+
+// correctPrices replaces each price that the best agreement contradicts. It returns the cost that has been shown for each
+// of those, and minus infinity for the others, or nil if there is none.
+func (r *Run) correctPrices(prices table.Table) (shownCosts table.Table) {
 	m := r.Equilibrium.Market
-	if !r.Equilibrium.Converged || r.Best.Held || r.Best.Areas == nil || r.Coupling.Meshed() {
-		return
+	confirmedAfresh := r.Equilibrium.Converged && !r.Best.Held && r.Best.Areas != nil
+	if r.Coupling.Meshed() || !confirmedAfresh && (!r.Best.Held || r.Base.ShownCosts == nil) {
+		return nil
 	}
 	for t := range r.Coupling.Periods {
 		var seen []*area
@@ -29,13 +34,52 @@ func (r *Run) correctPrices(prices table.Table) {
 			if seen = append(seen, zone...); len(ties) == 0 {
 				continue
 			}
-			if shown, contradicted := r.shownPrice(zone, t, prices[ties[0]][t]); contradicted {
-				for _, k := range ties {
-					prices[k][t] = shown
+			var cost float64
+			known := false
+			if confirmedAfresh {
+				cost, known = r.shownCost(zone, t)
+			} else {
+				cost = r.inheritedCost(zone, ties, t)
+			}
+			if !r.contradicts(cost, prices[ties[0]][t]) {
+				continue
+			}
+			if shownCosts == nil {
+				shownCosts = prices.Map(func(int, int) float64 { return noCostShown })
+			}
+			for _, k := range ties {
+				if shownCosts[k][t], prices[k][t] = cost, cost; !known {
+					prices[k][t] = math.NaN()
 				}
 			}
 		}
 	}
+	return shownCosts
+}
+
+func (r *Run) contradicts(cost, price float64) bool {
+	return cost-price > contradictingShare*max(math.Abs(price), r.Equilibrium.Market.TypicalPrice)
+}
+
+// inheritedCost is for a run that keeps the base version's flows, in which nobody is asked to supply those MW again. What the
+// base had been shown casts doubt on the price until pricing closes the lack. It is not published, since costs may have changed.
+func (r *Run) inheritedCost(zone []*area, ties []int, t int) float64 {
+	cost := noCostShown
+	if r.Equilibrium.Converged && lackingIn(zone, t) <= 2*toleratedMW {
+		return cost
+	}
+	for _, k := range ties {
+		cost = max(cost, r.Base.ShownCosts[k][t])
+	}
+	return cost
+}
+
+// lackingIn is how much less a zone's latest answers export than its targets.
+func lackingIn(zone []*area, t int) (lackingMW float64) {
+	for _, a := range zone {
+		lackingMW += a.Terms.ExportsMW[:a.Ties].Net(t) - a.Latest.ExportsMW[:a.Ties].Net(t)
+	}
+	return lackingMW
 }
 
 // freeZone returns the areas that share one's price in a period, and the ties between them that are not full.
@@ -55,40 +99,33 @@ func (m *market) freeZone(first *area, t int) (zone []*area, ties []int) {
 	return zone, ties
 }
 
-// shownPrice is the marginal cost of the areas that supplied what pricing had left lacking in a zone. It is NaN if they differ, if
+// shownCost is the marginal cost of the areas that supplied what pricing had left lacking in a zone. It is not known if they differ, if
 // one is an engine, which shows only what it was offered, or if some area was never asked whether it could do so more cheaply.
-func (r *Run) shownPrice(zone []*area, t int, price float64) (shown float64, contradicted bool) {
+func (r *Run) shownCost(zone []*area, t int) (shown float64, known bool) {
 	net := func(a *area) float64 { return a.Latest.ExportsMW[:a.Ties].Net(t) }
-	lackingMW, movedMW := 0.0, 0.0
+	lackingMW, movedMW := lackingIn(zone, t), 0.0
 	for _, a := range zone {
-		lackingMW += a.Terms.ExportsMW[:a.Ties].Net(t) - net(a)
 		movedMW += math.Abs(net(r.Best.Areas[a.Index]) - net(a))
 	}
 	if lackingMW <= 2*toleratedMW || movedMW > 2*lackingMW { // Larger moves are those of whole units, which have no one price.
-		return 0, false
-	}
-	exceeds := func(x, y float64) bool {
-		return x-y > contradictingShare*max(math.Abs(y), r.Equilibrium.Market.TypicalPrice)
+		return noCostShown, false
 	}
 	var costs []float64
-	known := true
+	known = true
 	for _, priced := range zone {
 		a := r.Best.Areas[priced.Index]
 		if a.MarginalCosts == nil {
 			known = false
 		} else if net(a)-net(priced) > lackingMW/4 {
 			if called(priced) { // It fixed its units at the price, so a dear MW may only show that it left one off.
-				return 0, false
+				return noCostShown, false
 			}
 			cost := -a.MarginalCosts[:a.Ties].Net(t) / float64(a.Ties)
 			costs, known = append(costs, cost), known && !a.IntegerOnly
 		}
 	}
-	if len(costs) == 0 || !exceeds(slices.Min(costs), price) {
-		return 0, false
+	if len(costs) == 0 {
+		return noCostShown, false
 	}
-	if !known || exceeds(slices.Max(costs), slices.Min(costs)) {
-		return math.NaN(), true
-	}
-	return median(costs), true
+	return slices.Min(costs), known && !r.contradicts(slices.Max(costs), slices.Min(costs))
 }

@@ -69,6 +69,8 @@ def play(
     engines: Iterable[str] = (),
     engine: str = BIDS_ONLY,
     improve_for_s: float | None = 0,
+    base: Rehearsal | None = None,
+    from_period: int = 0,
 ) -> Rehearsal:
     def floor(area: str, _seconds: float) -> float:
         return 40 if area in slow else 2
@@ -80,6 +82,8 @@ def play(
         bids_only=tuple(engines),
         engine=engine,
         improve_for_s=improve_for_s,
+        base=base,
+        from_period=from_period,
     )
     return rehearse(study, setting)
 
@@ -172,6 +176,19 @@ def test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published(
     run = play(scarce_hours(tmp_path, 10, 300), negotiator, engines="a")
     assert all(isnan(price) or abs(price - 300) < 30 for price in scarce_prices(run))
     assert run.prices and not any(map(isnan, run.prices["ab0"][1:4]))
+
+
+def test_runs_that_keep_the_flows_do_not_return_to_a_contradicted_price(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    scarce = scarce_hours(tmp_path, 10, 5000)
+    run = play(scarce, negotiator, "a", "b")
+    for from_period in (0, 2):
+        run = play(scarce, negotiator, "a", "b", base=run, from_period=from_period)
+        assert run.prices
+        *_, ordinary, fifth, sixth = run.prices["ab0"]
+        assert not isnan(ordinary)
+        assert all(isnan(price) or abs(price - 5000) < 500 for price in (fifth, sixth))
 
 
 @pytest.mark.xfail(
