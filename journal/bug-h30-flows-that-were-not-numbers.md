@@ -12,3 +12,5 @@ The share of a step of zero that reaches the limit is then infinite, and zero ti
 **Test.** `TestClearingBeginsFromAFlowThatRoundingHasLeftOutsideItsLimits` fails without it.
 
 **Cost.** None.
+
+**A second reader** mended `bench/negotiate`, which made this look like a hang: it waited for the next event after it had failed to write a NaN. `TestAStandingThatCannotBeWrittenEndsTheProgram` fails without that.

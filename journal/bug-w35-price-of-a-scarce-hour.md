@@ -9,13 +9,13 @@ sets them. Schedules at the optimum had prices of 2,510 for 5,000, 83 for 300, a
 If the right area supplies those MW in confirming, as sparing brings about, the schedule is cheap and nothing corrected its price.
 
 **Fix.** `contradiction.go` looks at each zone of free ties in which pricing left a lack. If an area with a stand-in supplied it, at a marginal cost over a quarter above the price, and little else moved,
-that cost is published. The price is published as unknown if the area is an engine, which shows only what it was offered, or if another area was never asked to confirm.
+the price is published as unknown. At first a slow area's cost was published in its place, and the table is from then.
 
 | 100 scarce studies | A price over 25% off | Unknown |
 |---|---|---|
 | At e8838a95 | 22 | 0 |
 | With sparing | 29 | 0 |
-| With this fix | 11 | 12 |
+| With the first form of this fix | 11 | 12 |
 
 The rule was chosen on these studies. Every price that became unknown had been over 25% off.
 
@@ -23,20 +23,26 @@ The rule was chosen on these studies. Every price that became unknown had been o
 what it left on, and published prices are those of the relaxation. A slow area's confirmed plan has whole units too, so that may still happen there, although it did not in the 14 generated days with a slow area that we rehearsed.
 To correct after a surplus as well withheld five prices that were right. For holding the stopping test back, see [W41](bug-w41-prices-near-a-step.md).
 
-**Tests.** `test_a_scarce_hour_is_published_at_the_cost_that_the_slow_area_has_shown` and `test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published` fail without the fix.
+**Tests.** `test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published` and `test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published` fail without the fix.
 `test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost` is expected to fail.
 
-**Cost.** No round or call, and no schedule changes. Some prices beside engines are unknown.
+**Cost.** No round or call, and no schedule changes. Some prices beside slow areas and engines are unknown, and so is the income that rests on them.
 
-**A second reader** judged the rule on fresh studies, by logging each price that it replaced.
+**A second reader** judged that first form on fresh studies, by logging each price that it replaced.
 
 | Studies, each with a slow area or an engine unless it is a scarce one | Outcome |
 |---|---|
 | 100 scarce ones | 24 had a price over 25% off. Of those, 6 became right, 12 became unknown, and 6 stayed wrong. No right price changed. |
-| STEPS with large steps in their costs, half with whole units | No price became a wrong number. Beside an engine, prices became unknown in CHG studies: in RIGHT of those, some had been right. |
-| Two generated days of full size, and GEN small ones | No price changed. |
+| 233 with large steps in their costs, half with whole units; 17 were cut short | In one, a right price of 49 became 256. In ten, all beside an engine, prices became unknown: in four of those, some had been right. |
+| Two generated days of full size, and 14 small ones | No price changed. |
+
+The 256 was the cost of a slow area that had left off a unit of 49, which the relaxation would run in part. Nothing that crosses the border tells that from a scarce hour, so no such cost is published any more.
+That makes the 6 unknown too. `test_the_cost_of_a_slow_area_that_has_left_a_cheaper_unit_off_is_not_published` had 300 for 60. The test that asked for the slow area's cost now accepts that or an unknown price, and nothing else.
 
 On a real cluster, whose gateways and workers were those of 5489f1a, the next run on the same data published 55 for 300 again. It had kept the flows, so nobody was asked to supply the lacking MW.
 The warm start now has the costs that were shown (`ShownCosts`, a field that earlier builds ignore). A run that keeps the flows publishes such a price as unknown, until its pricing comes near that cost or closes the lack.
-It does not publish the old cost, which may have changed. So a price that has become right, because the dear unit has become cheap, can be unknown too until the flows move.
+So a price that has become right, because the dear unit has become cheap, can be unknown too until the flows move.
 `test_runs_that_keep_the_flows_do_not_return_to_a_contradicted_price` and `contradiction_test.go` fail without this.
+
+One more attempt at the rest failed. It also doubted a price where a quick area supplied just the lacking MW, beside a slow one. That withheld three of the six wrong prices, but also right ones in about one in seven studies with whole units.
+A sound fix needs one more relaxed call at the agreed flows.

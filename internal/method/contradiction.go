@@ -8,7 +8,8 @@ import (
 )
 
 // Pricing can end while a few MW are lacking in a scarce hour, and its price is still on its way: see refute.go. If an area with
-// a stand-in then supplies them cheaply enough, the schedule is good and is published. But that area has shown the price to be wrong.
+// a stand-in then supplies them cheaply enough, the schedule is good and is published. But that area has cast doubt on the price.
+// Its marginal cost is no better: it may have left off a cheaper unit that the relaxation would run in part. So the price is unknown.
 
 // contradictingShare is by how much of a price an area's marginal cost must exceed it.
 const contradictingShare = 0.25
@@ -16,7 +17,7 @@ const contradictingShare = 0.25
 // noCostShown contradicts no price.
 var noCostShown = math.Inf(-1)
 
-// correctPrices replaces each price that the best agreement contradicts. It returns the cost that has been shown for each
+// correctPrices makes each price unknown that the best agreement contradicts. It returns the cost that has been shown for each
 // of those, and minus infinity for the others, or nil if there is none.
 func (r *Run) correctPrices(prices table.Table) (shownCosts table.Table) {
 	m := r.Equilibrium.Market
@@ -35,9 +36,8 @@ func (r *Run) correctPrices(prices table.Table) (shownCosts table.Table) {
 				continue
 			}
 			var cost float64
-			known := false
 			if confirmedAfresh {
-				cost, known = r.shownCost(zone, t)
+				cost = r.shownCost(zone, t)
 			} else {
 				cost = r.inheritedCost(zone, ties, t)
 			}
@@ -48,9 +48,7 @@ func (r *Run) correctPrices(prices table.Table) (shownCosts table.Table) {
 				shownCosts = prices.Map(func(int, int) float64 { return noCostShown })
 			}
 			for _, k := range ties {
-				if shownCosts[k][t], prices[k][t] = cost, cost; !known {
-					prices[k][t] = math.NaN()
-				}
+				shownCosts[k][t], prices[k][t] = cost, math.NaN()
 			}
 		}
 	}
@@ -62,7 +60,7 @@ func (r *Run) contradicts(cost, price float64) bool {
 }
 
 // inheritedCost is for a run that keeps the base version's flows, in which nobody is asked to supply those MW again. What the
-// base had been shown casts doubt on the price until pricing closes the lack. It is not published, since costs may have changed.
+// base had been shown casts doubt on the price until pricing closes the lack.
 func (r *Run) inheritedCost(zone []*area, ties []int, t int) float64 {
 	cost := noCostShown
 	if r.Equilibrium.Converged && lackingIn(zone, t) <= 2*toleratedMW {
@@ -99,33 +97,28 @@ func (m *market) freeZone(first *area, t int) (zone []*area, ties []int) {
 	return zone, ties
 }
 
-// shownCost is the marginal cost of the areas that supplied what pricing had left lacking in a zone. It is not known if they differ, if
-// one is an engine, which shows only what it was offered, or if some area was never asked whether it could do so more cheaply.
-func (r *Run) shownCost(zone []*area, t int) (shown float64, known bool) {
+// shownCost is the least marginal cost of the areas that supplied what pricing had left lacking in a zone.
+func (r *Run) shownCost(zone []*area, t int) float64 {
 	net := func(a *area) float64 { return a.Latest.ExportsMW[:a.Ties].Net(t) }
 	lackingMW, movedMW := lackingIn(zone, t), 0.0
 	for _, a := range zone {
 		movedMW += math.Abs(net(r.Best.Areas[a.Index]) - net(a))
 	}
 	if lackingMW <= 2*toleratedMW || movedMW > 2*lackingMW { // Larger moves are those of whole units, which have no one price.
-		return noCostShown, false
+		return noCostShown
 	}
 	var costs []float64
-	known = true
 	for _, priced := range zone {
 		a := r.Best.Areas[priced.Index]
-		if a.MarginalCosts == nil {
-			known = false
-		} else if net(a)-net(priced) > lackingMW/4 {
+		if a.MarginalCosts != nil && net(a)-net(priced) > lackingMW/4 {
 			if called(priced) { // It fixed its units at the price, so a dear MW may only show that it left one off.
-				return noCostShown, false
+				return noCostShown
 			}
-			cost := -a.MarginalCosts[:a.Ties].Net(t) / float64(a.Ties)
-			costs, known = append(costs, cost), known && !a.IntegerOnly
+			costs = append(costs, -a.MarginalCosts[:a.Ties].Net(t)/float64(a.Ties))
 		}
 	}
 	if len(costs) == 0 {
-		return noCostShown, false
+		return noCostShown
 	}
-	return slices.Min(costs), known && !r.contradicts(slices.Max(costs), slices.Min(costs))
+	return slices.Min(costs)
 }

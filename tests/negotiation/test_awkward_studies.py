@@ -163,11 +163,22 @@ def scarce_prices(run: Rehearsal) -> list[float]:
 
 
 @pytest.mark.parametrize("hours", [(10, 5000), (5, 300, "ac cb")])
-def test_a_scarce_hour_is_published_at_the_cost_that_the_slow_area_has_shown(
+def test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published(
     hours: Any, negotiator: Path, tmp_path: Path
 ) -> None:
     prices = scarce_prices(play(scarce_hours(tmp_path, *hours), negotiator, "a", "b"))
-    assert prices == pytest.approx([hours[1]] * len(prices), rel=0.01)
+    assert all(isnan(price) or price == pytest.approx(hours[1], rel=0.01) for price in prices)
+
+
+def test_the_cost_of_a_slow_area_that_has_left_a_cheaper_unit_off_is_not_published(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    left_off = unit(2000, 60, 1500, rise=0) | {"must_run": 0}
+    units = unit(10000, 20), unit(2000, 300, rise=0), left_off
+    north = area([10000, 4400, 4200, 4800, 10000, 10000], *units)
+    south = area([10003, 6200, 7100, 6300, 10003, 10003], unit(10000, 30), shedding_price=20000)
+    run = play(study(tmp_path, ["ab"], 2000, a=north, b=south), negotiator, slow="a")
+    assert all(isnan(price) or abs(price - 60) < 15 for price in scarce_prices(run))
 
 
 def test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published(
