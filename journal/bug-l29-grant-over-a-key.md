@@ -13,3 +13,7 @@
 **Cost.** None. The `--out` of other commands, which have nothing to do with keys, still replaces the file that it names.
 
 About 50 command lines of `party`, `leave`, `confirm` and the importers were tried with it, most of them bad. None that ended with status 2 had changed a file.
+
+**A second reader** saw a grant replace a grant, in the party's folder and outside it, but no card or issued certificate. A hard link to `trust.json` was replaced, and the party's own file stayed.
+That reader also mended two slips that those lines had shown. `party found` took an `--area` that no grid can list, such as `a/b`, and now rejects it before it writes anything
+(`test_no_party_is_founded_for_an_area_that_no_grid_can_list`). And `party expel` called the coordination service `None`. Both tests failed first.

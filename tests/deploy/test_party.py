@@ -48,6 +48,7 @@ REFUSED: dict[str, Callable[[Party, Path], object]] = {
     "already has the role operator": lambda party, new: party.enrol(new, "worker", "operator"),
     "no certificate for": lambda party, _: party.revoke("nobody"),
     "must be the coordination service's": lambda party, _: party.admit(party.card),
+    "not admitted the coordination service": lambda party, _: party.expel(None),
     "no rotation": lambda party, _: party.retire(),
     "not from `tieline enrol": lambda party, _: party.sign(party.folder / "ca.pem", "worker", "w"),
 }
@@ -59,6 +60,13 @@ def test_bad_input_changes_nothing(north: Party, tmp_path: Path, words: str) -> 
     with pytest.raises(BadRequestError, match=words):
         REFUSED[words](north, tmp_path / "new")
     assert contents(tmp_path) == before
+
+
+@pytest.mark.parametrize("area", ["a/b", "a\\b", ".north", "north\n", "n" * 300], ids=range(5))
+def test_no_party_is_founded_for_an_area_that_no_grid_can_list(tmp_path: Path, area: str) -> None:
+    with pytest.raises(BadRequestError, match="--area"):
+        parties.found(tmp_path / "new", ["a.example"], area)
+    assert not (tmp_path / "new").exists()
 
 
 def test_a_card_needs_its_fingerprint_and_cannot_go_back(north: Party, coordination: Party) -> None:

@@ -68,6 +68,8 @@ def found(
     """Create your certificate authority, and the card that introduces it to other parties."""
     from tieline.operations.party.party import Party
 
+    if area:
+        _check_area_name(area)
     party = Party.found(folder, area or None, replica)
     places = {r.name: r.api for r in party.trust.own.replicas}
     lines = [f"{name} is to run at {api}." for name, api in places.items()]
@@ -331,6 +333,16 @@ def _settings(pairs: list[str]) -> dict[str, object]:
         return {field: json.loads(text) for field, _, text in (p.partition("=") for p in pairs)}
     except ValueError as error:
         raise BadRequestError(f"--set: must be FIELD=JSON: {error}") from None
+
+
+def _check_area_name(area: str) -> None:
+    """A party cannot be renamed, and takes part in no run unless a grid can list its area."""
+    from tieline.study.fields import check_file_name
+
+    try:
+        check_file_name(area)
+    except ValueError as error:
+        raise BadRequestError(f"--area: {error}, so no grid could list it") from None
 
 
 def _check_replaceable(out: Path, party: Path) -> None:

@@ -133,7 +133,8 @@ class Party:
         """Stops trusting a party."""
         trust = self.trust
         if not (card := trust.partner(area)):
-            raise BadRequestError(f"{self.folder / FILE}: has not admitted {area!r}")
+            whom = repr(area) if area else "the coordination service"
+            raise BadRequestError(f"{self.folder / FILE}: has not admitted {whom}")
         self._sign_trust(trust.own, tuple(c for c in trust.partners if c != card))
 
     def sign(self, request: Path, role: str, name: str, days: int = DAYS) -> Grant:
