@@ -1,6 +1,6 @@
 # W1: The state at the start of a run had several sources
 
-**State:** partly fixed. One kind of run is still refused, when nobody has a record of where a ramp starts.
+**State:** partly fixed. One kind of run is still refused, when nobody has a record of where a ramp starts. If only earlier gateways have one, it can price until its deadline.
 
 **How it showed.** In fourteen ways, none of which needed a fault. After a roll, a version under a scenario, an outage, a hold,
 a restore or an upgrade, the next run could break a ramp or a minimum time, claim a false gap bound, give a false proof, or price
@@ -95,6 +95,9 @@ The test that the recording of `tests/privacy` covers every kind of message had 
 An earlier gateway's vote shows whether it has its plan. If both ends do, they keep the ramp from their own records again, and the method assumes no start for that tie. All six runs then committed, and passed the chains' judge.
 `TestEndsThatHaveYetToUpgradeKeepTheirRampFromTheirOwnRecords` failed first. The refusal stays if an outage may trip such a tie, or if one of the two has lost its plan.
 The cost is the earlier one: until one end's gateway is upgraded, such a run can price until its deadline.
+
+**A reader of that cost** rehearsed two areas whose ramp binds from its start, and kept the start from the method. With calls of 10 s the run took 47 rounds in place of 7, and with calls of 40 s it was still pricing at its deadline.
+`test_slow_ends_agree_in_time_on_a_ramp_that_binds_from_its_start` shows that, on the rehearsal's clock. Its other case tells the method of the start, and passes.
 
 **Two hundred chains on one build.** At 4204ead8, `python -m tests.chains --seeds 0:200 --jobs 6` passed all 200, on four cores. They had 2,045 runs, 1,841 judged bounds, 130 proofs, 498 forced trips and 122 restores.
 Eight runs were refused at their deadline, and one what-if got no processor time.

@@ -56,3 +56,6 @@ Any check gives both the same verdict, and no reading can suit both. The plan is
 **A ninth reader** found that any letters in the pattern settled a family. So `[a-z]`, `(?P<t>` and `(?x)` let misnamed series called `z`, `P` and `x` through, and `(?#fuel)` settled every family whose name began so.
 Now only a comment with all of the family's words does (`test_a_misnamed_series_is_not_settled_by_chance`). The error gives the whole pattern, since a file that relies on the default had none to add the comment to
 (`test_the_error_gives_the_whole_pattern_to_a_file_that_has_none`). Both failed first. One case of the earlier test now writes `(?#excess_unit)` for `(?#excess)`.
+
+**A tenth reader** judged that changed case to be as strict: its model and both assertions are the same, and only the comment has the form that is now documented.
+That a part of a family's name no longer settles it has its own case in `test_a_misnamed_series_is_not_settled_by_chance`.

@@ -600,3 +600,49 @@ def test_status_passes_a_closed_tie_that_only_the_kept_periods_need(tmp_path: Pa
         assert rig("outage", name).status == 0
         assert rig.run("--out", tmp_path / "second").status == 0
         assert tieline("status", "--dir", own).status == 0
+
+
+def test_status_fails_for_a_closed_tie_once_the_horizon_must_roll(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    shutil.rmtree(rig.study / "scenarios")
+    grid = json.loads((rig.study / "grid.json").read_bytes())
+    write_json(rig.study / "grid.json", grid | {"start": "2020-01-01T00:00Z"})
+    end = datetime(2020, 1, 1, tzinfo=UTC) + timedelta(minutes=PERIODS * grid["period_minutes"])
+    name, own = min(grid["ties"]), rig.folder / "credentials/areas" / NORTH
+    others = {other: tie for other, tie in grid["ties"].items() if other != name}
+    closed = {field: grid["ties"][name][field] for field in ("from", "to")} | {"limit_mw": 0}
+    with rig.running():
+        assert rig.run("--out", tmp_path / "first").status == 0
+        for ties, loader in (
+            (others | {name: closed}, rig.folder / "credentials/coordination"),
+            (others, own),
+        ):
+            with edited(rig.study / "grid.json", ties=ties):
+                assert tieline("load", rig.study, "--dir", loader).status == 0
+        rolled = rig.run("--start", f"{end:%Y-%m-%dT%H:%MZ}")
+        assert rolled.status != 0
+        assert "accepted" in rolled.stdout + rolled.stderr
+        assert tieline("status", "--dir", own).status == 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue B41: status leaves out a closed tie"
+)
+def test_status_sees_a_missing_consent_for_a_closed_tie(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    study_of(rig.study, PERIODS)
+    shutil.rmtree(rig.study / "scenarios")
+    grid = json.loads((rig.study / "grid.json").read_bytes())
+    begun = datetime.now(UTC) - timedelta(minutes=2 * grid["period_minutes"])
+    write_json(rig.study / "grid.json", grid | {"start": f"{begun:%Y-%m-%dT%H:00Z}"})
+    name = min(grid["ties"])
+    ends = {field: grid["ties"][name][field] for field in ("from", "to")}
+    ties = grid["ties"] | {name: ends | {"limit_mw": 0, "kind": "ac", "reactance": 1}}
+    with rig.running():
+        rig.run("--out", tmp_path / "first")
+        with edited(rig.study / "grid.json", ties=ties):
+            tieline("load", rig.study, "--dir", rig.folder / "credentials/coordination")
+        status, run = rig("status", "--json"), rig.run("--out", tmp_path / "second")
+        if "share_market_flows" not in run.stdout + run.stderr:
+            pytest.fail(f"the run was not declined for want of consent: {run}")
+        assert "share_market_flows" in status.stdout

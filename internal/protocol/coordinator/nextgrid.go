@@ -29,18 +29,17 @@ func (d Frontend) NextGrid(ctx context.Context) (*pb.Grid, error) {
 	if grid, err = place(grid, &pb.SubmitRunRequest{}, latest, false); err != nil {
 		return nil, nil
 	}
-	h, from := publish.HorizonOf(grid, grid.Start), 0
-	if h.Timed() {
-		// Once every period has begun, the next run must roll the horizon, and the last limits then hold.
-		from = min(begun(h, latest, now.Earliest), h.Periods-1)
-	}
+	h := publish.HorizonOf(grid, grid.Start)
+	// Once every period has begun, the next run must roll the horizon. The last limits then hold, and it need keep no past.
+	kept := begun(h, latest, now.Earliest)
+	from := min(kept, h.Periods-1)
 	grid = proto.CloneOf(areasAfter(grid, from, latest))
 	for _, tie := range grid.Ties {
 		tie.RampMw, tie.FlowT0Mw = nil, nil
 		clear(tie.LimitMw[:from])
 		clear(tie.ReverseLimitMw[:from])
 	}
-	if grid = withOutages(grid, from, latest); from > 0 {
+	if grid = withOutages(grid, from, latest); kept > 0 && kept < h.Periods {
 		grid.Ties = slices.DeleteFunc(grid.Ties, func(tie *pb.Tie) bool { return onlyKept(tie, latest) })
 	}
 	return grid, nil
