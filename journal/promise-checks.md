@@ -102,6 +102,8 @@ These were made by those who wrote or attacked the fixes, mostly on busy cores a
 | 39296dc, b319437 and one before it, 5ca1027, b5bd267 | `go test ./tests/faults`, the short runs of `make test` | | The short runs passed. At 5ca1027 the package failed, because a planted bug's patch no longer applied. |
 | 0ee8a41 | `faults run --storm 0 --faults 1 --versions 1 --stories gateway-leader-from-coordinator,coordinator-leader-from-area,no-coordinator-reaches-all,random-cuts,late-news,island` | 3 | All kept: 25,378 calls, 46 versions. |
 | 0a19a87 | `go test ./tests/faults`, within the whole suite | 7, overloaded | **Failed:** *available*, with no commit for two minutes. That ended the run before its read-back, which *atomic* and *one outcome* report. Solver calls were ten times slower than usual, but there was no witness. |
+| 9fd388cc | `go test ./tests/faults`, within the whole suite | 9, overloaded | **Failed:** *available*, with no commit of a new run for two minutes, and so *atomic* and *one outcome* for want of the read-back. No leader was lost. See [B54](bug-b54-publishing-runs-behind-what-ifs.md). |
+| With the fix of B54 | `TestPromisesHoldUnderFaults` alone, once | 3, on a busy machine | All kept: 30 versions, and two what-ifs evaluated. The load was another, so this does not replace the run above. |
 | baad947 | `make faults-events`, by the author of that commit | 4 | **Failed,** and was interrupted after 22 minutes. *Survives*: six what-ifs missed ten minutes, and none was evaluated. *Prompt*: one refusal came 2.09 s after its deadline, which was later diagnosed as [B35](bug-b35-round-trips-before-a-refusal.md). *Atomic*, *feasible*, *one outcome*, *once a slot*, *admission* and *revoked* failed too, in ways that fit the interruption. |
 
 Five planted bugs had to be planted anew in the changed code, and each was then tried with `tests/faults/planted/catch`. Such a run is meant to fail.

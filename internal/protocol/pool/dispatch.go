@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// roundGap is how long a run without a job is taken to be merely between two rounds. Only
-	// what-ifs fill such a gap: see share.go.
+	// roundGap is how long a run without a job is taken to be merely between two rounds. Not
+	// every guest may fill such a gap: see guestForPause.
 	roundGap = time.Second
 	// lead is how much more of a worker's time a guest may have had than another, and still go on.
 	lead = 5 * time.Second
@@ -40,7 +40,7 @@ func (p *Pool) Dispatch() {
 		case owner == nil || !owner.active(now):
 			p.lend(w, cmp.Or(w.nextGuest(anyBranch, live, now), w.relieve(live, now)), now)
 		case owner.pausesLong(now):
-			p.lend(w, w.nextGuest(isWhatIf, live, now), now)
+			p.lend(w, p.guestForPause(w, live, now), now)
 		}
 		if w.owner != nil && w.solves(w.owner) {
 			w.foreground = w.owner

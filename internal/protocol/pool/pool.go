@@ -43,6 +43,8 @@ type Branch struct {
 	id             string
 	whatIf         bool
 	deadlineUnixMs int64
+	// timed is set if its horizon has a start. followsOn is set if it must begin again when another run commits.
+	timed, followsOn bool
 	// place is a what-if's position in the coordinator's agenda. A publishing run's is 1 while it gives way.
 	place int
 	// turn is how often a publishing run has had turnRounds.
@@ -87,6 +89,8 @@ const unplaced = 1 << 30
 func (p *Pool) Open(order *pb.Order, agenda *pb.Agenda) *Branch {
 	brief := order.GetBrief()
 	r := &Branch{id: brief.GetRun(), whatIf: brief.GetWhatIf(), deadlineUnixMs: order.DeadlineUnixMs, since: p.Now()}
+	r.timed = brief.GetStartUnixMs() != 0
+	r.followsOn = r.timed || brief.GetFromPeriod() > 0
 	p.runs = append(p.runs, r)
 	p.Rank(agenda)
 	return r

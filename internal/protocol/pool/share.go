@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -51,6 +52,30 @@ func (p *Pool) countShare(w *worker, live []*worker, now time.Time) {
 // others in the last round probably will again, so it does not have to wait and see.
 func (r *Branch) pausesLong(now time.Time) bool {
 	return r.job == nil && max(now.Sub(r.since), r.lastPause) >= shortPause
+}
+
+// guestForPause chooses who fills a pause between two of the owner's rounds. Publishing runs that wait for a worker
+// come ahead of what-ifs, where that costs nobody any work. A worker holds one guest's call at a time, and drops it
+// for another's. To drop a long one, as a time slice would, it must replace the solver that the what-ifs need.
+func (p *Pool) guestForPause(w *worker, live []*worker, now time.Time) *Branch {
+	if w.hasLongCalls() || slices.ContainsFunc(w.guests, func(r *Branch) bool { return r.whatIf && w.hasPaused(r) }) {
+		return w.nextGuest(isWhatIf, live, now)
+	}
+	// What-ifs that are owed time come first all the same, since this pause may be another area's time slice.
+	if whatIf := w.nextGuest(isWhatIf, live, now); whatIf != nil && w.share.earned >= shortPause {
+		return whatIf
+	}
+	resumes := func(r *Branch) bool { return p.mayOvertake(r) && w.hasPaused(r) }
+	return cmp.Or(w.nextGuest(resumes, live, now), w.nextGuest(p.mayOvertake, live, now), w.nextGuest(isWhatIf, live, now))
+}
+
+// mayOvertake reports whether this is a publishing run whose version would leave the more urgent ones their progress.
+func (p *Pool) mayOvertake(r *Branch) bool {
+	if !r.urgent() {
+		return false
+	}
+	ahead := p.runs[:slices.Index(p.runs, r)]
+	return !slices.ContainsFunc(ahead, func(other *Branch) bool { return r.timed || other.followsOn })
 }
 
 // inSlice reports whether the worker is kept for its what-ifs, also between their rounds.
