@@ -50,3 +50,5 @@ Only the coordinator has changed. One of an earlier build cannot read a checkpoi
 **A reader of outbidding** rehearsed 24 shortages of the example, with plants at 900 to 1e13 an hour and calls of 2 and 40 s. No refusal changed to a false reason, and at 40 s it comes up to 160 s later.
 Runs that began warm from a rescaled one returned to the ordinary scale and prices. But a solver that hung at such a price held the run to its deadline, which lost the reason. The search now ends when a tenth of the time is left:
 `TestACertificateStillRefusesTheRunIfASolverHangsAtAHigherPrice`. The cap on rescaling has gained a test too, and both fail without their change.
+
+**A further reader** ran the plant at 1e13 on a real cluster, and killed the leader four times in 140 rounds. The run committed.

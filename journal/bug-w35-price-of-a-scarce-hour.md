@@ -46,3 +46,4 @@ So a price that has become right, because the dear unit has become cheap, can be
 
 One more attempt at the rest failed. It also doubted a price where a quick area supplied just the lacking MW, beside a slow one. That withheld three of the six wrong prices, but also right ones in about one in seven studies with whole units.
 A sound fix needs one more relaxed call at the agreed flows.
+On real clusters, two runs beside a slow area lost their leader while confirming, one of them with the gateways of 5489f1a. Both committed valid schedules at the right price.

@@ -36,3 +36,8 @@ An earlier build cannot read a checkpoint that was taken in these rounds.
 
 **Tests.** `test_a_price_near_a_step_is_the_marginal_cost` was expected to fail, and passes with the same seeds and limit. `test_a_price_is_not_left_between_two_steps` fails without sharpening, and `sharpening_test.go` covers checkpoints and
 areas that hang or fail. `test_a_price_of_slow_areas_is_not_left_between_two_steps` is expected to fail.
+
+**A second reader** rehearsed 17 fresh scarce studies with calls of 0.2 s. Five had a price of about a third of the true one without sharpening, and four of those are right with it, as is the next run's.
+In the fifth, 5 MW lacking in one of 24 periods, all 30 rounds left 81 for 300: see [W35](bug-w35-price-of-a-scarce-hour.md). No right price became wrong.
+Of 184 random runs, none was invalid or had a false bound or proof. Seven reached a limit of processor time, and one of those also a longer one, as it does without sharpening.
+Eight small shortages were refused as before, 30 rounds later. On a real cluster, a run whose leader was killed three times committed at the right price.
