@@ -244,9 +244,50 @@ All sixteen of `make planted` were tried at e8838a95, one at a time on three cor
 Three of those runs also broke *prompt*, which their bugs do not explain. In `plans-the-past` six reads took just over 5 s, while four replicas restarted and a build ran on the same three cores. The runs of `deleted-scenario-runs`
 and of the mended `turned-away-starts` shared three cores by mistake, and had 84 and 20 late replies. The first of those two also broke *once a slot* four times. Overload is the likely cause, but it is **not proven**.
 
+## The fifth check
+
+A fifth reader, who wrote none of the code, repeated the check on the fixes that had been merged since the fourth. The machine's other cores were busy, with a load average of up to 215, and its host took up to 10% of the processors' time.
+The witness noted nothing. Run 49 had none.
+
+| | Commit | Command | Cores | Faults | Versions | What-ifs | Calls | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 45 | 5eeb10cb | The recorder, as run 6 | 3 | 79 | 0 | 2 | 7,326 | **Failed.** P65: two publishing runs and a what-if were refused after 150 s. See below. |
+| 46 | 189de89f | `make faults-restores` | 6 | 36 | 56 | | 27,131 | **Failed** *bounded* as it was first judged, through [a fault in the harness](bug-t10-a-commands-lost-bound.md). The same record keeps every promise once that is mended. |
+| 47 | 6e571291 | `make faults` | 6 | 589 | 361 | 27 | 134,651 | All kept. |
+| 48 | 6e571291 | `make faults-pool` | 6 | 374 | 121 | 156 | 125,093 | All kept. |
+| 49 | 6e571291 | `make faults-chains`, its first 6 seeds of 24 | 3 | | 52 | 15 | | All passed, with 17 forced trips and 6 restores. |
+| 50 | 2bdc0caa | `make faults-bids` | 3 | 91 | 44 | 3 | 25,968 | All kept. |
+| 51 | 2bdc0caa | `make faults-held-bids` | 3 | 62 | 45 | 3 | 30,237 | All kept. |
+| 52 | 2bdc0caa | The recorder, as run 6 | 6 | 164 | 39 | 14 | 12,558 | All kept. |
+| 53 | 2bdc0caa | `make faults-hostile` | 6 | 29 | 77 | 2 | 23,274 | All kept. |
+| 54 | 204759fd | `make faults-archive` | 6 | 19 | 77 | | 38,382 | All kept. |
+
+Three more starts never reached a fault. One of run 52's kind was stopped while its nodes started, because its cores were needed. Two of run 54's kind were begun in one folder by mistake, so neither cluster came up.
+
+**Run 45** had 26 nodes on three cores, which were saturated. Commands that take a second in run 52 took up to 55 s, and several restarted workers' solvers took over a minute to load, while workers were killed or stopped every few seconds.
+So some area had no solver for most of the time. No wrong answer was given. Run 38, at e8838a95 on three cores, was nearly as slow, with commands of up to 50 s, but committed 9 versions.
+Run 52 was made to see whether the fixes had made the system dearer to run, and shows no sign of it: run 28 had 32 versions on as many cores. But it does not replace run 45, which **counts as failed**, and the two builds were not compared on three cores in like conditions.
+
+**Not run:** `make faults-disks`, for lack of time, and every other target. So the closing of a frozen replica's connections met no hanging disk here. Only run 54 has [the sharpening of prices](bug-w41-prices-near-a-step.md)
+and [B53's change to the ration](bug-b53-ration-before-the-first-slice.md). No run has anything after 204759fd, such as [the fix of B54](bug-b54-publishing-runs-behind-what-ifs.md), which changes who gets a worker.
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
+
+### After the fifth check
+
+Promises that are not named here have the verdict of the next table. [The known issues](../README.md#known-issues) say which bugs are still open.
+
+| Verdict | Promises |
+|---|---|
+| **Broken** in run 45 (5eeb10cb) | P65, on saturated cores |
+| **Broken** by an open bug, among those that are new in the list | P215 (W13a), P219 and P81 (B53), P226 (B41) |
+| **Kept** in run 47 (6e571291), and most of them again in the later runs | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P35, P38, P41, P65, P66, P68 to P72, P75, P89, P95, P137, P147, P155, P156 and P163. P210 and P218, as far as the list says that a fault run checks them. |
+| **Kept** in the run that is made for them | P14 with 40 what-ifs on a small cluster, P67, and P200 and P219 for progress alone, in run 48 (6e571291). P4 and P32 beside an integer-only area, in run 50, and P45 to P47 in run 51 (2bdc0caa). P83, P169, P172 and P185, in run 53 (2bdc0caa). P57 to P59, P82, P90, P99 and P165, in run 54 (204759fd). |
+| **Kept** in run 46 (189de89f), once it was judged again | P96 to P98 and P167, for the coordinator |
+| **Kept** by the recorder in run 52 (2bdc0caa) | P1 to P8, P16 to P18, P23, P26 to P31, P33, P34, P36, P37, P45, P59, P65, P95 |
+| **Not checked** by any fault run. Each has tests in `make test`, which the list names. | P211 to P217, P220 to P234 |
 
 ### After the fourth check
 
