@@ -1,6 +1,6 @@
 # B23: on an overloaded machine, workers kept restarting their solvers
 
-**State:** fixed. One late run is still not fully explained, and is P65 among the known issues. A like failure at 9fd388cc had [another cause](bug-b54-publishing-runs-behind-what-ifs.md).
+**State:** fixed. One late run is still not fully explained, and is P65 among the known issues. So is [a run on three cores](promise-checks.md#the-fifth-check). A like failure at 9fd388cc had [another cause](bug-b54-publishing-runs-behind-what-ifs.md).
 
 **How it showed.** In [a short fault run](promise-checks.md#runs-by-others) at 0a19a87, on seven overloaded cores, no new run committed within two minutes.
 Three older runs did, so nothing hung. The machine was very slow: the median read of a schedule took 1.1 s. But for about 80 s of the 120, one of the three areas had no solver.

@@ -27,3 +27,5 @@ With 5489f1a at every node, at the coordinator alone or at the gateways alone, `
 **A third reader** found that the closed tie was also left out once every period had begun. `status` then exited 0, although the run that rolled to the next horizon kept nothing and was declined.
 It is now left out only while the horizon has both kept and open periods (`test_status_fails_for_a_closed_tie_once_the_horizon_must_roll`, which failed first).
 The missing consent that goes unseen is real: `test_status_sees_a_missing_consent_for_a_closed_tie` shows it. To see it, the gateway would have to be told which ties are only kept.
+
+**A fourth reader** only read that last change, and found no fault. A study without times still keeps no period.

@@ -27,3 +27,6 @@ which costs about a second of processor time. In time slices alone it would take
 
 **The tests of workers** no longer load a solver at idle priority, except the one about starving, because that can take minutes on a busy machine. The solver makes the same call to lower its priority, but once it has loaded (`idle_once_loaded.py`).
 No assertion or limit changed. The tests of the priority and of the pause while loading were seen to fail with those taken out, and the folder passed on two processors that it shared with two busy programs and other tests.
+
+**A second reader** only read the fix, and found no fault. The changed tests are accepted as strict in all that they assert, for none of them looked at a solver's priority before it had loaded.
+They exercise less: of the tests with a whole worker, only the one about starving now loads a solver at idle priority. H29's test no longer lets its solver count as starved, and its assertion is the same.

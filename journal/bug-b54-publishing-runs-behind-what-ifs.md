@@ -1,6 +1,6 @@
 # B54: publishing runs that waited for a worker fell behind what-ifs
 
-**State:** fixed, for short calls and for runs that can overtake without harm. It is not shown that the run below would now pass, so it stays under P65 among the known issues.
+**State:** fixed, for short calls and for runs that can overtake without harm. Nothing has changed in a study with a start time. It is not shown that the run below would now pass, so it stays under P65 among the known issues.
 
 **How it showed.** `TestPromisesHoldUnderFaults` failed at 9fd388cc, in the whole suite on nine crowded cores. After the story `forgetful-majority`, no run that was submitted after 18:46:18 had committed by 18:48:18.
 That ended the test before it let the open runs end and read everything back, which is all that *atomic* and *one outcome* report.
@@ -33,3 +33,7 @@ The documents put such runs ahead of what-ifs. The rule is older than the review
 
 **The cost.** In the simulator, a what-if beside 2 to 12 open publishing runs took 1 to 13% longer. With one worker, a later run can now commit before an earlier one, as it always could with two.
 The earlier one then negotiates again if its files have been revised meanwhile, or if it holds an area. A long call among short ones can still be dropped for a time slice.
+
+**A second reader** only read the fix, and found no fault in it. Side branches never reach the search among the main ones, and the owner's job still recalls any guest.
+But the third exception covers every study with a start time, and so all operation by a timetable. There a what-if still gets the pauses ahead of a waiting publishing run.
+The tests expect that as the rule, and none is marked as a known issue.

@@ -17,3 +17,5 @@ About 50 command lines of `party`, `leave`, `confirm` and the importers were tri
 **A second reader** saw a grant replace a grant, in the party's folder and outside it, but no card or issued certificate. A hard link to `trust.json` was replaced, and the party's own file stayed.
 That reader also mended two slips that those lines had shown. `party found` took an `--area` that no grid can list, such as `a/b`, and now rejects it before it writes anything
 (`test_no_party_is_founded_for_an_area_that_no_grid_can_list`). And `party expel` called the coordination service `None`. Both tests failed first.
+
+**A third reader** only read those two changes, and found no fault. `party found` applies the same check to a name as a study's files do.

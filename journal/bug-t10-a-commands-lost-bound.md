@@ -11,3 +11,7 @@ a missing one only if it first heard of the commit afterwards. But it records on
 Nothing else changed, and no limit, timing, workload or seed. The run was not repeated: its record keeps every promise when it is judged again.
 
 **Test.** `TestACommandsRunMayLoseItsBoundOnlyIfTheBackupLacksIt`, whose first case failed before. Its other two show that a bound in the backup, and one that is missing before the restore, are still demanded.
+
+**A second reader** finds that the check was wrong, and accepts its replacement. It demanded a bound that the documents let a restore lose. For a run that is made through the API, the old and new conditions are the same.
+For a command's run, the excuse is wider only by the time until the first full reply, and only if the backup can lack the commit. The test failed with each of three parts taken out: the later reply, the backup's time and the overlap with the restore.
+The bound of a run that is excused is not audited, although the command had printed it. To record it would close that gap.

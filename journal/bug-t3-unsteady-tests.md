@@ -36,3 +36,19 @@ A second reader finds it as strict as before: no assertion, limit or seed has ch
 **`test_nothing_is_read_without_a_login` failed in one pass of the suite,** and was bound to in one of sixteen. It makes a wrong login by replacing the last character of a right one with `0`.
 Secrets had no such character until [L2](README.md#bugs-of-commit-5489f1a) had the client choose them, in hexadecimal. The character is now always another one, and the assertions are unchanged.
 A second reader finds it as strict as before.
+
+## The tests that changed from e8838a95 to 61e2ed7e
+
+A reader who wrote none of them read every line that was changed or removed in a test, a fixture or a check. No limit or seed was eased.
+
+| Files | Verdict |
+|---|---|
+| `relief_test.go`, `pagefault_linux_test.go`, `archive_stories_test.go`, `roundtrips_test.go`, `olddisk_test.go`, `test_model_file.py`, `test_own_solvers_dearest_plant.py`, `test_backups.py`, `test_loading.py` | Stricter. Expected failures became ordinary tests, with more cases. In the last two, a test has another set-up because its old one no longer leads to the fault, and keeps its assertions. |
+| `check/day.go`, `planted_test.go`, `planted/build`, `test_generate.py`, `recording.py`, `wiretap.py` | Stricter, by a clause, a compilation, or more cases and messages. |
+| `watchdog_test.go`, `doubt_test.go`, `recollections_test.go` | As strict. Each had a test that encoded a bug, or showed one: [H1](bug-h1-endless-calculation.md), [W13a](bug-w13a-old-disks.md), [L19](bug-l19-one-witness-of-the-first-version.md). That a new coordinator need not wait for every area is now shown by the daemon's tests, which need `/dev/shm`. The wait for a first version without a voucher is now expected by an ordinary test. |
+| `rolling_test.go`, `trial_test.go`, `identity_test.go`, `lost_write_test.go`, `process_linux_test.go`, `orderly_test.go`, `world_test.go`, `leaving_test.go`, `cluster_test.go`, `scheduler_test.go`, `test_hung_commands.py`, `test_lane.py`, `test_storage.py` | As strict. They have new arguments, imports or words, options that are off by default, the daemon's kind of socket, or reused coroutines. |
+| `test_outages.py`, `test_carried_flows.py`, `test_daily_operation.py` | As strict. Only their dates and the length of a period changed. |
+| `no-catch-up.patch`, `turned-away-starts.patch` | They plant the same bugs in the present code: see [T9](bug-t9-planted-bugs.md). |
+| `check/restores.go` | Wider by one case in which it was wrong: see [T10](bug-t10-a-commands-lost-bound.md). |
+| `test_worker.py` | The same assertions, but its solvers now load before they lower their priority: see [B53](bug-b53-ration-before-the-first-slice.md). |
+| `test_awkward_studies.py` | Stricter than at e8838a95. One test that was added since then has been loosened: see [W35](bug-w35-price-of-a-scarce-hour.md). |

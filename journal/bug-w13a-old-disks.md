@@ -1,6 +1,6 @@
 # W13a: an old version was served from a disk that was damaged after its inspection, or old
 
-**State:** partly fixed. One case with a coordinator of one is left: see the end.
+**State:** partly fixed. One case with a coordinator of one is left: see [the disk from before version 1](#a-disk-from-before-version-1).
 
 **How it showed.** A bit of the key `latest` flipped while its replica waited to rejoin. The replica then answered that there was no version.
 
@@ -106,3 +106,6 @@ If `/dev/shm` turns read-only under a running coordinator that has no version ye
 
 Both changed tests are accepted. The case that demanded a 0 with no area up demanded the wrong answer too, since a mistaken founding on a new machine looks the same. Its replacement failed with the demand for one reply taken out.
 The test of the list of runs timed out with the list's exception taken out. It had begun to skip on a machine without `/dev/shm`, which it does not need, and no longer does.
+
+**A fifth reader** only read the fix for a read-only `/dev/shm`, and found no fault. The narrowed skip is stricter: no assertion changed, and two tests that do not need the mark now run on any machine.
+The three that still skip are those that need it. They now also skip if `/dev/shm` cannot be written. On such a machine a new coordinator waits for an area that has never started, as the documents say.

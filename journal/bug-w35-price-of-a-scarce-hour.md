@@ -20,7 +20,7 @@ the price is published as unknown. At first a slow area's cost was published in 
 The rule was chosen on these studies. Every price that became unknown had been over 25% off.
 
 **What failed.** To trust the marginal cost of any area left five wrong. But it changed a price in 3 of about 40 generated days, once from 64 to 1,546: an area that has fixed its units shows the cost of
-what it left on, and published prices are those of the relaxation. A slow area's confirmed plan has whole units too, so that may still happen there, although it did not in the 14 generated days with a slow area that we rehearsed.
+what it left on, and published prices are those of the relaxation. A slow area's confirmed plan has whole units too, and the same later happened there, as is told below.
 To correct after a surplus as well withheld five prices that were right. For holding the stopping test back, see [W41](bug-w41-prices-near-a-step.md).
 
 **Tests.** `test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published` and `test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published` fail without the fix.
@@ -47,3 +47,10 @@ So a price that has become right, because the dear unit has become cheap, can be
 One more attempt at the rest failed. It also doubted a price where a quick area supplied just the lacking MW, beside a slow one. That withheld three of the six wrong prices, but also right ones in about one in seven studies with whole units.
 A sound fix needs one more relaxed call at the agreed flows.
 On real clusters, two runs beside a slow area lost their leader while confirming, one of them with the gateways of 5489f1a. Both committed valid schedules at the right price.
+
+**A third reader** finds the changed test **less strict** than the one that it replaced, which came with the first form of this fix. That one demanded the true price in two studies, and was not wrong: the system now gives less.
+The change is accepted as a cost of the fix, since the rule that gave those prices also gave 256 for 49. The test still shows the bug, for both its cases failed with the correction taken out. But it passed with every price made unknown.
+Two others then failed, `test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published` and `test_runs_that_keep_the_flows_do_not_return_to_a_contradicted_price`, and neither has three areas. No test now asks for the true price in those two studies.
+
+That reader only read the code of `ShownCosts`, and found no way to a wrong number or a crash in it. The doubt is forgotten if an earlier build commits a version in between. It can also spread: a roll copies it
+to the new periods that take after a doubted one, and so does `Backfill` from a warm start that lacks the field. That can only make a price of kept flows unknown.

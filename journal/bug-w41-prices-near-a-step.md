@@ -31,8 +31,23 @@ or in a period that is not sharp after 30 rounds. To sharpen those would cost sl
 **What failed.** Holding the stopping test back until each net export was within 0.5 MW of its target left 2 of the 70 runs wrong, for 17% more rounds. It did not touch the first cause.
 Balancing the residuals after every round, and not after two alike, kept a price swinging between 25.7 and 28.3.
 
-**Cost.** Up to 30 more rounds of under a second each, and at most 3% of the run's time, before the first agreement. We measured that only on the rings. Nothing new crosses a border.
+**Cost.** Up to 30 more rounds of under a second each before the first agreement, in what-ifs too, and at most 3% of the time that the run has until its deadline. Nothing new crosses a border.
 An earlier build cannot read a checkpoint that was taken in these rounds.
+
+At full size that is a large part of a quick run. `python bench/main_job.py --seed 1 --intraday wind-forecast --from-period 12` ran alternately on the two commits, three times each,
+on a machine with 32 cores that did nothing else. The times are the median and the range.
+
+| | 5489f1a | 3506470f, with this fix |
+|---|---|---|
+| The cold run, s | 3.5 (3.4 to 3.8) | 4.8 (4.7 to 5.5) |
+| Its rounds | 21 | 49 |
+| Its solves | 232 | 560 |
+| Its gap bound | 66,600 | 62,610 |
+| The intraday run, s | 2.0 (1.9 to 2.1) | 3.2 (3.1 to 3.4) |
+| Its rounds | 14 | 44 |
+
+Both results were valid. The whole benchmark used 18% more processor time. At 4204ead8 the times [were still those of 5489f1a](cost-of-the-corrections.md), but the commits since then were not timed one by one.
+The 28 and 30 extra rounds are about as many as sharpening may take, so **at full size it may end before every period is sharp.** That was not examined.
 
 **Tests.** `test_a_price_near_a_step_is_the_marginal_cost` was expected to fail, and passes with the same seeds and limit. `test_a_price_is_not_left_between_two_steps` fails without sharpening, and `sharpening_test.go` covers checkpoints and
 areas that hang or fail. `test_a_price_of_slow_areas_is_not_left_between_two_steps` is expected to fail.
@@ -41,3 +56,6 @@ areas that hang or fail. `test_a_price_of_slow_areas_is_not_left_between_two_ste
 In the fifth, 5 MW lacking in one of 24 periods, all 30 rounds left 81 for 300: see [W35](bug-w35-price-of-a-scarce-hour.md). No right price became wrong.
 Of 184 random runs, none was invalid or had a false bound or proof. Seven reached a limit of processor time, and one of those also a longer one, as it does without sharpening.
 Eight small shortages were refused as before, 30 rounds later. On a real cluster, a run whose leader was killed three times committed at the right price.
+
+**A third reader** finds the changed test as strict. With its mark removed, it has the same five seeds and the same limit. The function that was split in two builds the same rings from the same draws, with the same
+calls of 0.1 s, and judges the same ties. The new expected failure shows slow calls only, and none of the other cases that are left.

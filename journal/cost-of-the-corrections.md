@@ -27,3 +27,12 @@ The same was done again after the later fixes, on another machine of that size.
 | Processor time of the whole benchmark, s | 169 (144 to 179) | 185 (173 to 189) |
 
 The runs take as long as before, with the same rounds and costs. The processor time, which includes starting the cluster, is 9% higher, though the ranges overlap.
+
+[The sharpening of prices](bug-w41-prices-near-a-step.md) came later, and has a cost that shows. These are three runs of each commit.
+
+| | 5489f1a | 3506470f |
+|---|---|---|
+| The day-ahead run, s | 3.5 (3.4 to 3.8), in 21 rounds | 4.8 (4.7 to 5.5), in 49 rounds |
+| The intraday run, s | 2.0 (1.9 to 2.1), in 14 rounds | 3.2 (3.1 to 3.4), in 44 rounds |
+
+The whole benchmark used 18% more processor time.
