@@ -70,6 +70,14 @@ PATCHES = {
         "thermal_generators": {f"{NAME}-lumpy": unit_document(900, 1000, 50)},
         "network": {"generator_bus": {f"{NAME}-lumpy": f"{NAME}-town"}},
     },
+    # A unit that is dear to keep on and partly loaded leaves a gap, so the areas trade in turns.
+    "wide-gap": {
+        "thermal_generators": {
+            f"{NAME}-marginal": {
+                "piecewise_production": [{"mw": 0, "cost": 1500}, {"mw": 200, "cost": 3500}]
+            }
+        }
+    },
     "raising-solver": _wish("raise"),
     "lying-solver": _wish("lie"),
     "killed-worker": _wish("die"),
@@ -140,6 +148,7 @@ class _Script:
         runs["what-if"] = self._run(what_if=True)
         runs["shedding"] = self._run(what_if=True, scenario="shedding")
         self.recording.shedding_plan = json.loads(self.north.what_if_plan(runs["shedding"].id))
+        runs["wide-gap"] = self._run(what_if=True, scenario="wide-gap")
         runs[LOOP] = self._run(what_if=True, scenario=LOOP)
         self.north.load_area(b'{"share_market_flows": false}', LOOP_WITHOUT_CONSENT)
         runs[LOOP_WITHOUT_CONSENT] = self._run(what_if=True, scenario=LOOP_WITHOUT_CONSENT)

@@ -76,6 +76,7 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "intraday": (Run.OUTCOME_COMMITTED, 0),
         "what-if": (Run.OUTCOME_EVALUATED, 0),
         "shedding": (Run.OUTCOME_EVALUATED, 0),
+        "wide-gap": (Run.OUTCOME_EVALUATED, 0),
         LOOP: (Run.OUTCOME_EVALUATED, 0),
         LOOP_WITHOUT_CONSENT: (Run.OUTCOME_REFUSED, Run.REFUSAL_BAD_INPUT),
         "declined": (Run.OUTCOME_REFUSED, Run.REFUSAL_DECLINED),
