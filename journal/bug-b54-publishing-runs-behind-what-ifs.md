@@ -1,6 +1,6 @@
 # B54: publishing runs that waited for a worker fell behind what-ifs
 
-**State:** fixed, for short calls and for runs that can overtake without harm. Nothing has changed in a study with a start time. It is not shown that the run below would now pass, so it stays under P65 among the known issues.
+**State:** partly fixed, for short calls and for runs that can overtake without harm. Nothing has changed in a study with a start time. It is not shown that the run below would now pass, so it stays under P65 among the known issues.
 
 **How it showed.** `TestPromisesHoldUnderFaults` failed at 9fd388cc, in the whole suite on nine crowded cores. After the story `forgetful-majority`, no run that was submitted after 18:46:18 had committed by 18:48:18.
 That ended the test before it let the open runs end and read everything back, which is all that *atomic* and *one outcome* report.
@@ -36,4 +36,5 @@ The earlier one then negotiates again if its files have been revised meanwhile, 
 
 **A second reader** only read the fix, and found no fault in it. Side branches never reach the search among the main ones, and the owner's job still recalls any guest.
 But the third exception covers every study with a start time, and so all operation by a timetable. There a what-if still gets the pauses ahead of a waiting publishing run.
-The tests expect that as the rule, and none is marked as a known issue.
+`TestARunBehindAnIntradayOrTimedOneGetsPausesAheadOfWhatIfs` shows that, and the same behind an intraday run. It is expected to fail, and does not cover long calls.
+`TestWhoGetsAnOwnersPause` still expects today's rule, so a fix will change its cases too.

@@ -53,3 +53,44 @@ func TestWhoGetsAnOwnersPause(t *testing.T) {
 		})
 	}
 }
+
+// The pause is withheld because the later run's version would make the owner begin again. A fix must let that run
+// work without committing first, and then changes what TestWhoGetsAnOwnersPause expects in these cases.
+func TestARunBehindAnIntradayOrTimedOneGetsPausesAheadOfWhatIfs(t *testing.T) {
+	for name, c := range map[string]struct {
+		fromPeriod  uint32
+		startUnixMs int64
+	}{"intraday": {fromPeriod: 1}, "timed": {startUnixMs: 1}} {
+		t.Run(name, func(t *testing.T) {
+			now := time.Unix(0, 0)
+			p := &Pool{Now: func() time.Time { return now }}
+			open := func(id string, whatIf bool) *Branch {
+				brief := &pb.Brief{Run: id, WhatIf: whatIf, FromPeriod: c.fromPeriod, StartUnixMs: c.startUnixMs}
+				r := p.Open(&pb.Order{Brief: brief, DeadlineUnixMs: int64(len(p.runs))}, nil)
+				p.Offer(r, &pb.Job{Id: id})
+				return r
+			}
+			var given string
+			take := func() {
+				p.Await("worker", &pb.TakeJobRequest{Seats: 3}, func(r *pb.TakeJobResponse) { given = r.Job.GetId() })
+			}
+			owner := open("owner", false)
+			open("later", false)
+			take()
+			p.Finish(owner, "worker")
+			p.Dispatch()
+			open("what-if", true)
+			now = now.Add(shortPause)
+			p.Dispatch()
+
+			switch take(); given {
+			case "what-if":
+				t.Skip("known issue B54: a what-if gets the pause, although a publishing run waits for it")
+			case "later":
+				t.Fatal("known issue B54 is gone: make this an ordinary test")
+			default:
+				t.Fatalf("the pause went to %q", given)
+			}
+		})
+	}
+}
