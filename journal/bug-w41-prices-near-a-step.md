@@ -59,3 +59,13 @@ Eight small shortages were refused as before, 30 rounds later. On a real cluster
 
 **A third reader** finds the changed test as strict. With its mark removed, it has the same five seeds and the same limit. The function that was split in two builds the same rings from the same draws, with the same
 calls of 0.1 s, and judges the same ties. The new expected failure shows slow calls only, and none of the other cases that are left.
+
+**The fix broke a test of privacy.** At 61e2ed7e, `tests/privacy/test_leaks.py` failed every time, since its recording had no offer. The north's marginal unit costs nothing to keep on. The dive now rounds such a unit up,
+so no gap was left to trade in turns for. A what-if was added in which that unit is dear to keep on, and no assertion was removed. A reader who had not written that change found it less strict than the recording at e8838a95, in two ways:
+
+- There, the north's offers came from a publishing run, and now only from a what-if. The scenario now runs as both, and a new test asks for both.
+- The costs of the unit that made the gap were round numbers, for which nobody searched. They are markers now. The other units' markers were in the scenario already. `MARGINAL_PRICE` is not one, since multipliers reveal it.
+
+It also depended on speed, as the older recording did by its design: the cluster stops improving 3 s after a run's submission. Three copies of the file on two cores all failed. These two runs now end after a number of attempts,
+or two minutes. The same three copies then passed, as did three on more room. With five clusters on two cores, ten such what-ifs took 29 to 35 s each, and both areas made offers in all of them.
+An area whose calls take over 3 s, and five times the others', still counts as slow and makes no offers.

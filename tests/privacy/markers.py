@@ -39,6 +39,9 @@ NUMBERS = {
     "start-up cost": 271.8281828459045,
     "cost at full output": 577.2156649015329,
     "price of an idle unit": 91.59655941772190,
+    # These two are in the scenario in which the north makes offers.
+    "cost of idling": 1503.444450149838,
+    "cost of a dear unit at full output": 3502.907875095892,
     "demand": 131.4159265358979,
     "line limit": 466.9201609102990,
     "reactance": 0.1202056903159594,

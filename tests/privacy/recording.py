@@ -17,7 +17,7 @@ from tieline.reference.audit import audit
 from tieline.study import load_study, read_result
 from tieline.v1 import border_pb2 as border
 from tieline.v1.acceptance_pb2 import WhatIfCap
-from tieline.v1.coordinator_pb2 import Run
+from tieline.v1.coordinator_pb2 import Improvement, Run
 
 from tests.catalogue.handmade import unit_document
 from tests.privacy import nodes
@@ -74,7 +74,10 @@ PATCHES = {
     "wide-gap": {
         "thermal_generators": {
             f"{NAME}-marginal": {
-                "piecewise_production": [{"mw": 0, "cost": 1500}, {"mw": 200, "cost": 3500}]
+                "piecewise_production": [
+                    {"mw": 0, "cost": NUMBERS["cost of idling"]},
+                    {"mw": 200, "cost": NUMBERS["cost of a dear unit at full output"]},
+                ]
             }
         }
     },
@@ -148,7 +151,7 @@ class _Script:
         runs["what-if"] = self._run(what_if=True)
         runs["shedding"] = self._run(what_if=True, scenario="shedding")
         self.recording.shedding_plan = json.loads(self.north.what_if_plan(runs["shedding"].id))
-        runs["wide-gap"] = self._run(what_if=True, scenario="wide-gap")
+        runs["wide-gap"] = self._run_with_trading(what_if=True)
         runs[LOOP] = self._run(what_if=True, scenario=LOOP)
         self.north.load_area(b'{"share_market_flows": false}', LOOP_WITHOUT_CONSENT)
         runs[LOOP_WITHOUT_CONSENT] = self._run(what_if=True, scenario=LOOP_WITHOUT_CONSENT)
@@ -158,6 +161,7 @@ class _Script:
         runs["lying-solver"] = self._run_until("lying-solver", "confirm")
         # Only now, since the runs above can start warm from a day-ahead version alone.
         runs["intraday"] = self._run(from_period=1)
+        runs["published-wide-gap"] = self._run_with_trading(what_if=False)
         runs["killed-worker"] = self._run_past_a_death()
         self._restart_worker(solver="default", solve_floor_s=4)
         runs[TRANSIT] = self._run(what_if=True, scenario=TRANSIT)
@@ -175,6 +179,17 @@ class _Script:
 
     def _run(self, **request: Any) -> Run:
         return self.coordinator.follow(self.coordinator.submit(DEADLINE, **request))
+
+    def _run_with_trading(self, *, what_if: bool) -> Run:
+        """It ends after a number of attempts, since the cluster's few seconds may allow none."""
+        # The gap stays above this. The nearer it is, the fewer attempts are made.
+        improvement = Improvement(gap=1500)
+        improvement.most_time.FromTimedelta(DEADLINE)
+        # A near deadline would make an area count as slow sooner, and a slow area makes no offers.
+        run = self.coordinator.submit(
+            5 * DEADLINE, what_if=what_if, scenario="wide-gap", improvement=improvement
+        )
+        return self.coordinator.follow(run)
 
     def _run_until(self, scenario: str, kind: str) -> Run:
         """Cancels the run once the north has answered such a task."""

@@ -86,6 +86,7 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "raising-solver": (Run.OUTCOME_REFUSED, Run.REFUSAL_AREA_FAILED),
         "lumpy-unit": (Run.OUTCOME_REFUSED, ANY),  # cancelled, unless it gave up first
         "lying-solver": (Run.OUTCOME_REFUSED, Run.REFUSAL_CANCELLED),
+        "published-wide-gap": (Run.OUTCOME_COMMITTED, 0),
         "killed-worker": (Run.OUTCOME_COMMITTED, 0),
         TRANSIT: (Run.OUTCOME_EVALUATED, 0),
         "bids-only": (Run.OUTCOME_EVALUATED, 0),
@@ -190,6 +191,12 @@ def test_only_the_areas_that_consent_make_offers(recording: Recording) -> None:
     answers = [(area, m.answer) for area, m in recording.messages() if isinstance(m, Report)]
     offering = {area for area, a in answers if a.offered_mw or a.HasField("residual_change")}
     assert offering == {"north", "middle"}
+
+
+def test_the_north_is_asked_for_offers_in_both_kinds_of_run(recording: Recording) -> None:
+    north = (m for area, m in recording.messages() if area == "north")
+    orders = (m.order for m in north if isinstance(m, Instruction))
+    assert {o.brief.what_if for o in orders if o.task.HasField("offer")} == {False, True}
 
 
 def test_the_bids_that_an_area_is_sent_are_one_curve(recording: Recording) -> None:
