@@ -69,3 +69,5 @@ so no gap was left to trade in turns for. A what-if was added in which that unit
 It also depended on speed, as the older recording did by its design: the cluster stops improving 3 s after a run's submission. Three copies of the file on two cores all failed. These two runs now end after a number of attempts,
 or two minutes. The same three copies then passed, as did three on more room. With five clusters on two cores, ten such what-ifs took 29 to 35 s each, and both areas made offers in all of them.
 An area whose calls take over 3 s, and five times the others', still counts as slow and makes no offers.
+
+The author of the first change read the second, and found that it only adds markers, a run and a test, and removes no assertion.

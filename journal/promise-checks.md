@@ -271,6 +271,15 @@ Run 52 was made to see whether the fixes had made the system dearer to run, and 
 **Not run:** `make faults-disks`, for lack of time, and every other target. So the closing of a frozen replica's connections met no hanging disk here. Only run 54 has [the sharpening of prices](bug-w41-prices-near-a-step.md)
 and [B53's change to the ration](bug-b53-ration-before-the-first-slice.md). No run has anything after 204759fd, such as [the fix of B54](bug-b54-publishing-runs-behind-what-ifs.md), which changes who gets a worker.
 
+Two more runs were made afterwards, on a build that has all those fixes, by somebody who had written none of them. The witness noted nothing, although the host took up to 18% of the processors' time.
+
+| | Commit | Command | Cores | Faults | Versions | What-ifs | Calls | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 55 | 953f7789 | `make faults-disks` | 6 | 61 | 199 | 6 | 57,520 | All kept. |
+| 56 | 953f7789 | `make faults-events` | 8 | 365 | 196 | 19 | 135,555 | All kept. |
+
+A first start of each had a mistyped option, and began no cluster. At the same commit, all 110 of the review's scripts said that their bug was gone.
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
