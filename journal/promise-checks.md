@@ -280,6 +280,18 @@ Two more runs were made afterwards, on a build that has all those fixes, by some
 
 A first start of each had a mistyped option, and began no cluster. At the same commit, all 110 of the review's scripts said that their bug was gone.
 
+## The sixth check
+
+A sixth reader, who wrote none of the code, added P235 to P251 to the list, and repeated the check at aebb2a37. In these runs the witness noted wake-ups and syncs of over 0.5 s, and not of over 0.25 s as before.
+
+| | Commit | Command | Cores | Faults | Versions | What-ifs | Calls | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| | aebb2a37 | `tests/faults/full-size FOLDER 40 540 48` | 32, idle | | | | | **No verdict.** The machine was stopped after about ten minutes, and the record was lost. |
+| 57 | aebb2a37 | The same | 32, idle | 214 | 16 | 5 | 77,932 | All kept. |
+
+**Run 57** is the repeat that [H17](bug-h17-unexplained-failures.md) asked for. The witness noted nothing, and the host took up to 12% of the processors' time. One version held an area. Its twelve timed runs took at most 123 s before the first fault, and at most 171 s
+under faults. Their medians were 41 s and 124 s, but with six runs each that depends on how many negotiated afresh: under faults those took about 70 rounds, and the others about 41 s.
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
