@@ -74,6 +74,10 @@ class PglibView:
         )
         return assemble_plan(self._inputs, problem, cast(Dispatch, dispatch))
 
+    def overcharge(self) -> float:
+        """The most by which the file can charge a plan more than its true cost."""
+        return sum(_overcharge(unit, self._held_periods(unit)) for unit in self.problem.units)
+
     def _file(self) -> dict[str, Any]:
         file, problem = self._inputs.file, self.problem
         document = {
@@ -97,11 +101,17 @@ class PglibView:
         }
         return {key: value for key, value in document.items() if value is not None}
 
-    def _unit(self, unit: Unit) -> dict[str, Any]:
+    def _held_periods(self, unit: Unit) -> int:
+        """For how long the file says that the unit has been on, or off."""
         brief, generator = self._inputs.brief, self._inputs.file.thermal_generators[unit.name]
         past = self._inputs.past.thermal.get(unit.name, UnitPlan.off(brief.periods))
-        state, on = state_at(generator, past, brief.from_period), unit.initially_on
-        held = max(state.held_periods if state.on == on else 0, 1)  # a unit may have just tripped
+        state = state_at(generator, past, brief.from_period)
+        has_just_tripped = state.on != unit.initially_on
+        return 1 if has_just_tripped else max(state.held_periods, 1)
+
+    def _unit(self, unit: Unit) -> dict[str, Any]:
+        generator = self._inputs.file.thermal_generators[unit.name]
+        on, held = unit.initially_on, self._held_periods(unit)
         curve = zip(
             (unit.minimum_mw + unit.curve_mw).tolist(), unit.curve_cost.tolist(), strict=True
         )
@@ -132,3 +142,24 @@ class PglibView:
             "generator_bus": network.generator_bus,
             "tie_bus": network.tie_bus,
         }
+
+
+def _overcharge(unit: Unit, held_periods: int) -> float:
+    """In a file's first periods, pglib-uc's (7) goes by the rest before them, even for a restart.
+
+    The run's own horizon began earlier, so there such a restart may be hot where here it is cold.
+    """
+    if unit.initially_on:
+        return 0.0
+    period = np.arange(len(unit.must_be_off))
+    excess = np.zeros(len(period))
+    for category in unit.startups[:-1]:
+        earliest_restart = unit.min_up_periods + max(category.min_lag, unit.min_down_periods)
+        early_restart = (period >= earliest_restart) & (period + 1 < category.max_lag)
+        truly_open = category.always_open | (category.opened_by_stop & early_restart)
+        missed = truly_open & (period + held_periods >= category.max_lag) & ~unit.must_be_off
+        excess = np.maximum(excess, missed * (unit.startups[-1].cost - category.cost))
+    if not excess.any():
+        return 0.0
+    starts = np.ptp(np.flatnonzero(excess)) // (unit.min_up_periods + unit.min_down_periods) + 1
+    return float(starts * excess.max())

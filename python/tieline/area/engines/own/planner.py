@@ -42,9 +42,11 @@ class OwnPlanner:
         self._to_plan: Callable[[Floats, Mapping[str, Floats]], Plan]
         if inputs.own:
             self._engine, self._to_plan = inputs.own_solver(), partial(plan_of_series, inputs)
+            self._overcharge = 0.0
         else:
             view = PglibView(inputs)
             self._engine, self._to_plan = ProgramEngine(view.area(), inputs.program), view.plan
+            self._overcharge = view.overcharge()
         self._periods = inputs.brief.periods - inputs.brief.from_period
         self.ties: Sequence[TieEnd] = [tie_end(inputs, tie) for tie in inputs.brief.ties]
         price, self.has_network = self._engine.typical_price, self._engine.has_network
@@ -70,7 +72,8 @@ class OwnPlanner:
             whole = series[name].round()
             near = np.abs(series[name] - whole) <= INTEGER_TOLERANCE
             series[name] = np.where(near, whole, series[name])
-        return WholePlan(self._to_plan(exports_mw, series), exports_mw, prices, result.bound)
+        bound = None if result.bound is None else result.bound - self._overcharge
+        return WholePlan(self._to_plan(exports_mw, series), exports_mw, prices, bound)
 
     def _check_limits(self, bids: Bids, exports_mw: Floats) -> None:
         excess_mw = np.maximum(
