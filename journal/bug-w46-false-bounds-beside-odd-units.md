@@ -1,10 +1,24 @@
-# W46: a gap bound can be false in an intraday run with odd units
+# W46: false gap bounds in intraday runs
 
-**State:** open. It has not been diagnosed, no fix has been tried, and it has no test yet.
+**State:** fixed. There were two causes, and two more were found beside them.
 
 **How it showed.** The review's differential check made 3,204 runs at 953f7789, on seeds 80000 to 80094 of all its kinds. None had an invalid result, a broken ramp, a false proof or a crash.
-Eleven were refused, and nine were unfinished at the limit of processor time. But five of the 272 runs of the kind `odd`, whose units have unusual limits and histories, had a false bound. Their seeds are 80005, 80026, 80032 and 80035.
-In an intraday run of seed 80032 the bound was 113, and the central schedule was cheaper by 5,981. The two other cases that were looked at were intraday runs too, and the central schedule was cheaper by a third more than the bound.
+Eleven were refused, and nine were unfinished at the limit of processor time. But five of the 272 runs of the kind `odd`, whose units have unusual limits and histories, had a false bound. All five were intraday runs.
+In one of seed 80032 the bound was 113, and the central schedule was cheaper by 5,981, as at 5489f1a. The check's own model was right.
 
-**What is known.** Seed 80032 gives the same figures at 5489f1a. Seeds 80026, 80032 and 80035 also fail before [the sharpening of prices](bug-w41-prices-near-a-step.md), so that is not the cause.
-The check's own central model has not been ruled out.
+A bound is proved on the area's model, so it is false if that model lacks a valid schedule or misprices one.
+
+| Seen in | Cause | Fix | Test |
+|---|---|---|---|
+| Seeds 80005, 80026 and 80032 | An intraday run left out a unit that was off and had a minimum and a maximum of 0. Such a unit may be on at 0 MW, and these were paid to start. | It stays in the model if a start or an idle period earns money. | `test_it_may_start_after_the_kept_periods` |
+| Seed 80035 | An end's past flow was 0.0003 MW from the published one. Under a kilowatt the two counted as the same, and the bound was proved on the ramp from the end's own flow. Load was priced at a billion for a MW. | The first step may then go as far as either start allows. | `test_the_bound_counts_less_than_a_kilowatt_between_the_pasts`, where the bound was 0 and the excess 1,800, and two cases of `test_a_ramp_holds_from_the_own_flow_and_from_the_published_one` |
+| Studies with times | A unit with a maximum of 0 was taken to have tripped before the horizon, even if it idled at 0 MW. It lost its time on, and **a must-run one was switched off**, which the referee rejects. | As in a study without times, such a unit contradicts nothing and does not trip. | `test_its_obligations_carry_on_in_a_study_with_times` |
+| Studies with times | An intraday run forgot the `time_down_t0` of a unit that began the first horizon running. pglib-uc's (7) reads it all the same, so a restart had another price than in the first run. | The file's figure is kept until the horizon rolls. | `test_a_restart_costs_the_same_in_an_intraday_run_as_in_the_first` |
+
+Each test fails without the fixes. The four seeds fail at aebb2a37, and pass with them. [W47](bug-w47-bounds-of-programs.md) was found in the same search.
+
+The differential check has no studies with times. So single areas with odd units were also solved at random prices, half of them with times, and each intraday plan and bound was compared with the check's model and its referee.
+At aebb2a37, five of 797 such solves were rejected, and two had a false bound.
+
+**Cost.** An end's first step on a tie may be up to 0.001 MW longer than the ramp from its own past flow, where the validator allows 0.005. In a study with times, a unit that idles at a minimum of 0 no longer trips when its maximum
+becomes 0. An outage takes it off.

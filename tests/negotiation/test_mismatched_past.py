@@ -78,6 +78,31 @@ def test_each_party_keeps_the_ramp_from_its_own_past_and_the_bound_is_true(
     assert checked.cost <= least_cost + run.gap_bound + 1
 
 
+def test_the_bound_counts_less_than_a_kilowatt_between_the_pasts(
+    tmp_path: Path, negotiator: Path
+) -> None:
+    """Area a must shed what the ramp keeps it from importing, and that is very dear."""
+    base = day_ahead(tmp_path, negotiator, {"demand": [100, 100, 250, 300], "shedding_price": 1e6})
+    assert base.result
+    plans = {}
+    for name, document in base.result.plan_json.items():
+        plan = json.loads(document)
+        plan["flows"]["link"][1] = 100.0009
+        plans[name] = json.dumps(plan).encode()
+    flows_mw = {"link": [100.0] * 4}
+    base = replace(base, result=replace(base.result, plan_json=plans, flows_mw=flows_mw))
+
+    study = load_study(tmp_path, "later")
+    run = rehearse(study, Setting(negotiator, base=base, from_period=2, improve_for_s=0))
+    assert run.result, run.reason
+    checked = audit(study, run.result, 2, base.result)
+    assert checked.violations == ()
+    assert run.gap_bound is not None
+    assert checked.cost is not None
+    least_cost = 200 * 1e6 + 400 * 10 + 1150 * 50
+    assert checked.cost <= least_cost + run.gap_bound + 1
+
+
 UNKNOWN_START = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

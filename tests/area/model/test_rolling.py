@@ -207,6 +207,16 @@ def test_a_quick_restart_after_a_roll_is_a_hot_start() -> None:
     assert solve(area)[1] == pytest.approx(1000 + 5 + 10 * 250)
 
 
+def test_a_restart_costs_the_same_in_an_intraday_run_as_in_the_first() -> None:
+    """pglib-uc's (7) goes by `time_down_t0`, even if the unit was running then."""
+    startup = [{"lag": 1, "cost": 5}, {"lag": 6, "cost": 1000}]
+    unit, demand = RUNNING | {"time_down_t0": 4, "startup": startup}, [50, 50, 0, 50, 50, 50]
+    first = timed(0, unit, demand=demand)
+    (made,), cost = solve(first)
+    rest = timed(0, unit, kept=1, base=version(first, made), demand=demand)
+    assert (cost, solve(rest)[1]) == pytest.approx((1000 + 10 * 250, 1000 + 10 * 200))
+
+
 def test_a_distant_outage_is_no_excuse_to_trip() -> None:
     base = version(timed(0, SLOW), plan([50] * PERIODS))
     area = timed(0, SLOW, kept=1, base=base, outages={"g": {"from": 5}})

@@ -110,6 +110,8 @@ def test_a_minimum_up_time_of_for_ever_reaches_the_solvers_as_one_beyond_the_hor
     [
         (20.1, [10.1, 30]),
         (19.9, [10, 29.9]),
+        (20.0009, [10, 30.0009]),  # No bound is proved apart, so the published ramp must be whole.
+        (19.9991, [9.9991, 30]),
         (-20.1, [10.1, 30]),  # The tie's ends have been swapped.
         (5, [10, 30]),  # An earlier build bent the record.
         (None, [10, 30]),  # A restore has lost the plan.

@@ -5,6 +5,7 @@ An intraday run keeps the past even where today's data contradict it:
 - A generator or tie that the base plan lacks was off, or carried nothing. One that today's data
   lack is left out of the problem, and is off from `from_period` on.
 - A unit whose maximum has become 0 trips: it is off at once, whatever its minimum time and ramps.
+  One that idles at a minimum of 0 contradicts nothing, and does not trip.
 - A unit whose range has moved further than it can ramp jumps to the nearer end of that range.
   So does a tie, if today's limits exclude even its last past flow. See ramp_start.py.
 

@@ -37,9 +37,8 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
     periods = len(past.on) - from_period
     state = state_at(generator, past, from_period)
     if from_period > 0:
-        idling = state.on and low == 0 and state.output_mw <= NOISE_MW
-        if high == 0 and not idling:
-            return None  # it tripped, which no minimum time or ramp can prevent
+        if high == 0 and _stays_off(generator, state):
+            return None
         state = _within_reach(generator, state)
     out, past_on = inputs.file.out(name)[from_period:], past.on[:from_period]
     trips_at = None
@@ -105,6 +104,21 @@ def state_at(generator: ThermalGenerator, past: UnitPlan, from_period: int) -> _
         )
     output_mw = _denoised(generator, float(past.output_mw[from_period - 1]))
     return _State(True, held, output_mw, float(past.reserve_mw[from_period - 1]))
+
+
+def _stays_off(generator: ThermalGenerator, state: _State) -> bool:
+    """Whether a unit whose maximum is 0 is off for the rest of the horizon.
+
+    It has tripped if its past contradicts its data, and no minimum time or ramp can prevent that.
+    Otherwise it may be on at 0 MW, and no bound is true without it if that earns money.
+    """
+    if generator.power_output_minimum > 0:
+        return True
+    if state.on:
+        return state.output_mw > NOISE_MW
+    _, idle_cost = _cost_curve(generator.piecewise_production, 0)
+    earns = min(idle_cost[0], *(category.cost for category in generator.startup)) < 0
+    return generator.must_run or not earns
 
 
 def _denoised(generator: ThermalGenerator, output_mw: float) -> float:

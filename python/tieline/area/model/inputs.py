@@ -68,7 +68,7 @@ class AreaInputs:
             return cls(name, file, brief, base)
         record = initial_of(file, brief, initial)
         if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
-            file = carry_units(file, record)
+            file = carry_units(file, record, brief.from_period)
         return cls(name, file, carry_ties(brief, record), base, record)
 
     @classmethod

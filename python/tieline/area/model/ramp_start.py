@@ -32,11 +32,15 @@ class RampStart:
         return abs((self.own_mw or 0) - (self.published_mw or 0)) > _SAME_MW
 
     def from_both(self) -> tuple[float | None, Floats]:
-        """An initial flow and ramps that allow only the flows which both starts do."""
-        if self.own_mw is None or self.published_mw is None or not self.differs:
+        """An initial flow and ramps that allow only the flows which both starts do.
+
+        Starts that count as the same allow what either does. Bounds are then proved on these very
+        ramps, so they must not exclude a schedule that follows the published flow.
+        """
+        if self.own_mw is None or self.published_mw is None:
             return self.own_mw, self.ramp_mw
-        ramp_mw = self.ramp_mw.copy()
-        ramp_mw[0] = max(ramp_mw[0] - abs(self.own_mw - self.published_mw) / 2, 0)
+        ramp_mw, half_mw = self.ramp_mw.copy(), abs(self.own_mw - self.published_mw) / 2
+        ramp_mw[0] = max(ramp_mw[0] + (-half_mw if self.differs else half_mw), 0)
         return (self.own_mw + self.published_mw) / 2, ramp_mw
 
 

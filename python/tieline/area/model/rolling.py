@@ -15,6 +15,7 @@ import numpy as np
 from tieline.area.model.plan import Initial, Plan, UnitPlan, UnitState
 from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.common.arrays import Bools, Floats
+from tieline.solvers.problem import NOISE_MW
 from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.fields import LARGEST_COUNT
@@ -141,25 +142,33 @@ def _own_mw(recorded_mw: float | None, published_mw: float) -> float:
     return next(near, published_mw)
 
 
-def carry_units(file: AreaFile, initial: Initial) -> AreaFile:
+def carry_units(file: AreaFile, initial: Initial, from_period: int) -> AreaFile:
     """Return the file with these initial conditions. A new unit keeps its own."""
     units = {
-        name: _carried(unit, initial.thermal[name]) if name in initial.thermal else unit
+        name: _carried(unit, initial, name, from_period) if name in initial.thermal else unit
         for name, unit in file.thermal_generators.items()
     }
     return file.model_copy(update={"thermal_generators": units})
 
 
-def _carried(unit: ThermalGenerator, state: UnitState) -> ThermalGenerator:
+def _carried(
+    unit: ThermalGenerator, initial: Initial, name: str, from_period: int
+) -> ThermalGenerator:
     """Today's data may contradict the past, with the allowances that build.py lists."""
-    on = state.on and unit.power_output_maximum > 0
+    state = initial.thermal[name]
+    idles = state.on and unit.power_output_minimum == 0 and state.mw <= NOISE_MW
+    # Where periods are kept, a unit trips after them and not before.
+    lost = unit.power_output_maximum == 0 and not idles and from_period == 0
+    on = state.on and not lost
+    # pglib-uc's (7) reads this of a running unit too, and the record does not have it.
+    stated_rest = unit.time_down_t0 if on and unit.unit_on_t0 and not initial.carried else 0
     lowest = unit.power_output_minimum - unit.ramp_up_limit
     highest = unit.power_output_maximum + unit.ramp_down_limit
     conditions = {
-        "must_run": unit.must_run and unit.power_output_maximum > 0,
+        "must_run": unit.must_run and not lost,
         "unit_on_t0": on,
         "time_up_t0": state.periods if on else 0,
-        "time_down_t0": 0 if state.on else state.periods,
+        "time_down_t0": stated_rest if state.on else state.periods,
         "power_output_t0": min(max(state.mw, lowest), highest) if on else 0.0,
         "reserve_t0": state.reserve_mw if on else 0.0,
     }
