@@ -14,6 +14,8 @@ Such a scenario is read twice, and must be mended or removed before the rest of 
 **`validate` passed a file whose `start` did not cover the horizon.** Only a run placed the files in time. If the grid has
 a `start`, `validate` now does too. `test_validate_rejects_a_file_that_does_not_cover_the_horizon` shows it.
 
+**Cost.** One unusable scenario now stops a whole `load`. No format or protocol changes.
+
 **A second reader** holds that the remainder breaks the runbook's "You do not need to restart or edit anything else", which had no
 exception before. A worker has no port on which it could be told, and dials only the addresses in its trust file. When all of those
 are dead, nothing can reach it, short of a new directory service. Giving the replica a host name that moves with it needs no `move`.

@@ -10,7 +10,7 @@ and every node on two cores of a busy machine. Every promise was kept.
 | The coordinator | 8 | 2.7 to 4.8 s | 3.2 to 6.8 s |
 | A gateway | 7 | 2.4 to 3.4 s | 2.6 to 6.7 s |
 
-So nothing was changed. Loss is found by sampling, and so the time has no strict bound.
+So nothing was changed, and there is no cost. Loss is found by sampling, and so the time has no strict bound.
 
 **A second reader** noted that the first times came from separate machines and these from one, and that the harness's clock, which took both, still shows up to 6.8 s. So the hand-over is quicker, but
 5 s is not shown. The guarantees gave 9 s only for an overloaded machine, and now give the earlier trials too.

@@ -6,6 +6,8 @@ A replica whose disk spoilt each copy that it received blamed the sender, which 
 accused copy and check its own database, as a receiver would. It does the same if it cannot read its file while sending it. After a clean result it
 rests for nine times as long as the check took.
 
-`TestASoundMemberDoesNotBelieveThatItIsDamaged` fails without the fix. Real damage is now confirmed a second or so later, plus the time of
+`TestASoundMemberDoesNotBelieveThatItIsDamaged` fails without the fix.
+
+**Cost.** Real damage is now confirmed a second or so later, plus the time of
 one check, which needs room for two copies. A member that lacks that room logs the error, and is not taken to be damaged. One of an earlier build still
 believes every complaint.

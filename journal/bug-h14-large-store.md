@@ -3,8 +3,9 @@
 **State:** fixed.
 
 The checker was ended at 512 MiB of heap, as a guard against a cycle of pages, but bbolt's check remembers every page. The limit is now 512 MiB
-plus a quarter of the file. `TestALargeSoundStorePassesInspection` uses a sparse file, and fails without the fix. A cycle in a large database now
-takes more memory before it is recognised.
+plus a quarter of the file. `TestALargeSoundStorePassesInspection` uses a sparse file, and fails without the fix.
+
+**Cost.** A cycle in a large database now takes more memory before it is recognised.
 
 **A second reader** built a sound store of five million small records, in 804 MiB, and it was called damaged: the check of the manifest remembers every key.
 The limit now also grows with each distinct key that this check meets, by four times the key's length and 256 bytes.

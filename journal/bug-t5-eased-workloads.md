@@ -21,3 +21,5 @@ With sixteen, 200 seeds gave 0.034 ± 0.022%, and with three, 800 gave 0.010%. T
 
 **A second reader** judged the test with eight periods to be as strict as the old one, whose threshold was zero. It uses no clock, and gave the same gain to the last digit in three runs, so load cannot make it fail.
 Without the heuristic its gain is zero, and it fails. After a change to the method, a failure should be checked on more seeds, as above.
+
+**Cost.** The suite has the test of the solar noon, and that of the stiffness has longer days. Their time was not measured apart.

@@ -14,7 +14,9 @@ A second reader, who had written none of it, compared `tests/faults` with that o
 **Cause and fix.** `givenAPast` went by a client's first attempt, and now goes by the run's own time of submission, which is taken before the latest version is read. All calls about a
 forgotten run were taken out of the record, and now only lose their key. The other two excuses have the conditions that they lacked.
 
-**Tests.** The five records are in `TestAnOvertakenRunIsExcusedOnlyForChoosingItsPastAgain` and `TestARestoreIsExcusedOnlyForWhatItMayLose`. Nothing in the system changed.
+**Tests.** The five records are in `TestAnOvertakenRunIsExcusedOnlyForChoosingItsPastAgain` and `TestARestoreIsExcusedOnlyForWhatItMayLose`.
+
+**Cost.** None, since nothing in the system changed.
 
 ## The verdict on the changed checks
 

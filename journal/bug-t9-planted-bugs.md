@@ -11,7 +11,7 @@ The first full `make planted` since the review's fixes, at e8838a95, found both.
   It now also complains of a what-if that is accepted while the limit's worth were open throughout. That finds two in the record of the missed run, and none in those of
   [runs 30, 31, 36 and 37](promise-checks.md). Its test is in `TestDoctoredDaysBreakExactlyTheirPromises`. The patch was then mended to be the bug that it names, and was caught.
 
-Nothing in the system changed, and no limit, timing, workload or seed of a fault run.
+**Cost.** Only those 30 s. Nothing in the system changed, and no limit, timing, workload or seed of a fault run.
 
 **A second reader** accepts all three changes, after reading them and running their two tests. No fault run was repeated.
 

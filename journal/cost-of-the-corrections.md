@@ -1,6 +1,9 @@
-# What the corrections cost the main job
+# What the corrections cost
 
-Each [bug's file](README.md#bugs-of-commit-5489f1a) gives the cost of its own fix. This page has their sum on an ordinary day.
+Each [bug's file](README.md#bugs-of-commit-5489f1a) gives the cost of its own fix. This page has their sum on an ordinary day, and
+[the sentences that now promise less](#sentences-that-promise-less).
+
+## The main job
 
 ```sh
 python bench/main_job.py --seed 1 --intraday wind-forecast --from-period 12 --json
@@ -36,3 +39,28 @@ The runs take as long as before, with the same rounds and costs. The processor t
 | The intraday run, s | 2.0 (1.9 to 2.1), in 14 rounds | 3.2 (3.1 to 3.4), in 44 rounds |
 
 The whole benchmark used 18% more processor time.
+
+## Sentences that promise less
+
+A reader who had written none of them compared the documents with those of 5489f1a. These say less than they did.
+
+| What they now say | Why |
+|---|---|
+| A gap bound can be missing. The search can take over two minutes. A failover has taken 2.5 s. `answered` counts more than solver calls. A worker may open a port for its metrics. | The old sentences were false of 5489f1a too. |
+| What-ifs get the *idle time* of an eighth of the processors. | That rule is unchanged, and never gave more. |
+| An operator sees only its own ties' flows. | The old documents promised both this and the opposite: [S10](bug-s10-other-areas-ties.md). |
+| An open run keeps withdrawn limits for only 15 minutes. | To keep them for ever was the bug: [S14](bug-s14-open-runs-and-blame.md). |
+| A run that makes no headway gives way to a later one. | Not to was the bug: [B13](bug-b13-hopeless-run-blocks-a-later-one.md). |
+| A change is safe to repeat only with a ticket. *Log out* can fail. | Both were silently unsafe: [L2](bug-l2-late-copies.md), [S9](bug-s9-log-out.md). |
+| A restarted group of one names no latest version until another group has answered, not even in a refusal. | It cannot tell its disk from an old copy, and so named old versions: [W13a](bug-w13a-old-disks.md). |
+| A gateway that has to ask for the latest version needs a majority of the coordinator's replicas. | One replica could lie: [S4](bug-s4-messages-to-a-gateway.md). |
+| A version is shown only once an area has it. | A restore could lose it: [L13](bug-l13-void-acknowledged-version.md). |
+| A backup fails without its archive, and some restores need one more step. | [L14](bug-l14-backups-without-the-archive.md), [L4](bug-l4-group-identity.md) |
+| More prices are published as unknown. | They were wrong: [W5](bug-w5-prices-of-kept-flows.md), [W35](bug-w35-price-of-a-scarce-hour.md). |
+| More files are rejected, and so is a run over forgotten outages. | They were misread or ignored: [W8](bug-w8-model-files.md), [W9](bug-w9-pypsa-plans.md), [W39](bug-w39-matpower-files.md), [B26](bug-b26-outages-for-a-queued-what-if.md). |
+| On a horizon of one day, an own solver without a `start` cannot plan the last periods before midnight. | [B12](bug-b12-present-period.md) |
+| An own solver may be offered 1 MW on a closed tie, inside its area. | Its price cannot be found otherwise: [S22](bug-s22-probes-beyond-the-limits.md). |
+| Relief can extend the default time for improving, and an unwanted call's second of grace can last longer. | [W17](bug-w17-engines-stop-too-soon.md), [B23](bug-b23-restarts-under-overload.md) |
+
+None of these counts as a fix. Every other new exception is one of [the known issues](../README.md#known-issues), and its promise stands.
+One had been written in as a rule, and is now [B57](bug-b57-an-ends-first-step.md).

@@ -1,0 +1,41 @@
+"""An end's ramp from its own past flow, where the schedule leaves it no room."""
+
+import json
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from tieline.study import load_study
+from tieline.study.documents import write_json
+
+from bench.rehearsal import Setting, rehearse
+from tests.negotiation.test_mismatched_past import day_ahead
+
+OWN_MW = 100.2  # The published flow is 100 MW.
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue B57: an end's first step can pass the ramp limit by 0.25 MW",
+)
+@pytest.mark.parametrize(("limit_mw", "ramp_mw"), [([500, 500, 50, 0], 50), (500, 0.1)])
+def test_an_end_keeps_the_ramp_from_its_own_past_however_little_room_there_is(
+    tmp_path: Path, negotiator: Path, limit_mw: object, ramp_mw: float
+) -> None:
+    base = day_ahead(tmp_path, negotiator, {})
+    if not base.result:
+        pytest.fail(base.reason)
+    plan = json.loads(base.result.plan_json["a"])
+    plan["flows"]["link"][1] = OWN_MW
+    plans = {**base.result.plan_json, "a": json.dumps(plan).encode()}
+    base = replace(base, result=replace(base.result, plan_json=plans))
+    patch = {"ties": {"link": {"limit_mw": limit_mw, "ramp_mw": ramp_mw}}}
+    write_json(tmp_path / "scenarios/later/grid.json", patch)
+
+    setting = Setting(negotiator, base=base, from_period=2, improve_for_s=0)
+    run = rehearse(load_study(tmp_path, "later"), setting)
+    if not run.result:
+        pytest.fail(run.reason)
+    first_mw = json.loads(run.result.plan_json["a"])["flows"]["link"][2]
+    assert abs(first_mw - OWN_MW) <= ramp_mw + 0.005
