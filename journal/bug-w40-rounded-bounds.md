@@ -16,3 +16,6 @@ The figures in JSON were exact.
 Found with it: `generate --period-minutes 1e-9` ended in a traceback. So did 1e15. A period outside 0.001 to 100,000 minutes is now bad input (`test_a_bad_option_is_named`).
 
 **A second reader** judged `test_a_bad_option_is_named` as strict as before: no old case has an underscore, so their patterns are unchanged.
+
+**A third reader** looked for every figure that is printed as a limit, and found one more. `report` said that an area alone would be short by "at least 0.1 MWh" where 0.06 was proved.
+That is now rounded down too (`test_a_proven_shortfall_is_still_true_when_it_is_rounded`, which failed first). The tables of a run's trace still round to the nearest.

@@ -1,7 +1,10 @@
 """What is said of a run's outcome."""
 
+from unittest.mock import Mock
+
 import pytest
 from tieline import RefusedError
+from tieline.area.alone import Alone, Finding
 from tieline.cli import statement
 from tieline.cli.outcome import report_of, summary_of
 from tieline.v1.coordinator_pb2 import Run
@@ -27,3 +30,12 @@ def test_a_bound_is_still_true_when_it_is_rounded(capsys: pytest.CaptureFixture[
     for least, shown in ((0.6, "0"), (-0.4, "-1"), (36_000 - 1e-9, "36,000")):
         statement._line("Gain", 1, least)
         assert f"at least {shown})" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(("least_mw", "shown"), [(0.06, "0.0"), (1234.59, "1,234.5"), (2.3, "2.3")])
+def test_a_proven_shortfall_is_still_true_when_it_is_rounded(
+    capsys: pytest.CaptureFixture[str], least_mw: float, shown: str
+) -> None:
+    alone = Alone(Finding.IMPOSSIBLE, least_shortfall_mw=least_mw)
+    statement._show_gain(Mock(alone=alone, schedule=Mock(period_hours=1.0)))
+    assert f"at least {shown} MWh" in capsys.readouterr().out

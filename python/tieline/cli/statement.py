@@ -54,7 +54,8 @@ def _show_gain(report: Report) -> None:
     where = f" The best attempt fails in {periods}." if alone.short_periods else ""
     if alone.finding == Finding.IMPOSSIBLE:
         mwh = alone.least_shortfall_mw * report.schedule.period_hours
-        why = f"It would miss its balance or reserve by at least {mwh:,.1f} MWh."
+        least_mwh = math.floor(round(10 * mwh, 6)) / 10  # so that it stays true
+        why = f"It would miss its balance or reserve by at least {least_mwh:,.1f} MWh."
         print("The area cannot go alone, so no gain can be calculated.")
         print(why + where if mwh else "Its own solver finds no plan without the ties.")
     else:
