@@ -11,4 +11,7 @@ lag is the minimum down time, and that costs do not fall. A pglib-uc file need k
 
 **The test.** `test_start_up_categories_that_egret_would_reject`, whose four cases failed first.
 
-**The cost.** Where a start costs more than a colder one, or the first lag is beyond the minimum down time, Egret plans with a start-up cost that may be too low. The plan is valid, and the validator prices it truly.
+**The cost.** Where a start costs more than a colder one, or the first lag is beyond the minimum down time, Egret plans with a start-up cost that may be too low or too high. The plan is valid, and the validator prices it truly.
+
+**A second reader** gave `rising_startups` 20,000 random lists of categories, without running Egret. Each result had Egret's form. Where costs fall with the time off, it can also overstate a start's cost.
+That makes no bound false, since the example reports none.

@@ -16,3 +16,5 @@ Until it is confirmed, a read of the plan is unavailable, and does not say that 
 
 **Limits.** A liar can still make an area leave a run before its vote, or before a second one. That run then ends without a result.
 No promise covers that. The coordinator [is trusted to decide truthfully](../docs/guarantees.md), and a leader that lies could as well refuse the run. Nothing is published or lost.
+
+**A second reader** only read the fix, and found no fault. A vote that is stored between the reading and the write stops that write, since a what-if's vote also sets the key on which it depends.

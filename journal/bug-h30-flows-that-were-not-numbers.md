@@ -14,3 +14,5 @@ The share of a step of zero that reaches the limit is then infinite, and zero ti
 **Cost.** None.
 
 **A second reader** mended `bench/negotiate`, which made this look like a hang: it waited for the next event after it had failed to write a NaN. `TestAStandingThatCannotBeWrittenEndsTheProgram` fails without that.
+
+**A third reader** only read the fix, and found no fault. The flows are put within the limits that clearing then uses, after those have been adjusted for the period.

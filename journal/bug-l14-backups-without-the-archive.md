@@ -16,3 +16,6 @@ the archive, and then puts back those that are missing or damaged. `--without-ar
 **A second reader** restored backups of eb95a54, 5489f1a and this release in turn into a newer archive, at the coordinator and at a gateway. Old versions stayed readable, and archiving went on.
 
 **A third reader** deleted the store and the archive of a gateway, and restored one backup. Its plans of all four versions were the same, byte for byte.
+
+**A fourth reader** had 5489f1a restore a coordinator's backup of this release, with two archived versions in it. With the archive still in place, that build then served all three versions unchanged.
+By its code, it does not put archived files back.

@@ -12,3 +12,5 @@ No document gave a way out if the liar persisted. To expel the area that was nam
 **Tests.** `TestAContradictionOverAProofNamesTheAreaThatIsAtFault` failed in all three cases. `test_a_person_can_settle_a_contradiction_that_holds_up_a_restore` takes both ways out with real processes.
 
 **Cost.** None. The coordinator still cannot tell which side lies.
+
+**A second reader** only read the fix, and found no fault. Whichever area comes first by name, a disagreement over the secret, the origin or its signature names both sides.

@@ -41,7 +41,7 @@ not in any multiplier that crosses the border.
   build has bent. If that plan has been archived, or lost in a restore, the record stays as it is.
 - The rule holds fully once the coordinator, the gateways and the workers are upgraded.
 - An end whose own flow is up to 0.25 MW beyond a descent that is exactly tight takes a first step that is longer by as much.
-  No plan could keep both its ramp and the limit.
+  No plan could keep both its ramp and the limit. That is [B57](bug-b57-an-ends-first-step.md).
 
 **A second reader** played shortened chains, with the same judge, in settings that `tests/chains` lacks. All of these passed: 26 that began under 5489f1a and 10 under eb95a54,
 and were upgraded after a roll and further events; 29 with `--bids-only`; 12 with the plain solver; 8 with networks and reactances, but no loop; 3 with a slow area; and 3 with Egret.

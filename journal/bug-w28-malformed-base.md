@@ -11,3 +11,5 @@
 **Test.** `test_a_base_with_another_number_of_periods_is_bad_input`, whose three cases failed first.
 
 **Cost.** None.
+
+**A second reader** gave `tieline check` seven more malformed bases: flows that were empty, not numbers, not a list or of an unknown tie, and plans with a period too few or too many. Each exited 2 and named the field.

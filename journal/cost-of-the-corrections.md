@@ -60,6 +60,12 @@ A reader who had written none of them compared the documents with those of 5489f
 | More files are rejected, and so is a run over forgotten outages. | They were misread or ignored: [W8](bug-w8-model-files.md), [W9](bug-w9-pypsa-plans.md), [W39](bug-w39-matpower-files.md), [B26](bug-b26-outages-for-a-queued-what-if.md). |
 | On a horizon of one day, an own solver without a `start` cannot plan the last periods before midnight. | [B12](bug-b12-present-period.md) |
 | An own solver may be offered 1 MW on a closed tie, inside its area. | Its price cannot be found otherwise: [S22](bug-s22-probes-beyond-the-limits.md). |
+| A change to a file is checked against the accepted ties, and one unusable scenario stops a local `load`. A script that cancels a booked outage must name it. | Each used to succeed, and do harm: [B2](bug-b2-revise-without-ties.md), [B15](bug-b15-three-small-gaps.md), [L6](bug-l6-over-twice.md). |
+| An engine that is only installed is not imported. Small areas are dearer unless they consent to offers. | [S1](bug-s1-code-from-a-study.md), [S2](bug-s2-offers-need-consent.md) |
+| An area's file may have 5 MiB when compressed. | The command now checks the gateway's limit beforehand, with a margin of 6%: [W7](bug-w7-status-2.md). |
+| An own solver that cannot ignore its costs gives no proof that no agreement exists. | Its proofs could be false: [W10](bug-w10-false-proofs.md). |
+| Pricing may stop on the dual residual, with a wide bound. | Feasible runs were refused: [H10](bug-h10-pricing-without-end.md). |
+| A replica needs room for two more copies when it rejoins, and one when it starts. The allowance is unchanged. | [L5](bug-l5-damage-spread.md) |
 | Relief can extend the default time for improving, and an unwanted call's second of grace can last longer. | [W17](bug-w17-engines-stop-too-soon.md), [B23](bug-b23-restarts-under-overload.md) |
 
 None of these counts as a fix. Every other new exception is one of [the known issues](../README.md#known-issues), and its promise stands.

@@ -25,7 +25,7 @@ def test_an_end_keeps_the_ramp_from_its_own_past_however_little_room_there_is(
 ) -> None:
     base = day_ahead(tmp_path, negotiator, {})
     if not base.result:
-        pytest.fail(base.reason)
+        pytest.fail(str(base.reason))
     plan = json.loads(base.result.plan_json["a"])
     plan["flows"]["link"][1] = OWN_MW
     plans = {**base.result.plan_json, "a": json.dumps(plan).encode()}
@@ -36,6 +36,6 @@ def test_an_end_keeps_the_ramp_from_its_own_past_however_little_room_there_is(
     setting = Setting(negotiator, base=base, from_period=2, improve_for_s=0)
     run = rehearse(load_study(tmp_path, "later"), setting)
     if not run.result:
-        pytest.fail(run.reason)
+        pytest.fail(str(run.reason))
     first_mw = json.loads(run.result.plan_json["a"])["flows"]["link"][2]
     assert abs(first_mw - OWN_MW) <= ramp_mw + 0.005
