@@ -102,10 +102,21 @@ and a `/dev/shm` that was missing or read-only from the start all said version 0
 If `init` had left the mark and `serve` saw `/dev/shm` read-only, the mark could not be removed, so no version could be stored and the run was refused at its deadline.
 Such a process now ignores the mark, as one in another container does. `TestAMarkOfNoVersionThatCannotBeRemovedDoesNotCount` failed first, and needs the right to mount.
 The mark then outlasts version 1, until a leader that can remove it finds that version. That is one more way into the case that is left, which at e8838a95 needed none.
-If `/dev/shm` turns read-only under a running coordinator that has no version yet, its log says so, and by the code a restart ends the wait.
+If `/dev/shm` turns read-only under a running coordinator that has no version yet, it could store none until a restart. That is [now fixed](#a-mark-that-cannot-be-removed).
 
 Both changed tests are accepted. The case that demanded a 0 with no area up demanded the wrong answer too, since a mistaken founding on a new machine looks the same. Its replacement failed with the demand for one reply taken out.
 The test of the list of runs timed out with the list's exception taken out. It had begun to skip on a machine without `/dev/shm`, which it does not need, and no longer does.
 
 **A fifth reader** only read the fix for a read-only `/dev/shm`, and found no fault. The narrowed skip is stricter: no assertion changed, and two tests that do not need the mark now run on any machine.
 The three that still skip are those that need it. They now also skip if `/dev/shm` cannot be written. On such a machine a new coordinator waits for an area that has never started, as the documents say.
+
+## A mark that cannot be removed
+
+A running coordinator now holds the mark open for writing. Before its first version it makes that file non-empty, which ends the mark even if the folder has become read-only, or is hidden by another mount.
+`TestAMarkOfNoVersionEndsThoughItsFolderHasBecomeReadOnly` failed first, and needs the right to mount. To let the version through and leave the mark would have been simpler, but one more way into the case that is left.
+It costs one open file.
+
+## Is a fix left to try?
+
+No. In the case that is left, the coordinator has the disk, the memory and the replies of a new one whose other area is down. It must give both the same answer, and the command line's contract demands version 0 of the new one.
+The other answer was built first, as described above. It made every new system of that kind wait for all its areas, and left its refusals without a number.

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-
-	"golang.org/x/sys/unix"
 )
 
 // An empty file in the machine's memory says that a member has stored no version here since it was founded.
@@ -23,19 +21,29 @@ func (d *Dir) MarkUnpublished() {
 	}
 }
 
-// Unpublished reports whether the mark is there. One that this process cannot remove does not count, or it could never store a version.
+// Unpublished reports whether the mark is there, and holds it open. One that this process cannot write to does not count,
+// or it could never store a version.
 func (d *Dir) Unpublished() bool {
 	path, err := d.unpublishedPath()
-	if err == nil {
-		_, err = os.Stat(path)
+	if err != nil {
+		return false
 	}
-	return err == nil && unix.Access(markFolder(), unix.W_OK) == nil
+	mark, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return false
+	}
+	_ = d.unpublished.Close()
+	d.unpublished = mark
+	info, err := mark.Stat()
+	return err == nil && info.Size() == 0
 }
 
-// DiscardUnpublished returns nil once the mark cannot be found.
+// DiscardUnpublished returns nil once the mark cannot be found, or is no longer empty. The open file can still be
+// written if its folder has become read-only, or another has been mounted over it.
 func (d *Dir) DiscardUnpublished() error {
+	spoilt := d.unpublished.Truncate(1) == nil
 	if path, err := d.unpublishedPath(); err == nil {
-		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		if err := os.Remove(path); !spoilt && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
