@@ -10,9 +10,12 @@
 
 **Test.** `test_a_patch_that_removes_the_start_moves_no_outage`, which failed first.
 
-**Cost.** None. A scenario's patch that removes the start still lays the file's stated outages on the horizon of its own runs, with the rest of the file.
+**Cost.** None.
 
 **A second reader** found that the fix turned a single outage into a list before the merge. A patch that also changed that outage's `until` then ended in a traceback.
 The dates are now given after the merge (`test_a_patch_that_removes_the_start_may_also_change_an_outage`, which failed first).
 
 **A third reader** tried eight patches on each of five forms of outage. No outage that a patch left alone was moved.
+
+**A scenario's patch** that removed the start still moved the file's outages in its own runs, so a unit could be scheduled through its maintenance. Those now keep their hours too, and an outage that only the scenario gives has no date.
+Both cases of `test_a_scenario_that_removes_the_start_moves_no_outage` failed first. It holds once the area's workers have been upgraded.

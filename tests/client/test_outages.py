@@ -17,9 +17,11 @@ from tieline.study.area_file import AreaFile, parse_area
 from tieline.study.documents import Source
 from tieline.study.errors import InputError
 from tieline.study.placing import place
-from tieline.study.times import time_text
+from tieline.study.times import time_text, unix_ms
 from tieline.v1.border_pb2 import Brief
 from tieline.v1.gateway_pb2 import GetAreaResponse
+
+from tests.catalogue.handmade import unit_document
 
 UNTIMED = Periods(None, 60)
 FORCED, BOOKED, LATER = {"from": 8}, {"from": 20, "until": 22}, {"from": 30, "until": 31}
@@ -126,6 +128,21 @@ def test_a_scenario_ends_no_recorded_outage(recorded: object) -> None:
     patch = json.dumps({"recorded_outages": recorded}).encode()
     area = parse_area("north", Brief(periods=24), base, patch)
     assert isinstance(area, AreaFile) and area.out("g")[8:].all()
+
+
+@pytest.mark.parametrize("field", ["outages", "recorded_outages"])
+def test_a_scenario_that_removes_the_start_moves_no_outage(field: str) -> None:
+    units = {"g": unit_document(20, 100, 10), "h": unit_document(20, 100, 10)}
+    file = {"start": "2030-01-01T00:00Z", "time_periods": 24, "demand": 0, "reserves": 0}
+    base = json.dumps(file | {"thermal_generators": units, field: {"g": BOOKED}}).encode()
+    patch = json.dumps({"start": None, "outages": {"h": BOOKED}}).encode()
+    noon = unix_ms(datetime(2030, 1, 1, 12, tzinfo=UTC))
+    brief = Brief(periods=24, period_ms=3_600_000, start_unix_ms=noon)
+    area = parse_area("north", brief, base, patch)
+    assert isinstance(area, AreaFile)
+    placed = place("north", area, brief, rolled=False)
+    assert placed.out("g").nonzero()[0].tolist() == [8, 9]
+    assert placed.out("h").nonzero()[0].tolist() == [20, 21]  # The scenario's own has no date.
 
 
 def _tomorrow() -> Periods:

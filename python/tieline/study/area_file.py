@@ -1,5 +1,6 @@
 """An area's private file: a pglib-uc instance, with an optional network."""
 
+from datetime import datetime
 from typing import Annotated, Any, Self
 
 import numpy as np
@@ -162,6 +163,10 @@ class _Recorded(Model):
     recorded_outages: dict[Name, Outages] = Field(default_factory=dict)
 
 
+class _Outages(_Recorded):
+    outages: dict[Name, Outages] = Field(default_factory=dict)
+
+
 class _Length(Model):
     time_periods: Count = Field(ge=1, le=MOST_PERIODS)
 
@@ -211,7 +216,30 @@ def parse_area_sources(
     check_same_start(source, patch)
     area = parse(validate, source, patch)
     check_removals(AreaFile if isinstance(area, AreaFile) else None, source, patch)
-    return _with_recorded_outages(area, source, patch) if isinstance(area, AreaFile) else area
+    if not isinstance(area, AreaFile):
+        return area
+    return _with_dates(_with_recorded_outages(area, source, patch), source, patch)
+
+
+def _with_dates(area: AreaFile, source: Source, patch: Source) -> AreaFile:
+    """A scenario that removes the file's start leaves the file's outages at their hours."""
+    if area.start or not (area.outages or area.recorded_outages) or "start" not in patch.decode():
+        return area
+    start, dated = parse(Start.model_validate, source).start, {}
+    own = parse(_Outages.model_validate, source)
+    for field in ("outages", "recorded_outages"):
+        before = getattr(own, field)
+        dated[field] = {
+            unit: [_dated(outage, before.get(unit, []), start) for outage in outages]
+            for unit, outages in getattr(area, field).items()
+        }
+    return area.model_copy(update=dated)
+
+
+def _dated(outage: Outage, before: list[Outage], start: datetime | None) -> Outage:
+    if isinstance(outage.since, int) and any(old.since == outage.since for old in before):
+        return outage.model_copy(update={"counted_from": outage.counted_from or start})
+    return outage
 
 
 def _with_recorded_outages(area: AreaFile, source: Source, patch: Source) -> AreaFile:
