@@ -47,3 +47,7 @@ except for what this fix requires, and *deadline* is unchanged. *Survives* was s
 while that lasted, with no roll. The old check did not, and now this one does not. The doctored record `a plain run is refused while it can still plan the last period` passed before.
 
 **A third reader** held a plain run and a what-if open through a roll on a real cluster, and then killed the coordinator. The first committed, the second was evaluated, and no count of rounds or solves fell.
+
+**The last of those three broke a promise,** since no run waits for the archive. After each failed read, all such what-ifs now stand aside for 2 s, and those behind them go ahead.
+They are taken up once the archive is back (`TestAWhatIfWhoseVersionIsInAMissingArchiveDoesNotHoldUpTheQueue`, which failed first). An archive that hangs instead of failing was not tried. By the code, each try then holds the queue until its read returns.
+The other two are no bugs. A deadline that a client has been told must not move later, and the warning was true when it was given, and is followed by one that tells of the roll.

@@ -92,6 +92,7 @@ type Leader struct {
 	admitting       machine.Periodic
 	steps           machine.Semaphore[*run]
 	nextWhatIfWrite time.Time
+	nextReread      time.Time
 }
 
 // Tick says that time has passed. It is also what retries an effect that failed.

@@ -24,6 +24,9 @@ const (
 	// turnRounds is more than most runs need. A what-if that has had so many goes behind those that
 	// have not, so that a few that never converge cannot hold every worker.
 	turnRounds = 150
+	// unreadablePause is how long the what-ifs whose versions are in a failing archive stand aside after any of them
+	// has tried it. They share it, or reads that hang would take turns and leave no time for the rest of the queue.
+	unreadablePause = 2 * time.Second
 )
 
 func isWhatIf(r *run) bool { return r.Request.WhatIf }
@@ -52,11 +55,11 @@ func byTurn(a, b *run) int {
 // admit takes up the next what-if in the queue, if there is room for it.
 func (l *Leader) admit() {
 	var next *run
-	running := 0
+	running, paused := 0, l.Host.Now().Before(l.nextReread)
 	for _, r := range l.runs {
 		if isWhatIf(r) && r.phase != queued {
 			running++
-		} else if r.phase == queued && (next == nil || byTurn(r, next) < 0) {
+		} else if r.phase == queued && (!r.pastUnreadable || !paused) && (next == nil || byTurn(r, next) < 0) {
 			next = r
 		}
 	}
@@ -73,11 +76,15 @@ func (l *Leader) admit() {
 		if len(works) > 0 {
 			past = baseOfCheckpoint(ctx, l.Ledger, works[0], latest)
 		}
-		if err == nil && outdated(continued(past, latest)) {
+		needsEarlier := err == nil && outdated(continued(past, latest))
+		if needsEarlier {
 			past, err = earlierBase(ctx, l.Ledger, works[0].GridReadAfter)
 		}
 		return func() {
 			switch {
+			case err != nil && needsEarlier:
+				l.Log.Warn("cannot read the version that a what-if continues", "run", next.Id, "error", err)
+				next.pastUnreadable, l.nextReread = true, l.Host.Now().Add(unreadablePause)
 			case err != nil:
 				l.Log.Warn("cannot read a what-if", "run", next.Id, "error", err)
 			case len(works) == 0 || next.phase != queued: // The next refresh drops it.

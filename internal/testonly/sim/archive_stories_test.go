@@ -369,3 +369,35 @@ func TestAWhatIfThatWasQueuedThroughARollDoesNotWaitForTheArchive(t *testing.T) 
 	}
 	maps.Copy(s.coordinator.shelf, unmounted)
 }
+
+func TestAWhatIfWhoseVersionIsInAMissingArchiveDoesNotHoldUpTheQueue(t *testing.T) {
+	s := newPools(t, 20, 2, 10*ms)
+	s.coordinator.shelf = shelf{}
+	s.limit(coordinator.Limits{RunningWhatIfs: 1})
+	s.wantCommitted(s.submit(startingAt(dawn)), 1)
+
+	request := s.slowScenario(2*time.Second, 5*time.Minute)
+	request.FromPeriod = 1
+	first := s.submit(request)
+	s.runFor(time.Second)
+	needsArchive := s.submit(proto.CloneOf(request))
+	s.runFor(time.Second)
+	s.wantCommitted(s.submit(startingAt(dawn.Add(time.Hour))), 2)
+	s.wantLatest(2, s.groups()...)
+	for moved := true; moved; {
+		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+	}
+	unmounted := maps.Clone(s.coordinator.shelf)
+	clear(s.coordinator.shelf)
+	behind := s.submit(whatIf(6 * time.Minute))
+	s.await(first)
+
+	run := s.await(behind)
+	maps.Copy(s.coordinator.shelf, unmounted)
+	if run.Outcome != pb.Run_OUTCOME_EVALUATED || took(run) > 4*time.Minute {
+		t.Errorf("the what-if that needs nothing from the archive is %v after %v", run.Outcome, took(run))
+	}
+	if run := s.await(needsArchive); run.Outcome != pb.Run_OUTCOME_EVALUATED || !run.Start.AsTime().Equal(dawn) {
+		t.Errorf("with the archive back, the other is %v from %v: %s", run.Outcome, run.Start.AsTime(), run.Reason)
+	}
+}
