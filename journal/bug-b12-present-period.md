@@ -1,6 +1,6 @@
 # B12: The timetable rolled the horizon before midnight
 
-**State:** fixed.
+**State:** partly fixed. One kind of restore [waits for the archive](#after-a-restore).
 
 A slot's horizon began at the midnight before its first open period, or before its gate. For the last slots of a day without a gate,
 and for a gate at or just after midnight, that midnight was still ahead. The latest version then lacked the present period.
@@ -22,7 +22,7 @@ The first test now lets the run of the first case commit at midnight, and requir
 **Cost.** With a gate at midnight, the day-ahead run brings in the day that begins then, and no longer the one after as well. A lone day-ahead slot across midnight
 has only its part after midnight in which to publish. `Brief.aligned_to_day` crosses the border, and a worker of protocol 3 ignores it, so files without a `start` are aligned
 only once all have upgraded. On such a horizon, an own solver whose file has no `start` cannot plan the periods before midnight, as a what-if from period 0 would.
-A restore of the coordinator forgets the mark until the next slot.
+A restore of the coordinator forgot the mark until the next slot, which is [now fixed](#after-a-restore).
 
 **A third reader** read the alignment with the day, and added a test of it for own solvers, which passed. The changed test of the present period is as strict for every timetable with intraday slots.
 For a lone gate just after midnight it now relies on the coordinator's holding the run until midnight, which `TestADayAheadRunAcrossMidnightKeepsItsHorizonAndWaitsForIt` checks.
@@ -46,3 +46,14 @@ The cost is that this one slot a year needs the next day's forecasts, a few hour
 
 **A seventh reader** played a year of twelve timetables, among them those of `docs/timetable.md`, before and after that change. Runs all committed, or the day-ahead ones all failed, or no roll succeeded on every fifth day.
 No slot and no horizon differed, and the documented example of 11:30 to 12:00 and the days of 92 and 100 slots came out as written. The former expected failure is stricter than it was.
+
+## After a restore
+
+The areas keep no such mark with a version, so a restored coordinator lost it. A run by hand before the next slot then laid files without a `start` from the horizon's beginning, and published a schedule for the wrong hours.
+The recovery now works the mark out by the rule that set it: a slot's version has it if its horizon is one day long and begins off midnight, and a later version on that horizon inherits it.
+The three cases of `TestARestoredCoordinatorKeepsSeriesAlignedToTheDay` failed first. That costs one read for each recovered version, and changes no message.
+It goes by the length of a day in the backup's timetable, or else by 24 hours.
+
+**What is left.** If a run since the backup went back to an archived version on such a horizon, only the archive has the mark, and the recovery waits until it can read that version.
+`TestARunThatWentBackToAHorizonOffMidnightIsRecoveredWithoutTheArchive` is expected to fail. The first attempt went on without the mark, and the next run's limits were shifted, which is worse than the wait.
+A backup that includes the archive brings that version back. To end the wait for good, the areas would have to tell the mark in their recollections, which has not been built.

@@ -3,8 +3,11 @@ package publish
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
+	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	records "tieline/internal/gen/tieline/records/v1"
@@ -156,6 +159,11 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 		return err
 	}
 	version := base.Version
+	if byVote(version) {
+		if base.Basis.Grid.AlignedToDay, err = l.wasAlignedToDay(ctx, base, known); err != nil {
+			return err
+		}
+	}
 	open, err := l.Resume(ctx, version.Key.GetRun())
 	if err != nil {
 		return err
@@ -181,6 +189,30 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	version.Origin = cmp.Or(version.Origin, originOf(run))
 	_, err = l.commit(ctx, run, base)
 	return err
+}
+
+// wasAlignedToDay works out what the areas do not keep with a version. Only a slot aligns a horizon to the day, and any
+// run that stays on that horizon inherits it.
+func (l Ledger) wasAlignedToDay(ctx context.Context, base, known Base) (bool, error) {
+	h, day := HorizonOf(base.Basis.Grid, base.Basis.Grid.Start), 24*time.Hour
+	rules, err := l.Timetable(ctx)
+	if stated := rules.GetTimetable().GetDay().AsDuration(); stated > 0 {
+		day = stated
+	}
+	if err != nil || !h.Timed() || !h.LeavesMidnight(day) {
+		return false, err
+	}
+	if base.Version.Origin.GetSlotUnixMs() != 0 {
+		return true, nil
+	}
+	continued := known.Basis
+	if back := base.Version.Key.BackToVersion; back != 0 {
+		continued = nil
+		if err := store.Read(ctx, l.Store, store.One(basisKey(back), &continued)); err != nil { // A guess could shift every series.
+			return false, fmt.Errorf("version %d went back to version %d: %w", base.Version.Number, back, err)
+		}
+	}
+	return continued.GetGrid().GetAlignedToDay() && proto.Equal(continued.Grid.Start, base.Basis.Grid.Start), nil
 }
 
 // appending is the change that adds consecutive versions.

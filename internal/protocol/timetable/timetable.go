@@ -192,7 +192,8 @@ func (t Timetable) withThePresent(start time.Time, s *pb.Slot, first time.Time, 
 
 // LeavesMidnight reports whether a horizon of one day begins at another time, as it must for a day's last slots.
 func (t Timetable) LeavesMidnight(start time.Time, h publish.Horizon) bool {
-	return time.Duration(h.Periods)*h.Period == t.day && !floor(start, t.day).Equal(start)
+	h.Start = start
+	return h.LeavesMidnight(t.day)
 }
 
 // rolls reports whether a slot moves the horizon on even if the present one has periods left.

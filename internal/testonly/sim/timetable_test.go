@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -416,4 +417,95 @@ func TestSeriesWithoutAStartStayAlignedToTheDayWhenTheHorizonLeavesMidnight(t *t
 	wantLimits("after a run by hand", lastFirst)
 	s.runTo(6*period + period/2)
 	wantLimits("after midnight", limits)
+}
+
+// withDailyLimits has a timetable whose fifth slot begins a horizon with the day's last period. The function
+// that it returns tells whether the latest version's limits are aligned to the day on that horizon.
+func withDailyLimits(t *testing.T) (_ *story, aligned func() bool) {
+	s := newStory(t, 1)
+	s.operatorsTake = ms
+	s.startTimetable()
+	limits := []float64{1001, 1002, 1003, 1004, 1005, 1006}
+	grid := toy.Grid(s.areaNames()...)
+	grid.Periods, grid.PeriodMinutes = uint32(len(limits)), period.Minutes()
+	for _, tie := range grid.Ties {
+		tie.LimitMw, tie.ReverseLimitMw = limits, limits
+	}
+	s.acceptTies("", grid)
+	s.must(func() error { return s.frontend(&process{}).LoadGrid(ctx, grid) })
+	s.do(func() {
+		s.setTimetable(&pb.Timetable{Day: durationpb.New(6 * period), IntradayEvery: durationpb.New(period)})
+	})
+	return s, func() bool {
+		var latest publish.Base
+		s.must(func() (err error) { latest, err = s.ledger().LatestBase(ctx); return err })
+		return slices.Equal(latest.Basis.Grid.Ties[0].LimitMw, slices.Concat(limits[5:], limits[:5]))
+	}
+}
+
+func TestARestoredCoordinatorKeepsSeriesAlignedToTheDay(t *testing.T) {
+	for name, byHand := range map[string][]*pb.SubmitRunRequest{
+		"a slot's version is the latest": nil,
+		"a run by hand has followed it":  {dayAhead(period / 2)},
+		"a run has gone back to it":      {startingAt(dawn.Add(6 * period)), backTo(5)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, aligned := withDailyLimits(t)
+			defer s.endOtherTimetable()
+			s.runTo(4*period + period/2)
+			restore, latest := s.backUp(s.coordinator), uint64(5)
+			s.runTo(5*period + period/8)
+			for _, request := range byHand {
+				latest++
+				request.Deadline = durationpb.New(period / 2)
+				s.wantCommitted(s.submit(request), latest)
+			}
+			s.wantLatest(latest, s.groups()...)
+
+			restore()
+			s.runFor(restoreTakes + 3*time.Second)
+			if s.wantCommitted(s.submit(dayAhead(period/4)), latest+1); !aligned() {
+				t.Error("the limits have been shifted")
+			}
+		})
+	}
+}
+
+func TestARunThatWentBackToAHorizonOffMidnightIsRecoveredWithoutTheArchive(t *testing.T) {
+	s, aligned := withDailyLimits(t)
+	s.coordinator.shelf = shelf{}
+	defer s.endOtherTimetable()
+	submit := func(request *pb.SubmitRunRequest, version uint64) {
+		request.Deadline = durationpb.New(period / 4)
+		s.wantCommitted(s.submit(request), version)
+		s.wantLatest(version, s.groups()...)
+	}
+	s.runTo(5*period + period/8)
+	s.do(func() { // No slot follows the one that returns to midnight for a day.
+		s.setTimetable(&pb.Timetable{Day: durationpb.New(6 * period), IntradayEvery: durationpb.New(6 * period)})
+	})
+	s.runTo(6*period + period/2)
+	s.wantLatest(6, s.groups()...)
+	for moved := true; moved; {
+		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+	}
+	restore := s.backUp(s.coordinator)
+	if submit(backTo(5), 7); !aligned() {
+		t.Fatal("the limits have been shifted before the restore")
+	}
+
+	unmounted := maps.Clone(s.coordinator.shelf)
+	clear(s.coordinator.shelf)
+	restore()
+	s.runFor(restoreTakes + 3*time.Second)
+	waits := s.coordinator.has(store.RestoredKey)
+	maps.Copy(s.coordinator.shelf, unmounted)
+	s.runFor(3 * time.Second)
+	if submit(dayAhead(period), 8); !aligned() {
+		t.Fatal("the limits have been shifted")
+	}
+	if !waits {
+		t.Fatal("known issue B12 is gone: make this an ordinary test")
+	}
+	t.Skip("known issue B12: a restore waits for the archive to learn whether a run that went back is aligned to the day")
 }
