@@ -1,6 +1,6 @@
 # L8: creating a scenario deleted the operator's own patch
 
-**State:** fixed.
+**State:** partly fixed. A patch that an earlier release's `revise` loaded is lost if [its scenario changes during the upgrade](#patches-in-an-upgrade).
 
 **How it showed.** On a local cluster, `load` with a new and empty scenario folder deleted what `revise --scenario` had
 stored.
@@ -13,7 +13,7 @@ changed, or if the area has lost it.
 **Test.** `test_a_load_deletes_only_the_patches_that_came_from_the_study` in `tests/cluster/test_loading.py`.
 
 **Cost.** One more file. A scenario that an earlier build loaded has
-no record, so its next reload still replaces every area's patch.
+no record: see [below](#patches-in-an-upgrade).
 
 **A second reader** found three more ways to lose a revised patch: a local `load` after the study's own patch, which the
 operator had replaced, was removed; an operator's `load`; and, by the same code, `load` after a restore. The gateway now
@@ -53,3 +53,11 @@ The changed test of the copy is as strict: it keeps its assertions and gains one
 
 **A sixth reader** tried five swaps. A swapped folder above the study went unnoticed, and now counts too (`test_the_files_of_a_study_in_a_folder_that_was_swapped_in_count_as_written`, which failed first).
 A swap that is followed by `sed -i` in the same folder still gives only the warning. Its times are those of an ordinary `sed -i` beside any new file in the folder above, which should not fail a command.
+
+## Patches in an upgrade
+
+A patch that an earlier release's `revise` had loaded has no mark, and its scenario has no record of the study's patches. So the next reload of that scenario on a local cluster replaced or deleted it, however long after the upgrade.
+`up` and `load` now make the record for each scenario whose files are still those that were loaded, which costs one reading of it. Two cases of `test_an_operators_patch_outlasts_an_upgrade` failed first.
+
+The third is expected to fail: the scenario's files change between the last load under the earlier release and the first under this one. The gateway's patch may then be an earlier one of the study's, which must go, or the operator's.
+No call returns a patch, so it can be neither compared nor copied. The command could keep every such patch and fail, as it does for an area's file. That has not been tried.

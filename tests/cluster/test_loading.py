@@ -238,6 +238,40 @@ def test_a_revision_outlasts_an_upgrade_and_a_later_change_to_the_study(upgraded
     assert file_in_force(upgraded)["reserves"] == 1
 
 
+@pytest.mark.parametrize(
+    "changed_meanwhile",
+    [
+        "nothing",
+        "the study",
+        pytest.param(
+            "the scenario",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="known issue L8: nothing says whose patch an earlier release has loaded",
+            ),
+        ),
+    ],
+)
+def test_an_operators_patch_outlasts_an_upgrade(upgraded: Rig, changed_meanwhile: str) -> None:
+    own = upgraded.folder / "credentials/areas" / NORTH
+    write_json(patch := upgraded.study / f"scenarios/mild/areas/{BASIN}.json", {"reserves": 0})
+    assert upgraded("load").status == 0
+    with Gateway(Cluster.open(upgraded.folder).endpoint(NORTH)) as gateway:
+        gateway.load_area(b'{"reserves": 1}', "mild")  # An earlier `revise` did not mark it.
+    for record in ("loaded-patches.json", "loaded-areas.json"):
+        (upgraded.folder / record).unlink()
+    if changed_meanwhile == "the study":
+        file = upgraded.study / f"areas/{BASIN}.json"
+        write_json(file, json.loads(file.read_bytes()) | {"reserves": 2})
+    elif changed_meanwhile == "the scenario":
+        write_json(patch, {"reserves": 2})
+    upgraded.up()
+    write_json(patch, {"reserves": 3})
+    assert upgraded("load").status == 0
+    assert "mild" in tieline("scenarios", "--dir", own).stdout
+
+
 def test_a_revision_outlasts_a_change_to_the_study_during_an_upgrade(upgraded: Rig) -> None:
     with (
         edited(upgraded.study / "grid.json", **{"x-note": "edited"}),

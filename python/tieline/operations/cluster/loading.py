@@ -81,6 +81,10 @@ class CheckedStudy:
     def area_digests(self) -> dict[str, str]:
         return {a: hashlib.sha256(file).hexdigest() for a, file in self.study.area_json.items()}
 
+    def patch_digests(self) -> dict[str, str]:
+        patches = self.study.patch_json
+        return {a: hashlib.sha256(patch).hexdigest() for a, patch in patches.items() if patch}
+
     def areas_new_to(self, cluster: Cluster) -> list[str]:
         return [area for area in self.study.grid.areas if area not in cluster.areas]
 
@@ -111,6 +115,7 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
     with files.locked(cluster.folder / ".load.lock"):
         check_grid(cluster, checked.study)
         loaded = _Loaded.read(cluster)
+        loaded.patches |= _unrecorded_patches(cluster, loaded)
         # If this is interrupted, no digest may vouch for the mixture that it leaves.
         scenarios, known = dict.fromkeys(loaded.scenarios, ""), sorted({*ties} & {*loaded.ties})
         digests = checked.area_digests()
@@ -220,7 +225,24 @@ def _record_areas(cluster: Cluster) -> None:
         # This release may reject a file that the cluster has long since replaced.
         with suppress(BadRequestError, InputError):
             if (checked := CheckedStudy.read(folder)).digest == loaded.study:
-                replace(loaded, areas=checked.area_digests()).write(cluster)
+                loaded.areas = checked.area_digests()
+                loaded.write(cluster)
+    if patches := _unrecorded_patches(cluster, loaded):
+        replace(loaded, patches=loaded.patches | patches).write(cluster)
+
+
+def _unrecorded_patches(cluster: Cluster, loaded: _Loaded) -> dict[str, dict[str, str]]:
+    """The digests for each scenario that is still as an earlier release loaded it."""
+    folder, found = Path(cluster.settings.study), {}
+    for name in loaded.scenarios.keys() - loaded.patches.keys():
+        if not (folder / "scenarios" / name).is_dir():
+            continue
+        from tieline.study import InputError
+
+        with suppress(BadRequestError, InputError):
+            if (checked := CheckedStudy.read(folder, name)).digest == loaded.scenarios[name]:
+                found[name] = checked.patch_digests()
+    return found
 
 
 def reload_public_files(cluster: Cluster) -> None:
@@ -312,8 +334,7 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
                 "cluster holds: run `tieline load`"
             )
         check()
-        patches = checked.study.patch_json
-        digests = {a: hashlib.sha256(patch).hexdigest() for a, patch in patches.items() if patch}
+        patches, digests = checked.study.patch_json, checked.patch_digests()
         # An earlier release did not record which patches it loaded.
         unknown = dict.fromkeys(patches if name in loaded.scenarios else (), "")
         earlier = loaded.patches.get(name, unknown)
