@@ -1,6 +1,6 @@
 # W1: The state at the start of a run had several sources
 
-**State:** partly fixed. One kind of run is still refused, when nobody has a record of where a ramp starts. If only earlier gateways have one, it can price until its deadline.
+**State:** partly fixed. One kind of run is still refused, when nobody has a record of where a ramp starts. If only earlier gateways have one, it can price until its deadline. A lone or bent record can be false.
 
 **How it showed.** In fourteen ways, none of which needed a fault. After a roll, a version under a scenario, an outage, a hold,
 a restore or an upgrade, the next run could break a ramp or a minimum time, claim a false gap bound, give a false proof, or price
@@ -38,7 +38,7 @@ not in any multiplier that crosses the border.
 - After an upgrade or a restore, the leader reads back through the versions of the present horizon, until a new one is committed.
   Before it archives one of them, it stores what it has found with the next version and with the latest.
 - After a roll, a worker also gets and reads its area's plan from before the roll. From that it corrects a unit's state that an earlier
-  build has bent. If that plan has been archived, or lost in a restore, the record stays as it is.
+  build has bent. If that plan has been lost in a restore, the record stays as it is. An archived one is [fetched in the background](#a-plan-from-before-the-roll-that-is-archived).
 - The rule holds fully once the coordinator, the gateways and the workers are upgraded.
 - An end whose own flow is up to 0.25 MW beyond a descent that is exactly tight takes a first step that is longer by as much.
   No plan could keep both its ramp and the limit. That is [B57](bug-b57-an-ends-first-step.md).
@@ -101,3 +101,22 @@ The cost is the earlier one: until one end's gateway is upgraded, such a run can
 
 **Two hundred chains on one build.** At 4204ead8, `python -m tests.chains --seeds 0:200 --jobs 6` passed all 200, on four cores. They had 2,045 runs, 1,841 judged bounds, 130 proofs, 498 forced trips and 122 restores.
 Eight runs were refused at their deadline, and one what-if got no processor time.
+
+**Two more cases** had been admitted above, and now have expected failures.
+
+- *A lone end can misstate its ramp's start* (`TestALoneEndCannotMisstateWhereItsRampStarts`). It takes a dishonest area, or a record that an earlier release has bent, beside the missing archive and the other end's lost plan.
+  The coordinator then hears just what a true record of another past would say. To refuse every lone end would make honest runs wait for the archive. The latest version's first flow cannot check it either:
+  that places the start only within a ramp, and the ramp may have been revised or lifted since that period was planned.
+- *A unit's state that an earlier release has bent stays so* until the next roll, if the area's plan from before the last roll is lost, or is in an archive that cannot be read (`test_a_bent_record_is_corrected_though_the_plan_before_the_roll_is_gone`).
+
+## A plan from before the roll that is archived
+
+No run waits for the archive, so a worker did not get that plan, and a bent record stayed although the archive had the truth. A gateway's leader now copies the plan into its store in the background, once in each term.
+`TestAKeeperGivesRunsThePlanFromBeforeTheRollThoughItIsArchived` failed first. The leader reads back through the versions of the present horizon, and the store keeps one more plan, but only if a horizon has as many versions as the store keeps.
+A run that reads its inputs before the copy has been made still starts from the bent record, and the next corrects it.
+
+## Is a fix left to try?
+
+Not for the wrong answers. With a lone end, or with the plan from before the roll out of reach, two different pasts leave the same data within reach, and no run can be right for both.
+The only other answer is to refuse every such run, the honest ones too. An earlier attempt refused runs that needed the archive, and broke the promise that none waits for it.
+The refusals lose nothing and publish nothing. One of them might be avoided, if the method converged faster on a ramp whose start only the ends know. That has not been attempted.

@@ -122,13 +122,14 @@ func (k *Keeper) Keep(ctx context.Context, term store.Store) {
 		return
 	}
 	defer k.note(context.WithoutCancel(ctx), &k.moving, message, nil)
-	carried := false
+	carried, rolledFrom := false, k.node.Area == ""
 	for pause := time.Duration(0); sleep(ctx, pause); {
 		hung := time.AfterFunc(longestMove, func() {
 			k.note(ctx, &k.moving, message, fmt.Errorf("%s has not answered for %s", k.node.Archive.Dir, longestMove))
 		})
 		moved, err := k.moveOne(ctx, term)
 		carried = carried || Behind(term, k.node).KeepCarried(ctx)
+		rolledFrom = rolledFrom || Behind(term, k.node).KeepRolledFrom(ctx, k.node.Archive.Kept())
 		hung.Stop()
 		k.note(ctx, &k.moving, message, err)
 		if pause = interval; moved {

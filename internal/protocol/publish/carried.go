@@ -198,11 +198,65 @@ func (a Area) RolledFromPlan(ctx context.Context, brief *pb.Brief) ([]byte, erro
 	if brief.RolledFromVersion == 0 {
 		return nil, nil
 	}
-	err := store.Read(ctx, a.Store, store.Count(archivedKey, &archived))
+	err := store.Read(ctx, a.Store, store.Count(archivedKey, &archived), store.One(numbered(rolledFromKind, brief.RolledFromVersion), &plan))
 	if err == nil && brief.RolledFromVersion > archived {
 		err = store.Read(ctx, a.Store, store.One(planKey(brief.RolledFromVersion), &plan))
 	}
 	return plan.GetPlanGzip(), err
+}
+
+// rolledFromKind names the copy of a plan that KeepRolledFrom makes.
+const rolledFromKind = "rolled-from"
+
+// KeepRolledFrom copies an area's plan from before the last roll into its store, unless that is among the last `keep`.
+// Its workers need it to correct a record that an earlier release has bent. It reports whether there is nothing left to do.
+func (a Archive) KeepRolledFrom(ctx context.Context, keep uint64) bool {
+	var installed uint64
+	var restored bool
+	var copies []string
+	err := store.Read(ctx, a.Store, store.Count(installedKey, &installed), store.Has(store.RestoredKey, &restored), store.Names(rolledFromKind+"/", &copies))
+	if err != nil || restored || installed <= keep {
+		return err == nil && !restored
+	}
+	number, err := a.beforeRoll(ctx, installed)
+	if err != nil || number == 0 || number+keep > installed {
+		return err == nil
+	}
+	var plan *records.Prepared
+	if err := store.Read(ctx, a, store.One(planKey(number), &plan)); err != nil || plan == nil {
+		return err == nil
+	}
+	key := numbered(rolledFromKind, number)
+	change := store.Change{Put: []store.Entry{store.Record(key, &records.Prepared{PlanGzip: plan.PlanGzip})}}
+	for _, name := range copies {
+		if rolledFromKind+"/"+name == key {
+			return true
+		}
+		change.Delete = append(change.Delete, store.Key(rolledFromKind+"/"+name))
+	}
+	_, err = a.Store.Write(ctx, change)
+	return err == nil
+}
+
+// beforeRoll returns the last version that begins earlier than the given one, or 0.
+func (a Archive) beforeRoll(ctx context.Context, number uint64) (uint64, error) {
+	var startMS int64
+	for ; number > 0; number-- {
+		var version *pb.Version
+		if err := store.Read(ctx, a, store.One(versionKey(number), &version)); err != nil {
+			return 0, err
+		}
+		switch key := version.GetKey(); {
+		case key == nil:
+		case key.StartUnixMs == 0:
+			return 0, nil
+		case startMS == 0:
+			startMS = key.StartUnixMs
+		case key.StartUnixMs < startMS:
+			return number, nil
+		}
+	}
+	return 0, nil
 }
 
 func (l Ledger) isArchiving(ctx context.Context) bool {

@@ -164,3 +164,16 @@ func TestARunFromPeriod0GoesOnThoughNeitherTheArchiveNorAnEndHasARampsStart(t *t
 	}
 	t.Fatal("known issue W1 is gone: make this an ordinary test: ", run)
 }
+
+// A version's record is in the missing archive, and the other end's went with its plan. Both were 7 MW.
+func TestALoneEndCannotMisstateWhereItsRampStarts(t *testing.T) {
+	s, ties := withRecords(t, func(area string, ties []*pb.Tie) (map[string]float64, bool) {
+		return map[string]map[string]float64{ties[0].FromArea: {ties[0].Name: 40, ties[1].Name: 7}}[area], isEndOf(ties[0], area)
+	})
+	if run := s.await(s.submit(startingAt(dawn))); run.Version == 3 {
+		if told := publish.FlowsOn(ties[:1], s.toldOf(ties[0].ToArea, 3).StartingFlows); len(told) > 0 && told[0].Mw[0] == 40 {
+			t.Skip("known issue W1: without the archive, a tie's only end with a record is believed")
+		}
+	}
+	t.Fatal("known issue W1 is gone: a lone end's false record no longer starts the other end's ramp")
+}
