@@ -1,6 +1,6 @@
 # L15: A restore could commit a decision that never was, and forget a key
 
-**State:** fixed.
+**State:** partly fixed. A backup that ends in an uncommitted decision for [version 1](#the-first-version) is refused.
 
 **How it showed.** In the simulator, a backup had a decision that never reached a majority, and the run was then cancelled. The restored coordinator served it as a version that no area had, or had with other flows.
 Separately, the key of a version newer than the backup published a second time.
@@ -38,3 +38,13 @@ Afterwards the input that `make fuzz` had found passed, and a minute of each of 
 during runs and reads of the latest version, with restores of a gateway and of the coordinator in between. No read went backwards, every run committed, and the keys that were given again found their versions.
 A coordinator of either build was also made to exit between storing a proposal and deciding. This build then committed that run, and recovered it and its key in a restore. So did e861da4 with a proposal of this build.
 The changed tests are as strict as before. The study files' fuzzer found nothing in 6,000 examples for each test.
+
+## The first version
+
+A backup that ends in a decision for version 1 which never reached a majority is still taken for another group's. No version is lost, but the grid and the scenarios must come from another backup, or be loaded again.
+`TestABackupWithAFirstDecisionThatNeverCommittedCanBeRestored` is expected to fail.
+
+We tried withdrawing that decision without a version in common. The restore still did not finish, and `TestTheBackupOfAnotherSystemIsNeverServed` failed, so that was not kept.
+The areas' recollections are the same for both: they know nothing of the backup's only version.
+
+**A fix is left to try,** though not for a new machine. A replica that has run in the group has [a note of its identity](bug-l4-group-identity.md), so `restore` could record that the backup is the group's own, and the recovery could then withdraw the decision.

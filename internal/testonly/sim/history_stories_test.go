@@ -158,6 +158,36 @@ func TestADecisionThatWasOnlyInTheBackupsLogIsWithdrawn(t *testing.T) {
 	}
 }
 
+func TestABackupWithAFirstDecisionThatNeverCommittedCanBeRestored(t *testing.T) {
+	s := newStory(t, 1)
+	s.operatorsTake = 1000 * time.Hour
+	earlier := s.backUp(s.coordinator)
+	run := s.submit(dayAhead(time.Minute))
+	var before []store.Entry
+	var restore func()
+	s.until(beforeDecision, func(*leader) { before = slices.Clone(s.coordinator.entries) })
+	s.until(afterDecision, func(l *leader) { // The entry reaches the backup, and no majority.
+		restore = s.backUp(s.coordinator)
+		s.coordinator.entries = before
+		s.kill(l)
+	})
+	s.must(func() error { _, err := s.frontend(&process{}).Cancel(ctx, run.run.Id); return err })
+	s.wantRefused(run, pb.Run_REFUSAL_CANCELLED, 0)
+	s.runFor(5 * time.Second)
+
+	restore()
+	s.runFor(restoreTakes + 5*time.Second)
+	var err error
+	s.do(func() { _, err = s.schedule(s.coordinator, 0) })
+	if !strings.Contains(fmt.Sprint(err), "belongs to another group") {
+		t.Fatal("known issue L15 is gone: make this an ordinary test: ", err)
+	}
+	earlier()
+	s.runFor(restoreTakes + 5*time.Second)
+	s.wantLatest(0, s.groups()...)
+	t.Skip("known issue L15: a backup that ends in an uncommitted decision for version 1 is taken for another group's")
+}
+
 func TestARestoredCoordinatorKnowsTheKeysAndTimesOfItsVersions(t *testing.T) {
 	s := newStory(t, 1)
 	s.commit(1, 1)
