@@ -34,3 +34,8 @@ By the code, the voucher depends on no certificate or replica, so rotations and 
 invented version too. Nothing in the backup tells the two apart, so it stays, and `TestAVersionOfARollBackIsRecoveredFromItsOnlyWitness` shows it.
 With real processes, a backup from before version 1 was restored after the coordinator's authority had been rotated and retired, and one of two areas had a new store. All three versions came back unchanged, without a person.
 So they did in a group of three, when the backup was restored on a machine that had replaced a replica.
+
+## Is a fix left to try?
+
+No. Neither wait loses anything, and each way of ending one without a person has been tried. To make the version void lost data, and was undone. To believe a lone witness without a voucher is what e8838a95 did after a roll-back, and it let one area invent a version.
+In both cases the coordinator hears the same in a history in which going on is right, and in one in which it loses or forges a version.

@@ -54,3 +54,12 @@ Both now count (`TestReplicasThatAreGoneDoNotLetASilentOneHoldUpAPoll` failed fi
 
 **A tenth reader** left that false no before version 1 as it is, because no promise covers it. It takes a replica of the coordinator that lies, and [the guarantees](../docs/guarantees.md) assume that the coordinator is truthful.
 An honest replica that is behind or cut off does not answer, since it reads the grid through its group. The checks of a majority are a defence beyond that promise.
+
+## An attempt at what is left
+
+We made a gateway ask the coordinator before every answer about the latest version, and say that it did not know if no reply came. The expelled area then no longer gave its old version.
+But every other area that was cut off lost its answer too, although [the guarantees](../docs/guarantees.md#3-readers-see-whole-versions-and-the-number-never-goes-backwards) promise it one.
+`TestAnAreaThatIsCutOff`, `TestAnAreaThatIsCutOffIsNotHeld`, `TestANewAreaAnswersAloneOnlyOnceNoVersionCanLeaveItOut` and `TestTheNewStoreOfAnAreaThatHasReturnedAnswersAloneAgain` failed.
+
+**The attempt was undone, because its bug is the worse one.** Any cut would have left a control room unable to tell which schedule is in force. The present bug needs an area that has been expelled, and so has no part in the later schedules.
+A lease is the same attempt once it has run out. No fix is left to try: the gateway has the same disk and hears the same silence whether or not it has been expelled, and must answer in the one case and not in the other.
