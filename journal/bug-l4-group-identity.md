@@ -110,6 +110,6 @@ What is left is a replica without a note (`test_a_new_machine_refuses_the_backup
 Not for the command. A new machine has the same files and credentials whichever founding the backup is of, so it cannot refuse the one and accept the other.
 
 **Nor for what follows.** We tried having the recovery refuse a backup with versions if an area that was not restored has none. That keeps a trial's versions out of a system without any.
-But `TestABackupIsServedAfterEveryGroupHasBeenFoundedAgain` then failed: a system that had lost every disk could no longer be restored from its coordinator's backup, which loses real versions to keep out a trial's. The attempt was undone.
+But `TestABackupIsServedAfterEveryGroupHasBeenFoundedAgain` then failed: a system that had lost every disk could no longer be restored from its coordinator's backup alone. That shuts out real versions for a trial's sake, so the attempt was undone.
 The areas' stores are the same in both cases. So they would be if each remembered the coordinator's founding, since in both it is the new one.
 Where the system has versions, none is lost: a trial's versions contradict them, and a backup without any recovers them, and publishes nothing until its files are confirmed.
