@@ -30,3 +30,6 @@ No assertion or limit changed. The tests of the priority and of the pause while 
 
 **A second reader** only read the fix, and found no fault. The changed tests are accepted as strict in all that they assert, for none of them looked at a solver's priority before it had loaded.
 They exercise less: of the tests with a whole worker, only the one about starving now loads a solver at idle priority. H29's test no longer lets its solver count as starved, and its assertion is the same.
+
+**A third reader** tried to starve a what-if with lulls, and could not. The worker's own loop was driven by a simulated clock through twelve random patterns of 78 s, with spells of solving of up to 30 s and lulls of up to 2 s.
+A rationed solver never waited more than 12.6 s, and got 6.5 to 15.6% of the processor. The least of those is a thirteenth of the time after its first wait. No real worker was used.

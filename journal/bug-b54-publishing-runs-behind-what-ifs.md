@@ -38,3 +38,7 @@ The earlier one then negotiates again if its files have been revised meanwhile, 
 But the third exception covers every study with a start time, and so all operation by a timetable. There a what-if still gets the pauses ahead of a waiting publishing run.
 `TestARunBehindAnIntradayOrTimedOneGetsPausesAheadOfWhatIfs` shows that, and the same behind an intraday run. It is expected to fail, and does not cover long calls.
 `TestWhoGetsAnOwnersPause` still expects today's rule, so a fix will change its cases too.
+
+**A third reader** attacked the fix in the simulator, with long calls among short ones, and with failovers. No promise that it checks was broken, and every run ended. But the fix had bred [B55](bug-b55-long-call-dropped-again-and-again.md),
+in which a what-if took five times as long, and had made [B56](bug-b56-owner-left-in-the-background.md) likelier. Since B55, a publishing run's paused call goes on even if what-ifs are behind their share.
+What remains can cost a run its deadline, which is [P65](bug-b23-restarts-under-overload.md#what-is-left-of-p65).

@@ -34,7 +34,7 @@ func (p *Pool) Dispatch() {
 			} else {
 				w.interrupt()
 			}
-		case w.keepsMainBranchWaiting(live):
+		case w.keepsMainBranchWaiting(live) || w.holdsUpOwner(now):
 			w.interrupt()
 		case w.deliver == nil:
 		case owner == nil || !owner.active(now):
@@ -68,10 +68,14 @@ func (p *Pool) start(w *worker, r *Branch) {
 		r.warm, r.served = w, w.served(r)
 		w.clock = max(w.clock, r.served)
 	}
+	if i := slices.IndexFunc(p.runs, w.hasPaused); i >= 0 && r.whatIf && p.runs[i] != r {
+		p.runs[i].displaced = true
+	}
 	deliver := w.deliver
 	p.hear(w.name, r.job.Id)
 	response := p.response(w)
-	response.Job, response.Background = r.job, r != w.owner
+	w.lent = r != w.owner
+	response.Job, response.Background = r.job, w.lent
 	if now := p.Now(); w.inSlice(now) && w.owner != nil && w.owner == p.runs[0] {
 		response.SliceLeftS = w.share.sliceEnds.Sub(now).Seconds()
 	}

@@ -53,6 +53,8 @@ type Branch struct {
 	// job is the one job that the run wants solved, or nil. Either has been so `since`.
 	job   *pb.Job
 	since time.Time
+	// displaced is set once a worker has dropped its paused call for that job, to take a what-if's.
+	displaced bool
 	// lastPause is how long it was without a job before its latest one.
 	lastPause time.Duration
 	// warm is the worker that last took its job, unless as a spare, or last finished one.
@@ -142,7 +144,7 @@ func (p *Pool) Offer(r *Branch, job *pb.Job) {
 	if r.job == nil && job != nil {
 		r.lastPause = p.Now().Sub(r.since)
 	}
-	r.job, r.since, r.spare = job, p.Now(), nil
+	r.job, r.since, r.spare, r.displaced = job, p.Now(), nil, false
 }
 
 // Finish notes that a worker is the first to have solved a run's job.

@@ -61,12 +61,18 @@ func (p *Pool) guestForPause(w *worker, live []*worker, now time.Time) *Branch {
 	if w.hasLongCalls() || slices.ContainsFunc(w.guests, func(r *Branch) bool { return r.whatIf && w.hasPaused(r) }) {
 		return w.nextGuest(isWhatIf, live, now)
 	}
+	// A call that a what-if has displaced would probably be too long again.
+	mayFill := func(r *Branch) bool {
+		return p.mayOvertake(r) && (!r.displaced || !slices.ContainsFunc(w.guests, isWhatIf))
+	}
+	if paused := w.nextGuest(func(r *Branch) bool { return mayFill(r) && w.hasPaused(r) }, live, now); paused != nil {
+		return paused
+	}
 	// What-ifs that are owed time come first all the same, since this pause may be another area's time slice.
 	if whatIf := w.nextGuest(isWhatIf, live, now); whatIf != nil && w.share.earned >= shortPause {
 		return whatIf
 	}
-	resumes := func(r *Branch) bool { return p.mayOvertake(r) && w.hasPaused(r) }
-	return cmp.Or(w.nextGuest(resumes, live, now), w.nextGuest(p.mayOvertake, live, now), w.nextGuest(isWhatIf, live, now))
+	return cmp.Or(w.nextGuest(mayFill, live, now), w.nextGuest(isWhatIf, live, now))
 }
 
 // mayOvertake reports whether this is a publishing run whose version would leave the more urgent ones their progress.
@@ -76,6 +82,12 @@ func (p *Pool) mayOvertake(r *Branch) bool {
 	}
 	ahead := p.runs[:slices.Index(p.runs, r)]
 	return !slices.ContainsFunc(ahead, func(other *Branch) bool { return r.timed || other.followsOn })
+}
+
+// holdsUpOwner reports whether a call that began as a guest's keeps what is now the owner waiting. It has the lowest
+// priority, and its solver may have yet to load. Where calls are short, little is lost by beginning it again.
+func (w *worker) holdsUpOwner(now time.Time) bool {
+	return w.lent && w.owner != nil && w.owner.urgent() && w.solves(w.owner) && now.Sub(w.since) >= grace && !w.hasLongCalls()
 }
 
 // inSlice reports whether the worker is kept for its what-ifs, also between their rounds.

@@ -35,6 +35,8 @@ type worker struct {
 	since time.Time
 	// foreground is the owner that it took the job from. Unlike a guest's job, such a one cannot be paused.
 	foreground *Branch
+	// lent is set if it took the job as a guest's, and so solves it in the background.
+	lent bool
 	// inherited is set if an earlier leader gave it the job.
 	inherited bool
 	// stopping is set from when it is recalled from a long foreground job until it asks for another.
@@ -144,7 +146,7 @@ func (p *Pool) worker(name string) *worker {
 func (p *Pool) hear(name, job string) Call {
 	w := p.worker(name)
 	if w.job != job {
-		w.job, w.since, w.foreground, w.inherited = job, w.seen, nil, false
+		w.job, w.since, w.foreground, w.lent, w.inherited = job, w.seen, nil, false, false
 	}
 	w.deliver, w.recall = nil, nil
 	w.calls++

@@ -316,6 +316,20 @@ def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     assert gateway.inputs_read == ["w", "run"]
 
 
+def test_a_call_that_is_held_up_in_the_background_can_be_made_in_the_foreground(rig: Rig) -> None:
+    gateway = rig.gateway
+    gateway.give("first", background=True)
+    gateway.finished.get(timeout=PATIENCE_S)
+    rig.solver("background").suspend()
+    gateway.unwanted.add("second")
+    gateway.give("second", background=True)
+    eventually(lambda: gateway.paused_job == "second")
+
+    gateway.unwanted.clear()
+    assert gateway.do("second").job == "second"
+    assert gateway.inputs_read == ["run", "run"]
+
+
 @pytest.mark.parametrize("settings", [{"solver": SCRIPTED}])
 def test_a_background_solver_is_paused_only_once_it_has_loaded(rig: Rig, tmp_path: Path) -> None:
     rig.gateway.unwanted.add("what-if")
