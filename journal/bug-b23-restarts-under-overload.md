@@ -1,6 +1,6 @@
 # B23: on an overloaded machine, workers kept restarting their solvers
 
-**State:** fixed. One late run is still not fully explained, and is P65 among the known issues. So is [a run on three cores](promise-checks.md#the-fifth-check). A like failure at 9fd388cc had [another cause](bug-b54-publishing-runs-behind-what-ifs.md).
+**State:** fixed. A like failure at 9fd388cc had [another cause](bug-b54-publishing-runs-behind-what-ifs.md). [What is left](#what-is-left-of-p65) is P65 among the known issues.
 
 **How it showed.** In [a short fault run](promise-checks.md#runs-by-others) at 0a19a87, on seven overloaded cores, no new run committed within two minutes.
 Three older runs did, so nothing hung. The machine was very slow: the median read of a schedule took 1.1 s. But for about 80 s of the 120, one of the three areas had no solver.
@@ -66,3 +66,18 @@ So the condition was false for at least 82% of each deadline. In the last three 
 
 As a control, the same command was run once without the workers' own outages, on three cores instead of six, with [B49](bug-b49-slow-to-stop.md) fixed. The replicas failed as before, with 162 faults in all. Every promise was kept, with 67 versions.
 All 15 what-ifs that were given 150 s and were not cancelled were evaluated, in a median of 8 s and at most 75 s. That is a different workload, so it replaces no run: the four still count as failed by the recorder's check, and that command will probably fail again.
+
+## What is left of P65
+
+**Still broken.** A run can be refused at its deadline while nothing is down, and every worker is idle for most of the time. In `TestARunIsNotRefusedForWantOfAWorkerThatIsMostlyIdle`, each area has one worker and calls of 50 ms, and a round trip to the coordinator takes 0.4 s.
+A run of 50 rounds follows one of 230, and each has two minutes. Behind a day-ahead run it commits, by using that run's pauses. Behind an intraday run it is given none, and is refused. The test is expected to fail.
+By the same rule of [B54](bug-b54-publishing-runs-behind-what-ifs.md), that is so in a study with a start time, and where calls take a second or more.
+
+To give it those pauses is not enough, since its version would make the more urgent run begin again: `TestARunThatWouldHaveToBeginAgainIsNotOvertakenInItsPauses` fails then. The coordinator would also have to hold its commit back,
+and with a start time it would have to negotiate again afterwards. That has not been built.
+
+**Not a defect.** In [the run of 26 nodes on three cores](promise-checks.md#the-fifth-check), restarted solvers took over a minute to load, while workers were killed every few seconds. A worker asks for no job until it has loaded,
+so some area had no worker to reach for most of the time. `TestARunCommitsInTheSpellsInWhichEveryAreaHasALoadedWorker` gives every worker 3 s of life after each minute of loading, and a run with 8.4 s of solving has committed by the end of the fourth such spell.
+That shows that such spells add up. It does not show that the run on three cores would pass, and that still counts as failed.
+
+**Not shown.** The overload of the runs at 0a19a87 and 9fd388cc cannot be made again, and neither had a witness of the machine. So it is not shown that they would pass with the fixes of B23 and B54.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/testonly/toy"
@@ -52,4 +53,51 @@ func TestARunThatWouldHaveToBeginAgainIsNotOvertakenInItsPauses(t *testing.T) {
 	later := s.submit(dayAhead(10 * time.Minute))
 	s.wantCommitted(first, 2)
 	s.wantCommitted(later, 3)
+}
+
+// Nothing is down, and the workers are idle for most of each round. The later run could negotiate in those pauses,
+// as it does behind a day-ahead run, and commit once the intraday run has.
+func TestARunIsNotRefusedForWantOfAWorkerThatIsMostlyIdle(t *testing.T) {
+	behind := func(first *pb.SubmitRunRequest) *pb.Run {
+		s, rounds := newFarCoordinator(t, 50*ms)
+		s.method.New = func(problem method.Problem) coordinator.Negotiation {
+			return converging{toy.Method(*rounds).New(problem)}
+		}
+		s.limit(coordinator.Limits{})
+		*rounds = 230
+		earlier := s.submit(first)
+		s.runFor(3 * time.Second)
+
+		*rounds = 50
+		later := s.await(s.submit(dayAhead(2 * time.Minute)))
+		s.wantWithin(2*time.Minute, earlier)
+		return later
+	}
+	if run := behind(dayAhead(2 * time.Minute)); run.Outcome != pb.Run_OUTCOME_COMMITTED {
+		t.Fatalf("behind a day-ahead run it ended as %v", run)
+	}
+
+	switch run := behind(intraday(2 * time.Minute)); {
+	case run.Refusal == pb.Run_REFUSAL_DEADLINE:
+		t.Skip("known issue P65: a run is refused at its deadline, although its workers were mostly idle")
+	case run.Outcome == pb.Run_OUTCOME_COMMITTED:
+		t.Fatal("known issue P65 is gone: make this an ordinary test")
+	default:
+		t.Fatalf("it ended as %v", run)
+	}
+}
+
+// A worker asks for no job until its solver has loaded, which has taken a minute on an overloaded machine.
+func TestARunCommitsInTheSpellsInWhichEveryAreaHasALoadedWorker(t *testing.T) {
+	const spell, loading = 3 * time.Second, time.Minute
+	s := newPools(t, 20, 1, 400*ms) // That is three spells of solving, and a fourth for the calls that are cut short.
+	submitted := s.submit(dayAhead(10 * time.Minute))
+	for range 3 {
+		s.runFor(spell)
+		for _, k := range s.workers {
+			s.replace(k, loading)
+		}
+		s.runFor(loading)
+	}
+	s.wantWithin(3*(spell+loading)+spell, submitted)
 }
