@@ -79,3 +79,5 @@ Three repeats in one process took 2.1 GB. It now allocates in pieces of 16 MB, a
 In [real clusters](bug-b35-round-trips-before-a-refusal.md), four failovers and restarts with several runs in flight refused none that had time. No memory ran away in those.
 The test passed three times on one processor beside six busy programs. In three trials with three replicas, the marks reached the next leader, only the runaway was refused, and a later what-if was again calculated outside the loop.
 Those trials let the sound step wait only once: the test's own hook goes by the count of restarts, which a hand-over precedes, and so had hung a sound step under the new leader.
+
+**A gateway's loop** had no test. `TestAGatewayWhoseLoopIsStuckStopsLeading` now makes that of a real daemon spin, and fails if the gateway does not pass the watchdog's verdict on.

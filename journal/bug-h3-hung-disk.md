@@ -74,3 +74,5 @@ about 3 s, and not only at its next collection. Its connections are closed 2 to 
 
 **A reader of the last two changes** (a fault must last, and one that lasts stops the world) found no fault. The replicas' packages passed. The five tests of pages passed twelve times each, on two processors with two busy programs and other tests.
 The changed tests keep their limits. The second change has a cost, by reading: while faults are seen second after second, as under swapping, the process stops for the rest of a fault once a second, and not only at a collection.
+
+**What `status` is told** had no test. The tests of a hung leader and of a disk that is slow for everybody now check that it names the disk. The first fails if no replica gives way, and the second if every one does.

@@ -11,6 +11,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/platform/replica"
 	"tieline/internal/protocol/placement"
+	"tieline/internal/serve/presence"
 )
 
 var hangs = map[string]func(*replica.Replica) func(){
@@ -23,6 +24,19 @@ func (g *group) awaitHung(m *member) {
 	eventually(g.t, func() error {
 		if _, err := get(g.t, m, "any"); err == nil || !strings.Contains(err.Error(), "its disk hangs") {
 			return fmt.Errorf("%s does not name its disk: %v", m.Name, err)
+		}
+		return nil
+	})
+}
+
+// wantNamedInStatus checks what `tieline status` is told by a member whose disk hangs.
+func wantNamedInStatus(t *testing.T, m *member) {
+	t.Helper()
+	eventually(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, _, err := presence.Status(ctx, m.Replica, m.Replica); err == nil || !strings.Contains(err.Error(), "its disk hangs") {
+			return fmt.Errorf("the status of %s does not name its disk: %v", m.Name, err)
 		}
 		return nil
 	})
@@ -44,6 +58,7 @@ func TestALeaderWhoseDiskHangsGivesWay(t *testing.T) {
 			g.put("version", "1")
 			g.expect("version", "1", rest...)
 			g.awaitHung(old)
+			wantNamedInStatus(t, old)
 			release()
 			g.expect("version", "1", old)
 		})
@@ -92,6 +107,7 @@ func TestNobodyGivesWayOnADiskThatIsSlowForEverybody(t *testing.T) {
 					}
 					return nil
 				})
+				wantNamedInStatus(t, m)
 			}
 			if waited := g.members[0].Position().DiskDelay; waited < 2*placement.DiskPatience {
 				t.Errorf("it has waited for only %v", waited)

@@ -3,6 +3,7 @@ package daemon_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"runtime"
 	"runtime/debug"
 	"strings"
@@ -12,9 +13,12 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/host/machine"
 	"tieline/internal/method"
+	"tieline/internal/platform/replica/replicatest"
 	"tieline/internal/protocol/coordinator"
+	"tieline/internal/serve/daemon"
 	"tieline/internal/testonly/toy"
 )
 
@@ -56,6 +60,56 @@ func TestACalculationWithoutEndCostsItsOwnRunAlone(t *testing.T) {
 				t.Errorf("after %d restarts, got %v", restarts, next)
 			}
 		})
+	}
+}
+
+// spinningLog spins at one message, for as long as the test lasts.
+type spinningLog struct {
+	slog.Handler
+	at   string
+	test context.Context
+}
+
+func (s spinningLog) Enabled(context.Context, slog.Level) bool { return true }
+
+func (s spinningLog) WithAttrs([]slog.Attr) slog.Handler { return s }
+
+func (s spinningLog) Handle(_ context.Context, record slog.Record) error {
+	for record.Message == s.at && s.test.Err() == nil {
+	}
+	return nil
+}
+
+func TestAGatewayWhoseLoopIsStuckStopsLeading(t *testing.T) {
+	var north replicatest.Member
+	grid, sound := toy.Grid("north", "south"), toy.Method(3)
+	cluster := serveCluster(t, sound, 1, grid.Areas, func(member replicatest.Member) {
+		if member.Area == "north" {
+			north = member
+		}
+	})
+	cluster.stop[[2]string{north.Area, north.Name}]()
+	cluster.background(func(ctx context.Context) {
+		err := daemon.Serve(ctx, north.Node, sound, slog.New(spinningLog{slog.DiscardHandler, "declined a run", t.Context()}))
+		if errors.As(err, new(*machine.Stuck)) {
+			cluster.restarts.Add(1)
+			err = daemon.Serve(ctx, north.Node, sound, slog.New(slog.DiscardHandler))
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	cluster.load(grid)
+	wider := toy.Grid("north", "south")
+	wider.Ties[0].LimitMw[0]++
+	must(call(t.Context(), cluster.coordinator, api.CoordinatorServiceClient.LoadGrid, &pb.LoadGridRequest{Grid: wider}))(t)
+	accepted := &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": wider}}
+	must(call(t.Context(), cluster.gateways["south"], api.GatewayServiceClient.AcceptTies, accepted))(t)
+
+	// North alone declines the run, and can say so only once it has started again.
+	run := cluster.outcome(cluster.submit(&pb.SubmitRunRequest{Key: "declined", Deadline: fiveMinutes}))
+	if restarts := cluster.restarts.Load(); restarts != 1 || run.Refusal != pb.Run_REFUSAL_DECLINED {
+		t.Errorf("after %d restarts, got %v", restarts, run)
 	}
 }
 
