@@ -115,6 +115,11 @@ No run waits for the archive, so a worker did not get that plan, and a bent reco
 `TestAKeeperGivesRunsThePlanFromBeforeTheRollThoughItIsArchived` failed first. The leader reads back through the versions of the present horizon, and the store keeps one more plan, but only if a horizon has as many versions as the store keeps.
 A run that reads its inputs before the copy has been made still starts from the bent record, and the next corrects it.
 
+## A run that goes back through an upgrade
+
+An open run keeps a copy of the version that it goes back to, and an earlier release's copy lacks the record. If the archive could not be read, the new leader failed to take up that run, and by the code any other with it.
+It now goes on as it does with a latest version that lacks the record. `TestARunThatGoesBackThroughAnUpgradeDoesNotWaitForTheArchive` failed first, from period 0 and from period 1. That costs nothing.
+
 ## Is a fix left to try?
 
 Not for the wrong answers. With a lone end, or with the plan from before the roll out of reach, two different pasts leave the same data within reach, and no run can be right for both.

@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -279,7 +280,8 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 			f.Run.Progress = cmp.Or(f.progress, f.Run.Progress)
 			// If there are several, the earliest build wrote last, since each deletes those of the builds before it.
 			f.Proposal = cmp.Or(f.unsealed, f.unsigned, f.Proposal)
-			if f.BackTo, err = l.withCarried(ctx, f.BackTo); err != nil { // An earlier build may have made the copy.
+			// An earlier build may have made the copy. No run waits for the archive: see LacksFlowsBefore.
+			if f.BackTo, err = l.withCarried(ctx, f.BackTo); err != nil && !errors.Is(err, ErrCarriedArchived) {
 				return nil, err
 			}
 			undecided = append(undecided, &f.Work)

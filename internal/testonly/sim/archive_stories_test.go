@@ -401,3 +401,37 @@ func TestAWhatIfWhoseVersionIsInAMissingArchiveDoesNotHoldUpTheQueue(t *testing.
 		t.Errorf("with the archive back, the other is %v from %v: %s", run.Outcome, run.Start.AsTime(), run.Reason)
 	}
 }
+
+func TestARunThatGoesBackThroughAnUpgradeDoesNotWaitForTheArchive(t *testing.T) {
+	for _, from := range []uint32{0, 1} {
+		s := newStory(t, 1)
+		s.coordinator.shelf = shelf{}
+		s.elect(s.coordinator, 0)
+		for version, start := range []time.Time{dawn, dawn, dawn.Add(time.Hour)} {
+			s.wantCommitted(s.submit(startingAt(start)), uint64(version+1))
+		}
+		request := backTo(2)
+		request.FromPeriod = from
+		run := s.submit(request)
+		s.until(ordersRound(2), s.kill)
+		s.must(func() error {
+			past, err := s.ledger().Base(ctx, 2)
+			if err != nil {
+				return err
+			}
+			past.Basis.Carried = nil // As an earlier release copied it.
+			s.coordinator.write(store.Change{Put: []store.Entry{store.Record("work/"+run.run.Id+"/back-to-basis", past.Basis)}})
+			_, err = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone)
+			return err
+		})
+		unmounted := maps.Clone(s.coordinator.shelf)
+		clear(s.coordinator.shelf)
+		s.elect(s.coordinator, 1)
+		s.runFor(30 * time.Second)
+		open := s.coordinator.has(publish.OpenKey(run.run.Id))
+		if maps.Copy(s.coordinator.shelf, unmounted); open {
+			t.Errorf("the run from period %d has waited for the archive", from)
+		}
+		s.wantCommitted(run, 4)
+	}
+}
