@@ -131,3 +131,10 @@ The proof after five rounds of confirming weakens no promise: it is an earlier t
 
 **A second reader** of these changes ran seed 44105 again, which is still refused, and seed 41000 of `engines`, which still commits 25% too dear with no time for improving.
 On seeds 50000 to 50029 of all thirteen kinds, 995 runs had no invalid result, false bound or false proof. One was refused, 18 were unfinished after 8 s of processor time, and one showed [H30](bug-h30-flows-that-were-not-numbers.md).
+
+## After the fixes of W46
+
+Of [1,294 runs on fresh seeds](bug-w46-false-bounds-beside-odd-units.md), one was refused, and five were unfinished after 8 or 10 s of processor time. All five published when they were given 60 or 70 s.
+
+The refused one is seed 82204 of `slow-engines`, with two engines and calls of 40 s. From 320 s on, the mismatch stood at 4.9 MW for about eight calls, while the dual residual grew a thousandfold. The plans then jumped by up to 38 MW,
+and the run was still pricing after its 22 calls. That looks like the case above of a price that must climb far among engines. The method was not changed.

@@ -22,3 +22,13 @@ At aebb2a37, five of 797 such solves were rejected, and two had a false bound.
 
 **Cost.** An end's first step on a tie may be up to 0.001 MW longer than the ramp from its own past flow, where the validator allows 0.005. In a study with times, a unit that idles at a minimum of 0 no longer trips when its maximum
 becomes 0. An outage takes it off.
+
+**After the fixes,** no run of these had an invalid result, a broken ramp, a false bound, a false proof or a crash. [H19](bug-h19-random-studies-that-are-refused.md#after-the-fixes-of-w46) has the refused and unfinished ones.
+
+| Check | Runs |
+|---|---|
+| Kind `odd`, seeds 82000 to 82149 and 82300 to 82419 | 789 |
+| All thirteen kinds, seeds 82200 to 82214 | 505 |
+| `make chains`, seeds 300 to 311 | 128 |
+
+Nor did 7,001 solves of single areas, except that five bounds were out by under 0.003 in money. That is the size of the allowance for rounding in the check's own model.

@@ -13,3 +13,5 @@ and a quick restart is a hot start. So the file can charge more than the true co
 
 **Cost.** The gap bound of an intraday or rolled run is wider, if a program for a pglib-uc file gives a bound and has units that are off. On three generated areas of 20 to 25 units, from periods 4 and 12 of 24, it grew by 3 to 10% of the area's cost.
 In their runs from period 0 it did not grow. The example for Egret gives no bound. A second file, with costs that are never too high, would give a tighter bound, and has not been tried.
+
+**A check of the allowance.** The files for 1,989 random solves of single areas were solved by an independent model. Six had an optimum above the true one, and the allowance covered each.
