@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,14 +27,19 @@ func (d Frontend) NextGrid(ctx context.Context) (*pb.Grid, error) {
 	if err != nil {
 		return nil, err
 	}
-	if grid, err = place(grid, &pb.SubmitRunRequest{}, latest, false); err != nil {
-		return nil, nil
+	return nextGrid(grid, latest, now.Earliest), nil
+}
+
+func nextGrid(grid *pb.Grid, latest publish.Base, now time.Time) *pb.Grid {
+	grid, err := place(grid, &pb.SubmitRunRequest{}, latest, false)
+	if err != nil {
+		return nil
 	}
 	h := publish.HorizonOf(grid, grid.Start)
 	// Once every period has begun, the next run must roll the horizon. The last limits then hold, and it need keep no past.
-	kept := begun(h, latest, now.Earliest)
+	kept := begun(h, latest, now)
 	from := min(kept, h.Periods-1)
-	grid = proto.CloneOf(areasAfter(grid, from, latest))
+	grid = proto.CloneOf(areasAfter(grid, kept%h.Periods, latest)) // So a new area joins that run.
 	for _, tie := range grid.Ties {
 		tie.RampMw, tie.FlowT0Mw = nil, nil
 		clear(tie.LimitMw[:from])
@@ -42,7 +48,7 @@ func (d Frontend) NextGrid(ctx context.Context) (*pb.Grid, error) {
 	if grid = withOutages(grid, from, latest); kept > 0 && kept < h.Periods {
 		grid.Ties = slices.DeleteFunc(grid.Ties, func(tie *pb.Tie) bool { return onlyKept(tie, latest) })
 	}
-	return grid, nil
+	return grid
 }
 
 // onlyKept reports whether a tie is closed, and is one of a version. A run that keeps that version's past may list
