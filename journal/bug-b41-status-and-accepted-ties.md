@@ -29,3 +29,6 @@ It is now left out only while the horizon has both kept and open periods (`test_
 The missing consent that goes unseen is real: `test_status_sees_a_missing_consent_for_a_closed_tie` shows it. To see it, the gateway would have to be told which ties are only kept.
 
 **A fourth reader** only read that last change, and found no fault. A study without times still keeps no period.
+
+**A fifth reader** found a twin of the third reader's fault. Once every period had begun, the grid that the gateways were asked about left out an area that had yet to join, and its ties, although the run that rolls the horizon has them.
+It now has them (`TestTheNextGridHasANewAreaUnlessTheRunWouldKeepAPast`, which failed first). By the code, `status` still judges such a run by the last period's limits and outages, since it cannot know the start that will be asked for.

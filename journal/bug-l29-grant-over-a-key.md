@@ -19,3 +19,5 @@ That reader also mended two slips that those lines had shown. `party found` took
 (`test_no_party_is_founded_for_an_area_that_no_grid_can_list`). And `party expel` called the coordination service `None`. Both tests failed first.
 
 **A third reader** only read those two changes, and found no fault. `party found` applies the same check to a name as a study's files do.
+
+**A third reader** only read those two changes, and found no fault. `party found` applies the same check as a grid does to its areas' names, before it writes anything.

@@ -118,3 +118,7 @@ There the unit's last MW costs under the least premium, so no ceiling keeps it o
 The two tests that agree at 872 and 878 s run on the simulated clock alone. They are now cases of `test_these_runs_do_not_depend_on_the_speed_of_the_machine`, and kept their times and rounds with every cost moved by up to 1e-9 of itself.
 The guards on `Run.Stuck` and `PinnedCalls` have gained tests, which fail without them. The changed tests keep their data and limits, but `test_a_relief_that_drags_on_does_not_hold_back_the_agreement` had come to test sparing alone,
 and passed with relief's time limit taken out. It now has a case for each, with the same limit, and each fails without its own guard.
+
+**One more attempt failed.** A spared follower's premium is never under one usual price, so we let the ceiling go down to a quarter of one, and to a twentieth. On 46 first runs of the kinds `slow` and `slow-engines`, from seed 83000 on,
+15 were over 0.5% too dear and 8 over 5%. A quarter made that 16 and 8, and a twentieth 17 and 9. Each made one run cheaper and at least one dearer, and the same two were refused. Neither was kept.
+What is left is the loss of whole units in a first agreement, and we know of no further small fix.

@@ -1,6 +1,6 @@
 # W35: a scarce hour was published at a fraction of its price
 
-**State:** partly fixed. It is left where the missing MW come from an area that is called in every round.
+**State:** partly fixed. It is left in a few runs in which no area's cost contradicts the price in the way that the last section describes.
 
 **How it showed.** A second reader of [sparing](bug-w17-engines-stop-too-soon.md#sparing-in-place-of-relief) compared the published prices of 100 fresh scarce studies with the cost of the unit that
 sets them. Schedules at the optimum had prices of 2,510 for 5,000, 83 for 300, and 52 for 5,000. Sparing had made that more frequent, but it was there before.
@@ -54,3 +54,33 @@ Two others then failed, `test_a_price_that_an_engine_has_shown_to_be_too_low_is_
 
 That reader only read the code of `ShownCosts`, and found no way to a wrong number or a crash in it. The doubt is forgotten if an earlier build commits a version in between. It can also spread: a roll copies it
 to the new periods that take after a doubted one, and so does `Backfill` from a warm start that lacks the field. That can only make a price of kept flows unknown.
+
+## Quick areas, and full ties
+
+**A fourth reader** attacked `ShownCosts` and the rule around it. The field stays in the coordinator's own records, survives a checkpoint and a cold start, and every tie has it or none does. But the rule had a hole.
+The price of a full tie is halfway between those of its ends, so a contradicted price was still published there: 31 for 155. Every tie of such a zone now has an unknown price, and a full one an unknown spread too.
+`test_a_contradicted_price_is_not_published_as_one_end_of_a_full_tie` failed first.
+
+That reader agrees that the changed test is less strict than the one that it replaced, and that a true price cannot be demanded of this rule. It now also demands that the ordinary hours have prices,
+so it no longer passes with every price unknown. The other changes to tests in those commits keep their data and limits.
+
+**The fix now covers quick areas.** The earlier attempts could not tell a scarce hour from a unit that had been left off. Pricing's last two answers can. If every quick area of the zone kept its net export
+while its price moved, none of them set that price. A quick area's cost then counts as a slow area's does. It also counts if [sharpening](bug-w41-prices-near-a-step.md) took the price over a quarter higher without coming to rest.
+A period that did become sharp is never doubted. To ask for a rising price, and not just a moving one, caught only two of nine wrong prices, since an area's own price wavers while the market's climbs.
+
+The table has studies that had no part in choosing the rule, judged against a central linear programme. It includes the sharpening of dear rounds, which came with this change. No run was refused.
+
+| 60 studies of each kind, before and after | A price over 25% off | A price over 5% off | Some price unknown | A right price became unknown |
+|---|---|---|---|---|
+| Scarce, with quick areas, a slow one or an engine | 24, 0 | 33, 8 | 5, 27 | 0 |
+| Whole units and large steps, in the same mixes | 0, 0 | 10, 6 | 3, 4 | 1 |
+| Rings with calls of 2 s | 0, 0 | 9, 0 | 0, 0 | 0 |
+
+**Tests.** `test_a_price_that_a_quick_area_has_shown_to_be_too_low_is_not_published` and `test_a_price_that_sharpening_has_left_far_behind_is_not_published` fail without the fix. The first has the study of the
+former expected failure, which had 289 for 1,000, and accepts an unknown price as the other tests do. The expected failure has a new study, in which 214 is published for 300 beside a slow area, and it would accept an unknown price too.
+
+**Cost.** The rule takes no round or call. In the studies that it was chosen on, it withheld a right price in 2 of 120 with whole units, and in 2 of 150 rings.
+
+**What is left.** Before the rule on sharpening was added, 6 of another 80 scarce studies had a price over 25% off. Two were of the kind that this rule is for. One is the expected failure, and in three an engine's price was 27 to 69% too high.
+Two earlier studies beside a slow area had 330 and 562 for 5,000. To doubt more prices has withheld right ones each time that it was tried. What remains is a relaxed call at the agreed flows, which would be a new stage after the agreement,
+would outlast `--improve-for`, and cannot be put to an engine. It has not been tried.

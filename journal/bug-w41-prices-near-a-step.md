@@ -25,7 +25,7 @@ The later stages and the warm start take the sharper curves. The bound and its p
 
 The one that is left is 36% off at its flows, as it was before. Its prices are within 2% of the central programme's, and its gap bound is 190, so its schedule is not the optimum. We did not find out why.
 
-**What is left.** Nothing is sharpened if a round takes a second or more, if an area is slow, takes bids or shares market flows, or if time is short. Nor is it in a run that keeps its flows without pricing,
+**What is left.** Nothing is sharpened if rounds are too long for [the last section](#dear-rounds), if an area is slow, takes bids or shares market flows, or if time is short. Nor is it in a run that keeps its flows without pricing,
 or in a period that is not sharp after 30 rounds. To sharpen those would cost slow calls. Published prices are the relaxation's, so units that do cost something to keep on can still leave the flows past a step.
 
 **What failed.** Holding the stopping test back until each net export was within 0.5 MW of its target left 2 of the 70 runs wrong, for 17% more rounds. It did not touch the first cause.
@@ -71,3 +71,24 @@ or two minutes. The same three copies then passed, as did three on more room. Wi
 An area whose calls take over 3 s, and five times the others', still counts as slow and makes no offers.
 
 The author of the first change read the second, and found that it only adds markers, a run and a test, and removes no assertion.
+
+## Dear rounds
+
+**A fourth reader** read the stage for hangs, for checkpoints and lost states, and for what crosses a border, and found no fault there. But a period that does not become sharp keeps the price that passed the test, even if
+these rounds have left that far behind. [W35](bug-w35-price-of-a-scarce-hour.md#quick-areas-and-full-ties) now withholds such a price if the agreement contradicts it too.
+
+Rounds of a second or more are now spent on sharpening as well, if no area is slow and five of them fit into its 3% of the run's time. None is begun that would end after that.
+
+| Rings with calls of 2 s | A price over 5% from the central programme's, before and after | Mean time, before and after |
+|---|---|---|
+| 150 | 15, 4 | 26 s, 34 s |
+| 60 others, on the final code | 9, 0 | 27 s, 35 s |
+
+**Cost.** Up to 3% of the time until the deadline, which is 27 s of 900, in what-ifs too. Scarce studies at that pace took 57 s where they had taken 38 s, and five small generated days took 6 to 14 s longer. Full size was not timed.
+Of 257 runs on random studies, none was invalid, had a false bound or proof, or was refused though feasible.
+
+**Tests.** `test_a_price_is_not_left_between_two_steps_by_calls_of_two_seconds` is the former expected failure, with the same study and limit. The expected failure now has calls of 6 s.
+`TestTheTraceHasOneLineForEachRound` still demands the exact order of the tasks, which now has prices after the bound.
+
+**What failed.** To spend dear rounds only where every area of a zone waits at a step left 12 of the 150 wrong. To spend them where an area has nine ties took a proof of a surplus to 32 rounds,
+which `test_a_small_surplus_is_proved_in_the_first_attempt` does not allow, so those runs are as before. What is left needs more of a run's time, or calls to slow areas and engines, and has no small fix that we know of.

@@ -108,6 +108,7 @@ func (r *Run) publishable() *Agreement {
 	}
 	middles, spreads := r.Equilibrium.publishedPrices()
 	result.WarmStart = r.warmStart(r.correctPrices(middles))
+	spreads = r.Equilibrium.Market.knownSpreads(middles, spreads)
 	for k, tie := range r.Coupling.RealTies() {
 		result.Flows = append(result.Flows, &pb.Flow{Tie: tie.Name, Mw: slices.Concat(r.PastMW[k], r.Best.FlowsMW[k])})
 		result.Prices[tie.Name] = TiePrices{Middle: middles[k], Spread: spreads[k]}

@@ -146,6 +146,12 @@ func (b *budget) freeRounds() (rounds int) {
 // dear reports whether calls take long enough for a user to care how many there are.
 func (b *budget) dear() bool { return b.roundTime() >= b.settings.Time.DearRound || b.anySlow() }
 
+// affordsSharpening reports whether rounds are cheap, or no area is slow and so many of them fit into the given time.
+// Where ties are many, pricing stops early on purpose, and a few dear rounds would only delay the run.
+func (b *budget) affordsSharpening(rounds int, within time.Duration) bool {
+	return !b.dear() || !b.anySlow() && !b.ManyTies && time.Duration(rounds)*b.roundTime() <= within
+}
+
 // haste is the factor by which the tests that only save money are widened.
 func (b *budget) haste() float64 {
 	if b.dear() {

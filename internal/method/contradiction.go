@@ -10,9 +10,14 @@ import (
 // Pricing can end while a few MW are lacking in a scarce hour, and its price is still on its way: see refute.go. If an area with
 // a stand-in then supplies them cheaply enough, the schedule is good and is published. But that area has cast doubt on the price.
 // Its marginal cost is no better: it may have left off a cheaper unit that the relaxation would run in part. So the price is unknown.
+// The same holds for an area that is called in every round, if pricing ended with all such areas waiting at a step in their costs,
+// or if the price climbed as far in sharpening.go without coming to rest.
 
 // contradictingShare is by how much of a price an area's marginal cost must exceed it.
 const contradictingShare = 0.25
+
+// stepSlope is how many times as steep as its weight an area's costs are at a step.
+const stepSlope = 10
 
 // noCostShown contradicts no price.
 var noCostShown = math.Inf(-1)
@@ -20,12 +25,15 @@ var noCostShown = math.Inf(-1)
 // correctPrices makes each price unknown that the best agreement contradicts. It returns the cost that has been shown for each
 // of those, and minus infinity for the others, or nil if there is none.
 func (r *Run) correctPrices(prices table.Table) (shownCosts table.Table) {
-	m := r.Equilibrium.Market
+	m, sharp := r.Equilibrium.Market, r.Equilibrium.Sharp
 	confirmedAfresh := r.Equilibrium.Converged && !r.Best.Held && r.Best.Areas != nil
 	if r.Coupling.Meshed() || !confirmedAfresh && (!r.Best.Held || r.Base.ShownCosts == nil) {
 		return nil
 	}
 	for t := range r.Coupling.Periods {
+		if sharp != nil && sharp.Periods[t] { // Pricing went on until nothing was lacking.
+			continue
+		}
 		var seen []*area
 		for _, first := range m.Areas {
 			if slices.Contains(seen, first) {
@@ -37,7 +45,8 @@ func (r *Run) correctPrices(prices table.Table) (shownCosts table.Table) {
 			}
 			var cost float64
 			if confirmedAfresh {
-				cost = r.shownCost(zone, t)
+				climbed := sharp != nil && sharp.Reached != nil && r.contradicts(sharp.Reached[ties[0]][t], prices[ties[0]][t])
+				cost = r.shownCost(zone, t, climbed)
 			} else {
 				cost = r.inheritedCost(zone, ties, t)
 			}
@@ -48,11 +57,26 @@ func (r *Run) correctPrices(prices table.Table) (shownCosts table.Table) {
 				shownCosts = prices.Map(func(int, int) float64 { return noCostShown })
 			}
 			for _, k := range ties {
-				shownCosts[k][t], prices[k][t] = cost, math.NaN()
+				shownCosts[k][t] = cost
+			}
+			for _, a := range zone { // The price of a full tie is halfway between those of its ends, so it is in doubt too.
+				for _, end := range a.Ends[:a.Ties] {
+					prices[end.Tie][t] = math.NaN()
+				}
 			}
 		}
 	}
 	return shownCosts
+}
+
+// knownSpreads leaves out those of the full ties whose price is unknown.
+func (m *market) knownSpreads(middles, spreads table.Table) table.Table {
+	return spreads.Map(func(k, t int) float64 {
+		if math.IsNaN(middles[k][t]) && m.isFull(k, t) {
+			return math.NaN()
+		}
+		return spreads[k][t]
+	})
 }
 
 func (r *Run) contradicts(cost, price float64) bool {
@@ -80,6 +104,17 @@ func lackingIn(zone []*area, t int) (lackingMW float64) {
 	return lackingMW
 }
 
+// noteSteps finds the periods in which the area's price has moved since an earlier answer, and its net export hardly at all.
+// A fall counts too, since an area's own price wavers while that of the market climbs.
+func (a *area) noteSteps(earlier point) {
+	a.AtStep = make([]bool, len(a.Penalty.Net))
+	for t, weight := range a.Penalty.Net {
+		movedMW := a.Latest.ExportsMW[:a.Ties].Net(t) - earlier.ExportsMW[:a.Ties].Net(t)
+		rise := (earlier.Multipliers[:a.Ties].Net(t) - a.Latest.Multipliers[:a.Ties].Net(t)) / float64(max(a.Ties, 1))
+		a.AtStep[t] = math.Abs(rise) > weight*(stepSlope*math.Abs(movedMW)+exactMW)
+	}
+}
+
 // freeZone returns the areas that share one's price in a period, and the ties between them that are not full.
 func (m *market) freeZone(first *area, t int) (zone []*area, ties []int) {
 	zone = []*area{first}
@@ -98,7 +133,7 @@ func (m *market) freeZone(first *area, t int) (zone []*area, ties []int) {
 }
 
 // shownCost is the least marginal cost of the areas that supplied what pricing had left lacking in a zone.
-func (r *Run) shownCost(zone []*area, t int) float64 {
+func (r *Run) shownCost(zone []*area, t int, climbed bool) float64 {
 	net := func(a *area) float64 { return a.Latest.ExportsMW[:a.Ties].Net(t) }
 	lackingMW, movedMW := lackingIn(zone, t), 0.0
 	for _, a := range zone {
@@ -107,11 +142,13 @@ func (r *Run) shownCost(zone []*area, t int) float64 {
 	if lackingMW <= 2*toleratedMW || movedMW > 2*lackingMW { // Larger moves are those of whole units, which have no one price.
 		return noCostShown
 	}
+	// An area that set the price has since fixed its units at it, so a dear MW may only show that one was left off.
+	priceWasSet := !climbed && slices.ContainsFunc(zone, func(a *area) bool { return called(a) && (a.AtStep == nil || !a.AtStep[t]) })
 	var costs []float64
 	for _, priced := range zone {
 		a := r.Best.Areas[priced.Index]
 		if a.MarginalCosts != nil && net(a)-net(priced) > lackingMW/4 {
-			if called(priced) { // It fixed its units at the price, so a dear MW may only show that it left one off.
+			if called(priced) && priceWasSet {
 				return noCostShown
 			}
 			costs = append(costs, -a.MarginalCosts[:a.Ties].Net(t)/float64(a.Ties))

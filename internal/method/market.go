@@ -58,6 +58,8 @@ type area struct {
 	OffMW     table.Table // from the targets that it was asked for
 	Shortfall []bool
 	Residual  float64
+	// AtStep, unless it is nil, has the periods in which its last answer in pricing stayed at a step in its costs: see contradiction.go.
+	AtStep []bool
 	// Refinement, added to Residual, makes that comparable with ConfirmedResidual, which is the same sum for the
 	// last plan that it confirmed: see gap.go.
 	Refinement, ConfirmedResidual float64

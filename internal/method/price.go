@@ -120,6 +120,7 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		m.record(a, answer)
 		p.Heard[a.Index] = true
 		a.Curve, a.Known, a.Plan = asked.toward(a.Latest, p.relaxation(m.settings.Price)), true, nil
+		a.noteSteps(earlier)
 		m.followSecants(a, earlier, b.run.Solves[a.Index])
 		m.stiffenWhereStuck(a, earlier, asked)
 	}

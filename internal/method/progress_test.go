@@ -39,7 +39,7 @@ func TestTheTraceHasOneLineForEachRound(t *testing.T) {
 			t.Errorf("line %d is %v", n, line)
 		}
 	}
-	if want := []string{"quote", "price", "bound", "fix", "confirm"}; !slices.Equal(slices.Compact(slices.Clone(tasks)), want) {
+	if want := []string{"quote", "price", "bound", "price", "fix", "confirm"}; !slices.Equal(slices.Compact(slices.Clone(tasks)), want) {
 		t.Errorf("the tasks were %v, want %v", tasks, want)
 	}
 	first, bound, last := trace[1], trace[slices.Index(tasks, "bound")], trace[len(trace)-1]

@@ -23,6 +23,8 @@ const (
 	// The stage ends after so many rounds, or this share of the run's time.
 	mostSharpeningRounds = 30
 	sharpeningTimeShare  = 0.03
+	// Dear rounds are not begun unless so many fit into that time.
+	fewestDearRounds = 5
 )
 
 // sharpening goes on with ADMM for the sake of the published prices. It balances the residuals of each period
@@ -41,12 +43,14 @@ type sharpPrices struct {
 	Periods          []bool
 	Middles, Spreads table.Table
 	Curves           []point
+	// Reached has the last round's prices, sharp or not. It is nil in the checkpoint of an earlier build.
+	Reached table.Table
 }
 
 // worthSharpening reports whether some price is in doubt, and rounds are cheap enough to be spent on that.
 func worthSharpening(b *branch) bool {
 	r, m := b.run, b.Market
-	if r.Budget.dear() || r.Budget.hurried() || r.Budget.late() ||
+	if !r.Budget.affordsSharpening(fewestDearRounds, r.Budget.part(sharpeningTimeShare)) || r.Budget.hurried() || r.Budget.late() ||
 		!m.every(func(a *area) bool { return called(a) && !a.IntegerOnly && !a.meshed() }) {
 		return false
 	}
@@ -91,7 +95,7 @@ func (s *sharpening) step(b *branch) event {
 		}
 		sharp := r.Equilibrium.Sharp
 		sharp.take(m, func(t int) bool { return max(primal[t], dual[t]) <= 1 })
-		if slices.Contains(sharp.Periods, false) && b.StageRounds < mostSharpeningRounds && !r.Budget.dear() && !s.outOfTime(r) {
+		if slices.Contains(sharp.Periods, false) && b.StageRounds < mostSharpeningRounds && r.Budget.affordsSharpening(1, r.Budget.Left-s.EndsAt) && !s.outOfTime(r) {
 			s.balance(m, primal, dual)
 			m.clear()
 			b.ask(priceTask)
@@ -146,6 +150,7 @@ func (b *branch) giveUpSharpening() {
 // take keeps the market's prices for the periods that are sharp.
 func (p *sharpPrices) take(m *market, isSharp func(t int) bool) {
 	middles, spreads := (&equilibrium{Market: m, Prices: m.meanMultipliers(), Converged: true}).publishedPrices()
+	p.Reached = middles
 	p.Middles, p.Spreads = splice(isSharp, middles, p.Middles), splice(isSharp, spreads, p.Spreads)
 	for i, a := range m.Areas {
 		p.Curves[i] = point{splice(isSharp, a.Terms.ExportsMW, p.Curves[i].ExportsMW), splice(isSharp, a.Terms.Multipliers, p.Curves[i].Multipliers)}

@@ -166,8 +166,27 @@ def scarce_prices(run: Rehearsal) -> list[float]:
 def test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published(
     hours: Any, negotiator: Path, tmp_path: Path
 ) -> None:
-    prices = scarce_prices(play(scarce_hours(tmp_path, *hours), negotiator, "a", "b"))
+    run = play(scarce_hours(tmp_path, *hours), negotiator, "a", "b")
+    prices = scarce_prices(run)
     assert all(isnan(price) or price == pytest.approx(hours[1], rel=0.01) for price in prices)
+    assert run.prices and not any(isnan(p) for tie in run.prices.values() for p in tie[1:4])
+
+
+def test_a_contradicted_price_is_not_published_as_one_end_of_a_full_tie(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    """The cheap area c fills its tie to b, whose price is that of a."""
+    north = area([10000, 4400, 4200, 4800, 10000, 10000], unit(10000, 20), unit(2000, 300, rise=0))
+    south = area([12010, 8200, 9100, 8300, 12010, 12010], unit(10000, 30), shedding_price=20000)
+    cheap = area([1000] * 6, unit(5000, 10, rise=0))
+    congested = study(tmp_path, ["ab", "cb"], 2000, a=north, b=south, c=cheap)
+    run = None
+    for _ in range(2):
+        run = play(congested, negotiator, engines="a", base=run)
+        assert run.prices
+        *_, ordinary, fifth, sixth = run.prices["cb1"]
+        assert not isnan(ordinary)
+        assert all(isnan(price) or abs(price - (10 + 300) / 2) < 15 for price in (fifth, sixth))
 
 
 def test_the_cost_of_a_slow_area_that_has_left_a_cheaper_unit_off_is_not_published(
@@ -202,6 +221,48 @@ def test_runs_that_keep_the_flows_do_not_return_to_a_contradicted_price(
         assert all(isnan(price) or abs(price - 5000) < 500 for price in (fifth, sixth))
 
 
+@pytest.mark.parametrize(("lacking_mw", "peak_price"), [(5, 1000), (10, 1000), (10, 100)])
+def test_a_price_that_a_quick_area_has_shown_to_be_too_low_is_not_published(
+    lacking_mw: float, peak_price: float, negotiator: Path, tmp_path: Path
+) -> None:
+    north = area([5000] * 23 + [10000], unit(10000, 20), unit(2000, peak_price, rise=0))
+    south = area([6000] * 23 + [10000 + lacking_mw], unit(10000, 30), shedding_price=20000)
+    scarce, run = study(tmp_path, ["ab"], 2000, a=north, b=south), None
+    for _ in range(2):
+        run = play(scarce, negotiator, base=run)
+        assert run.prices
+        *ordinary, last = run.prices["ab0"]
+        assert not any(map(isnan, ordinary))
+        assert isnan(last) or last == pytest.approx(peak_price, rel=0.1)
+
+
+def scarce_among_three(folder: Path, ties: str, **demands_mw: list[float]) -> Study:
+    """Beyond 10,000 MW in a, power costs 300."""
+    areas = {
+        "a": area(demands_mw["a"], unit(10000, 20), unit(2000, 300, rise=0)),
+        "b": area(demands_mw["b"], unit(10000, 30), shedding_price=20000),
+        "c": area(demands_mw["c"], unit(5000, 25), shedding_price=20000),
+    }
+    return study(folder, ties.split(), 2000, **areas)
+
+
+def test_a_price_that_sharpening_has_left_far_behind_is_not_published(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    scarce = scarce_among_three(
+        tmp_path,
+        "ac cb",
+        a=[10000, 4657, 4620, 4268, 4858, 4535],
+        b=[10010, 6381, 6144, 7161, 6516, 7172],
+        c=[5000, 2918, 3133, 3168, 2991, 2902],
+    )
+    run = play(scarce, negotiator)
+    assert run.prices
+    for first, *ordinary in run.prices.values():
+        assert isnan(first) or first == pytest.approx(300, rel=0.1)
+        assert not any(map(isnan, ordinary))
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
@@ -210,12 +271,18 @@ def test_runs_that_keep_the_flows_do_not_return_to_a_contradicted_price(
 def test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost(
     negotiator: Path, tmp_path: Path
 ) -> None:
-    north = area([5000] * 23 + [10000], unit(10000, 20), unit(2000, 1000, rise=0))
-    south = area([6000] * 23 + [10005], unit(10000, 30), shedding_price=20000)
-    run = play(study(tmp_path, ["ab"], 2000, a=north, b=south), negotiator)
+    scarce = scarce_among_three(
+        tmp_path,
+        "ab bc",
+        a=[4763, 4248, 4022, 4875, 4163, 4500, 4763, 4123, 10000, 4111, 4310, 4213],
+        b=[6186, 7103, 7133, 7123, 6225, 7193, 6615, 6341, 10050, 6662, 6027, 6647],
+        c=[3154, 3134, 2810, 3018, 3063, 3092, 3051, 2926, 5000, 2848, 3103, 2842],
+    )
+    run = play(scarce, negotiator, slow="b")
     if not run.prices:
         raise RefusedError(run.reason)
-    assert run.prices["ab0"][-1] == pytest.approx(1000, rel=0.1)
+    price = run.prices["ab0"][8]
+    assert isnan(price) or price == pytest.approx(300, rel=0.1)
 
 
 @pytest.mark.parametrize(

@@ -115,6 +115,12 @@ def test_a_price_is_not_left_between_two_steps(seed: int, negotiator: Path, tmp_
     assert worst_central_error(*ring(seed, tmp_path, negotiator)) < 0.03
 
 
+def test_a_price_is_not_left_between_two_steps_by_calls_of_two_seconds(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    assert worst_central_error(*ring(24, tmp_path, negotiator, call_s=2)) < 0.03
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
@@ -123,4 +129,4 @@ def test_a_price_is_not_left_between_two_steps(seed: int, negotiator: Path, tmp_
 def test_a_price_of_slow_areas_is_not_left_between_two_steps(
     negotiator: Path, tmp_path: Path
 ) -> None:
-    assert worst_central_error(*ring(24, tmp_path, negotiator, call_s=2)) < 0.03
+    assert worst_central_error(*ring(24, tmp_path, negotiator, call_s=6)) < 0.03
