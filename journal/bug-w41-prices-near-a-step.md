@@ -85,6 +85,7 @@ Rounds of a second or more are now spent on sharpening as well, if no area is sl
 | 60 others, on the final code | 9, 0 | 27 s, 35 s |
 
 **Cost.** Up to 3% of the time until the deadline, which is 27 s of 900, in what-ifs too. Scarce studies at that pace took 57 s where they had taken 38 s, and five small generated days took 6 to 14 s longer. Full size was not timed.
+With the default time for improving, nine other small days took 8 to 28 s longer. None was dearer by more than 0.001%, and none had an unknown price.
 Of 257 runs on random studies, none was invalid, had a false bound or proof, or was refused though feasible.
 
 **Tests.** `test_a_price_is_not_left_between_two_steps_by_calls_of_two_seconds` is the former expected failure, with the same study and limit. The expected failure now has calls of 6 s.
