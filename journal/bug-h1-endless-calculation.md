@@ -71,7 +71,7 @@ That costs a second restart, and publishing runs wait for each step of a what-if
 `TestTheTracesOfAllGoroutinesAreNotWrittenOutAnewAtEachTick` failed before.
 
 **A reader of the suspects** found that their test could fail by chance: it allocated once, two seconds after the step began, so a watchdog that looked later than that saw no growth. The memory now grows until the replica has restarted,
-and the test waits on conditions alone. It still fails, by its time limit, if the marks are ignored. The test that expects both suspects is stricter than the guess that it replaced, and `moreRestarts` leaves the other tests their one restart.
+and the test waits on conditions alone. It still fails, by its time limit, if the marks are ignored. The test that expects both suspects is stricter than the guess that it replaced. The daemon's other tests allow no restart: see [T11](bug-t11-survived-panics.md).
 By reading, a mark changes only how steps are scheduled, so a failover by itself still refuses no run.
 
 **A reader of that test** finds it as strict, and far from the watchdog's 15 s: it takes 2 s of processor time in all, and 11 s under the race detector. But it could use real memory by chance, since Go clears the whole of an allocation that overlaps used pages.

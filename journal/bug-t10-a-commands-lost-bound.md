@@ -12,8 +12,11 @@ Nothing else changed, and no limit, timing, workload or seed. The run was not re
 
 **Test.** `TestACommandsRunMayLoseItsBoundOnlyIfTheBackupLacksIt`, whose first case failed before. Its other two show that a bound in the backup, and one that is missing before the restore, are still demanded.
 
-**Cost.** None to the system. The bound of a run that is excused is not audited.
+**Cost.** None.
 
 **A second reader** finds that the check was wrong, and accepts its replacement. It demanded a bound that the documents let a restore lose. For a run that is made through the API, the old and new conditions are the same.
 For a command's run, the excuse is wider only by the time until the first full reply, and only if the backup can lack the commit. The test failed with each of three parts taken out: the later reply, the backup's time and the overlap with the restore.
-The command had printed that bound, so to record it would close the gap in the audit.
+The bound of a run that was excused was not audited, although the command had printed it.
+
+**That gap is closed.** The record now has the bound that a command prints, and that is audited if a restore loses the service's. A command that prints none is excused only if the restore came before it ended, or if an area was held or is integer-only.
+`TestABoundThatACommandPrintedIsAuditedThoughARestoreLosesIt` shows this, and that a record without a restore has no such excuse.

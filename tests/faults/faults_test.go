@@ -49,7 +49,7 @@ func TestRunsCommitDuringPartialPartitions(t *testing.T) {
 
 // wantPromisesKept leaves out the one that depends on the machine's speed.
 func wantPromisesKept(t *testing.T, f folder) (*record.Record, check.Validate) {
-	history, err := record.Read(f.record())
+	history, err := f.history()
 	if err != nil {
 		t.Fatal(err)
 	}

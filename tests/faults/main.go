@@ -113,8 +113,7 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 }
 
 func judge(f folder) error {
-	elsewhere, _ := filepath.Glob(f.faultsAt("*"))
-	history, err := record.Read(append(elsewhere, f.record())...)
+	history, err := f.history()
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,8 +40,8 @@ type cluster struct {
 	stop map[[2]string]func()
 	// clocksAhead has a time.Duration, under the same key, for each replica whose clock is wrong.
 	clocksAhead sync.Map
-	// restarts counts the replicas that started again because they were stuck. Each may do so once, and moreRestarts times more.
-	restarts, moreRestarts atomic.Int32
+	// restarts counts the replicas that started again because they were stuck. Each may do so allowedRestarts times.
+	restarts, allowedRestarts atomic.Int32
 }
 
 // group has a client for each replica.
@@ -116,9 +117,16 @@ func (c *cluster) serve(members []replicatest.Member, method coordinator.Method,
 			return time.Now().Add(ahead.(time.Duration))
 		})
 		c.stop[key] = c.background(func(ctx context.Context) {
-			serve := func() error { return daemon.Serve(ctx, member.Node, method, slog.New(slog.DiscardHandler), clock) }
+			serve := func() error {
+				log := &panicLog{}
+				err := daemon.Serve(ctx, member.Node, method, log.logger(), clock)
+				if line := log.first.Load(); line != nil {
+					c.Errorf("%s survived a panic: %s", member.Name, *line)
+				}
+				return err
+			}
 			err := serve()
-			for n := int32(0); errors.As(err, new(*machine.Stuck)) && n <= c.moreRestarts.Load(); n++ {
+			for n := int32(0); errors.As(err, new(*machine.Stuck)) && n < c.allowedRestarts.Load(); n++ {
 				c.restarts.Add(1)
 				err = serve()
 			}
@@ -127,6 +135,23 @@ func (c *cluster) serve(members []replicatest.Member, method coordinator.Method,
 			}
 		})
 	}
+}
+
+// survivedPanic matches what a leader logs when a panic has cost it a run, an instruction or its term.
+var survivedPanic = regexp.MustCompile(`a run panicked|caused a panic|msg="leading failed".* cause="panic: `)
+
+// panicLog keeps the first such line. It cannot fail the test itself, since work that is stuck may outlive that.
+type panicLog struct{ first atomic.Pointer[string] }
+
+func (p *panicLog) logger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: slog.LevelWarn}))
+}
+
+func (p *panicLog) Write(line []byte) (int, error) {
+	if survivedPanic.Match(line) {
+		p.first.CompareAndSwap(nil, new(string(line)))
+	}
+	return len(line), nil
 }
 
 func dial[Client any](

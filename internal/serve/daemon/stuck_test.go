@@ -49,6 +49,7 @@ func TestACalculationWithoutEndCostsItsOwnRunAlone(t *testing.T) {
 				return sound.New(problem)
 			}
 			cluster := startCluster(t, planted, c.replicas, toy.Grid("north", "south"))
+			cluster.allowedRestarts.Store(1)
 			cluster.outcome(cluster.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes}))
 
 			doomed := cluster.outcome(cluster.submit(&pb.SubmitRunRequest{Key: "doomed", Deadline: fiveMinutes, FromPeriod: 1, WhatIf: c.whatIf}))
@@ -166,7 +167,7 @@ func TestAHeapThatRunsAwayIsNotBlamedOnSoundWorkThatBeganLater(t *testing.T) {
 	}
 	planted.Restore = func([]byte) (coordinator.Negotiation, error) { return nil, errors.New("it begins again") }
 	c = startCluster(t, planted, 1, toy.Grid("north", "south"))
-	c.moreRestarts.Store(1)
+	c.allowedRestarts.Store(2)
 	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes}))
 
 	runaway := c.submit(&pb.SubmitRunRequest{Key: "runaway", Deadline: fiveMinutes, FromPeriod: 1, WhatIf: true})

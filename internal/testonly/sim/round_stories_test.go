@@ -228,7 +228,7 @@ func TestReportsThatAreOutOfTurnChangeNothing(t *testing.T) {
 // buggy panics at its first answer.
 type buggy struct{ coordinator.Negotiation }
 
-func (buggy) Receive(method.CallName, *pb.Answer, time.Duration) error { panic("a bug") }
+func (buggy) Receive(method.CallName, *pb.Answer, time.Duration) error { panic(plantedPanic) }
 
 func TestAPanicRefusesOneRunAndNoOther(t *testing.T) {
 	s := newStory(t, 20)
@@ -245,6 +245,16 @@ func TestAPanicRefusesOneRunAndNoOther(t *testing.T) {
 	doomed, bystander := s.submit(intraday(30*time.Second)), s.submit(dayAhead(time.Minute))
 	s.wantRefused(doomed, pb.Run_REFUSAL_COORDINATOR_FAILED, 1)
 	s.wantCommitted(bystander, 2)
+}
+
+func TestASimulationDoesNotSurviveAPanicThatItsCoordinatorDoes(t *testing.T) {
+	s := newStory(t, 3)
+	defer func() {
+		if recover() == nil {
+			t.Error("the panic went unnoticed")
+		}
+	}()
+	s.coordinatorTerm(s.coordinator.leader(), replica{}).Log.Error("a run panicked", "cause", "index out of range")
 }
 
 func TestTheTextOfAnErrorStaysInItsArea(t *testing.T) {

@@ -327,6 +327,9 @@ func TestAFirstSlotRacesARunByHand(t *testing.T) {
 			byHand := dayAhead(period / 2)
 			byHand.Start = timestamppb.New(dawn)
 			version := s.await(s.submit(byHand)).GetVersion()
+			if version != 1 && version != 2 {
+				t.Errorf("the run by hand gave version %d", version)
+			}
 			s.runTo(2*period + storm)
 			s.wantFirstSlotToKeep(map[uint64]uint32{1: 2, 2: 0}[version])
 		})

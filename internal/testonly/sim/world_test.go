@@ -23,7 +23,6 @@ import (
 var (
 	ctx           = context.Background()
 	dawn          = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-	discarded     = slog.New(slog.DiscardHandler)
 	withoutPanics = slog.New(slog.NewTextHandler(panicLog{}, &slog.HandlerOptions{Level: slog.LevelError}))
 )
 
@@ -207,7 +206,7 @@ func (w *world) start(l *leader) {
 
 func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 	return coordinator.Term{
-		Epoch: l.epoch, Host: l, Clock: w.clocks(&l.process, l).Now, Ledger: publish.Ledger{Store: l.group.archived(fenced)}, Method: w.method, Limits: w.limits, Random: w.Uint64, Log: discarded,
+		Epoch: l.epoch, Host: l, Clock: w.clocks(&l.process, l).Now, Ledger: publish.Ledger{Store: l.group.archived(fenced)}, Method: w.method, Limits: w.limits, Random: w.Uint64, Log: withoutPanics,
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
 		},
@@ -326,11 +325,13 @@ func (w *world) askCoordinator(ctx context.Context, g *group, inquiry *pb.Inquir
 	return decisions, err
 }
 
-// panicLog is a gateway's log. A gateway survives a panic in an effect, but a simulation must not.
+// panicLog is a leader's log. A leader survives a panic, but a simulation must not, unless a story has planted it.
 type panicLog struct{}
 
+const plantedPanic = "a planted bug"
+
 func (panicLog) Write(line []byte) (int, error) {
-	if bytes.Contains(line, []byte("caused a panic")) {
+	if bytes.Contains(line, []byte("panic")) && !bytes.Contains(line, []byte(plantedPanic)) {
 		panic(string(line))
 	}
 	return len(line), nil

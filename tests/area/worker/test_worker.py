@@ -261,6 +261,17 @@ def test_a_background_solver_gets_only_idle_time(rig: Rig) -> None:
     assert os.sched_getscheduler(rig.solver().pid) == os.SCHED_OTHER
 
 
+@pytest.mark.parametrize("starved_after_s", [1e9])
+def test_the_unpatched_background_solver_becomes_idle_too(rig: Rig) -> None:
+    """It need not finish loading, which at idle priority can take minutes."""
+    rig.gateway.give("what-if", background=True)
+    (solver,) = eventually(
+        lambda: [c for c in rig.worker.children() if "background" in c.cmdline()]
+    )
+    assert "tieline.area.worker.child" in solver.cmdline()
+    eventually(lambda: os.sched_getscheduler(solver.pid) == os.SCHED_IDLE)
+
+
 def used_s(process: psutil.Process) -> float:
     return sum(process.cpu_times()[:2])
 

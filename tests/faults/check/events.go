@@ -62,8 +62,9 @@ func (h *history) broughtForward(r *run, call record.Call) bool {
 		return earlier.End.Before(call.Start) && earlier.Run.Deadline.Equal(r.Deadline)
 	})
 	samePast := call.Run.Start.Equal(r.Start) && call.Run.FromPeriod == r.FromPeriod
+	changed := slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.Deadline.Equal(r.Deadline) })
 	return call.Run.Outcome == "" && asAsked && !outdated && !showsAPast(call) && !samePast &&
-		h.dueWithItsFirstPeriod(r) && h.givenAPast(r, r.known.End)
+		h.dueWithItsFirstPeriod(r) && h.givenAPast(r, r.calls[changed].End)
 }
 
 // dueWithItsFirstPeriod reports whether the service has brought a plain run's deadline forward, as it may.

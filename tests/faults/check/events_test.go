@@ -126,6 +126,7 @@ func TestAnOvertakenRunIsExcusedOnlyForChoosingItsPastAgain(t *testing.T) {
 		{"its deadline changes without its past", func(s *story) {
 			s.again(0, span(13, 13.1)).Run.Deadline = at(12).Add(record.Patient)
 		}, []string{"one outcome"}},
+		{"its deadline changes before version 1 is decided", func(s *story) { s.again(0, span(12.2, 12.3)) }, []string{"one outcome"}},
 		{"it was accepted after version 1, though an attempt had failed before", func(s *story) {
 			failed := *s.acceptance()
 			failed.Run, failed.Code = record.Run{}, "unavailable"

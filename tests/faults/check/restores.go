@@ -173,16 +173,25 @@ func (h *history) refusedForARestore(r *run) bool {
 	})
 }
 
-// lostItsBound reports whether a restore lost a run's bound before the record had it. The record of a command has
-// the outcome alone, so the bound comes with a later reply.
-func (h *history) lostItsBound(r *run) bool {
-	untold := r.known
-	if i := slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.Outcome != "" && c.Op != record.Command }); i >= 0 {
-		untold.End = r.calls[i].End
+// boundOf returns the bound to audit, or else that a restore lost it before any client was told. A command's run is
+// described only by a later reply. If a restore came in between, the bound is the one that the command printed.
+func (h *history) boundOf(r *run) (bound float64, lost bool) {
+	lostBy := func(told time.Time) bool {
+		return strings.Contains(r.NoGapBound, "restored") && slices.ContainsFunc(h.restores, func(s restore) bool {
+			return record.Span{Start: r.known.Start, End: told}.Overlaps(s.down) && r.known.End.After(s.backup.Start)
+		})
 	}
-	return strings.Contains(r.NoGapBound, "restored") && slices.ContainsFunc(h.restores, func(s restore) bool {
-		return untold.Overlaps(s.down) && r.known.End.After(s.backup.Start)
-	})
+	described := r.known.End
+	if i := slices.IndexFunc(r.calls, func(c record.Call) bool { return c.Run.Outcome != "" && c.Op != record.Command }); i >= 0 {
+		described = r.calls[i].End
+	}
+	i := slices.IndexFunc(r.calls, func(c record.Call) bool { return c.PrintedBound != nil && c.Run.ID == r.ID })
+	if i < 0 || !lostBy(described) {
+		return r.GapBound, lostBy(described)
+	}
+	// The restore has also lost the reason for which the run may never have had one.
+	command, mayHaveHadNone := r.calls[i], r.request.AllowHold && r.Held != "" || h.Setup.IntegerOnly != ""
+	return *command.PrintedBound, *command.PrintedBound < 0 && (lostBy(command.End) || mayHaveHadNone)
 }
 
 // unconfirmed: a restored coordinator commits nothing until its files have been confirmed.

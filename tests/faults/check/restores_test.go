@@ -112,3 +112,37 @@ func TestACommandsRunMayLoseItsBoundOnlyIfTheBackupLacksIt(t *testing.T) {
 		})
 	}
 }
+
+// The command for run "2" begins at second 20. The next reply, at 60, says that the bound was lost in a restore.
+func TestABoundThatACommandPrintedIsAuditedThoughARestoreLosesIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		restored, bidsOnly, excused bool
+		ends, printed, wantBound    float64
+	}{
+		"it printed one":                     {restored: true, ends: 23, printed: 7, wantBound: 7},
+		"it printed none before the restore": {restored: true, ends: 23, printed: -1, wantBound: -1},
+		"it printed none after the restore":  {restored: true, ends: 55, printed: -1, wantBound: -1, excused: true},
+		"an integer-only area left it none":  {restored: true, bidsOnly: true, ends: 23, printed: -1, wantBound: -1, excused: true},
+		"there was no restore":               {ends: 55, printed: 7, wantBound: -1},
+	} {
+		s := faithfulRestore()
+		if !c.restored {
+			s.Faults = nil
+		}
+		if c.bidsOnly {
+			s.Setup.IntegerOnly = "north"
+		}
+		reply := s.again(2, span(60, 61))
+		reply.Run.GapBound, reply.Run.NoGapBound = -1, "restored"
+		command := record.Call{Span: span(20, c.ends), Op: record.Command, Request: reply.Request, PrintedBound: &c.printed}
+		command.Run = record.Run{ID: reply.Run.ID, Decision: reply.Run.Decision}
+		s.Calls = slices.DeleteFunc(s.Calls, func(c record.Call) bool { return c.Request.Key == "2" && c.End.Before(at(24)) })
+		s.add(command)
+		check.All(&s.Record, func(results []check.Result) ([]string, error) {
+			if got := results[1]; got.Unbounded != c.excused || got.GapBound != c.wantBound {
+				t.Errorf("%s: the bound is %v, and excused is %v", name, got.GapBound, got.Unbounded)
+			}
+			return nil, nil
+		})
+	}
+}

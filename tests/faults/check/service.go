@@ -60,6 +60,9 @@ func staysUp(h *history, complain complain) {
 	for _, exit := range h.Exits {
 		complain("%s ended at %s: %s", exit.Node, clock(exit.At), exit.Status)
 	}
+	for _, line := range h.Panics {
+		complain("a node survived a panic: %s", line)
+	}
 }
 
 // prompt: a replica that runs, and that the client can reach, replies in time. A coordinator that is

@@ -26,7 +26,7 @@ type Result struct {
 	Flows      record.Flows               `json:"flows"`
 	Plans      map[string]json.RawMessage `json:"plans"`
 	GapBound   float64                    `json:"gap_bound"`
-	// Unbounded says that it has no bound, and gives as the reason an area that was held or is integer-only.
+	// Unbounded says that it has no bound, and gives as the reason an area that was held or is integer-only, or a restore that the record shows.
 	Unbounded bool `json:"unbounded"`
 	// FullSize says that no central solve can be had.
 	FullSize bool `json:"full_size"`
@@ -98,12 +98,13 @@ func audited(promise string) func(*history, complain) {
 func (h *history) results() []Result {
 	results := []Result{}
 	for _, r := range h.scheduled() {
+		bound, lost := h.boundOf(r)
 		result := Result{
 			Name: r.request.Key, Version: r.Version, Scenario: r.studyScenario(),
 			FromPeriod: r.request.FromPeriod, Flows: h.flows(r.Flows), Plans: map[string]json.RawMessage{},
-			GapBound: r.GapBound, FullSize: h.Setup.FullSize, Start: r.Start, Files: map[string]json.RawMessage{},
+			GapBound: bound, FullSize: h.Setup.FullSize, Start: r.Start, Files: map[string]json.RawMessage{},
 		}
-		result.Unbounded, result.Closed = h.explainsNoBound(r) || h.lostItsBound(r), h.mayBeClosed(r)
+		result.Unbounded, result.Closed = h.explainsNoBound(r) || lost, h.mayBeClosed(r)
 		for _, call := range r.calls {
 			if call.Op == record.ReadInputs && call.Code == "" {
 				result.Base, result.Files[h.group(call)] = call.Base, h.Bodies[call.Body]

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -134,12 +135,16 @@ func (l *Load) command(r record.Request) {
 			Version               uint64
 			Latest                uint64 `json:"latest_version"`
 			Held                  []string
+			GapBound              *float64 `json:"gap_bound"`
 		}
 		if json.Unmarshal(output, &printed) == nil {
 			call.Run = record.Run{ID: printed.Run, Decision: record.Decision{
 				Outcome: printed.Outcome, Refusal: word(printed.Refusal, ""),
 				Version: printed.Version, Latest: printed.Latest, Held: strings.Join(printed.Held, " "),
 			}}
+			if printed.Outcome != "" {
+				call.PrintedBound = cmp.Or(printed.GapBound, new(-1.0))
+			}
 		}
 		return err
 	})

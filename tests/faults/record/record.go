@@ -19,6 +19,8 @@ type Record struct {
 	Windows []Window
 	Exits   []Exit
 	Shelves []Shelf
+	// Panics has the first that each node's log shows it to have survived.
+	Panics []string
 	// Bodies holds each distinct set of flows and each distinct plan once, by digest.
 	Bodies map[string]json.RawMessage
 }
@@ -102,6 +104,8 @@ type Call struct {
 	Code  string `json:",omitempty"`
 	Error string `json:",omitempty"`
 	Run   Run    `json:",omitzero"`
+	// PrintedBound is the gap bound that a command printed with its outcome. It is negative if there was none.
+	PrintedBound *float64 `json:",omitempty"`
 	// Version and Body are what a read returned. Body is a digest.
 	Version uint64 `json:",omitempty"`
 	Body    string `json:",omitempty"`

@@ -1,0 +1,84 @@
+# The tests that have changed since 5489f1a
+
+A test may be replaced only by one as strict, and somebody other than its author must check that. Two readers, who wrote none of these changes, each took every test, check, fixture and planted bug of 5489f1a that had lost
+or changed a line by aebb2a37, and read those lines with their surroundings. The verdicts come from that reading. Tests that were only added were not judged. No test file was deleted, one has moved, and `.ci/run` is unchanged.
+This lists the files: `git diff --numstat --diff-filter=MDR 5489f1a aebb2a37 -- tests '*test.go' internal/testonly`.
+
+**No fault target's limit, timing, workload or seed has changed.** Five things had become looser without need, and have been restored: *stays up*, the simulator's and the daemon's notice of a panic, the daemon's restarts, and one test of the timetable ([T11](bug-t11-survived-panics.md)).
+Two excuses have been narrowed. What is still wider than at 5489f1a is marked **wider** or **eased**, with the reason.
+
+## The fault harness
+
+| File | What changed, and why | Verdict |
+|---|---|---|
+| `Makefile`, `load/load.go`, `testbed/cluster.go` | New targets, and new options that are off by default. | The old runs are the same. |
+| `tests/run` | Go's limit for the whole package of fault tests is 30 minutes, not 10 ([T1](bug-t1-time-of-the-fault-tests.md)). | **Eased,** but it only ends a test that hangs. Each promise keeps its own limit. |
+| `check/events.go`, `check/runs.go` | A plain run that the first version overtakes may choose its past, and have its deadline brought forward, once. At 5489f1a it was refused and the refusal was excused, which was [B14](bug-b14-horizon-moved.md). | **Wider** by that case, which the fix requires: with its first deadline the run would break *passed hours*. Now narrowed: the new deadline must not be seen before version 1 is decided. |
+| | An outage is over only by a request that follows its recording. A what-if never starts over. | Stricter. |
+| | A refusal for a restore is excused. | Only in a record with a restore, which no run of 5489f1a has. |
+| `check/day.go` | `horizon_moved` is excused in fewer cases, and *admission* has a clause more. | Stricter. Each case that is excused now was excused then. |
+| `check/validator.go` | A bound may be missing after a restore ([T10](bug-t10-a-commands-lost-bound.md)). Proofs are audited. | The excuse needs a restore in the record, so the runs of 5489f1a are judged as before. A bound that a command printed is now audited even then. |
+| `check/audit.py` | Results with a past get a central solve. Proofs and carried state are checked. | Stricter. Every old complaint is still made under the same condition. |
+| The validator that it calls | It is the product's own, and follows [W1](bug-w1-carried-state.md) and [W3](bug-w3-early-trip.md). An end's first step has an allowance, a unit trips when its outage begins, and a start after a roll may be a hot one. | **Wider** by the allowance, and for a rest that an earlier build recorded as 0 periods old. The fixes change the rule for trips and starts in both directions. |
+| `check/check.go`, `check/history.go` | Four more promises. What a restore may lose is taken out of the record. | A record without a restore is not touched. |
+| `check/service.go` | Unchanged, but replicas now survive panics, which it saw only as exits. | Was weaker. Restored. A replica that starts again in place is no exit, as at 5489f1a, and now does so for a stuck leader too. |
+| `PROMISES.md`, `README.md` | They describe these checks. | They excuse nothing more than the code does. |
+| `load/reads.go` | The key of a run that is not found is not submitted again. | Only after a restore. |
+| `main.go`, `nemesis/day.go`, `nemesis/stories.go`, `testbed/process.go` | New options, off by default, and new stories, told only by name. | The old runs are the same. |
+| `planted/build` | It can compile without linking, and never asks a question. | As strict. `planted/catch` is unchanged. |
+| `archive-drops-plans.patch` | It also misleads the new read-back, which would stop the bug. | The same bug: plans are archived under another name. |
+| `deleted-scenario-runs.patch` | It also skips the new look at whether the scenario is back, so that open runs are still refused. | The same bug, and no easier to catch: a deleted scenario can be run. |
+| `turned-away-starts.patch` | It also skips the second look for the key ([T9](bug-t9-planted-bugs.md)). | The same bug: a run is stored, and said to be turned away. |
+| `area-guesses`, `no-catch-up`, `outage-erases-others`, `plans-the-past`, `rewrites-passed-hours`, `starts-over`, `unchecked-comparison` | The code around each has moved. | Each makes the same change as before. |
+
+## The simulator, and hostile parties
+
+| File | What changed, and why | Verdict |
+|---|---|---|
+| `sim/world_test.go` | A liar and another solver can be given, and are off by default. A gateway's logged panic fails the test. | Was weaker, since the coordinator's did not. Restored. |
+| `sim/timetable_test.go` | Two tests demanded B14's refusal. They now demand a commit that keeps the right number of periods. Archived files have owners. | One was weaker, since it no longer demanded that the run which races the slot commits too. Restored. The seeds and times are the same. |
+| `sim/past_stories_test.go` | Likewise for a plain run, now also through a failover. | Stricter. |
+| `sim/planted_bugs_test.go`, `sim/schedules_test.go` | The search for a planted bug goes on past seeds that break another promise. There are three more bugs. | As strict: the same promise must be broken, within the same seeds. Without the option every violation fails. |
+| `sim/promises_test.go` | The key of a proposal has another name. | As strict. If it matched nothing, every commit would fail. |
+| `sim/scheduler_test.go`, `sim/worker_test.go`, `sim/archive_stories_test.go`, `toy/worker.go` | Coroutines are reused. New arguments and names. | The same events and assertions. |
+| `sim/revisions_stories_test.go` | Its model of the method looks at the time with each answer, and not only at a tick. | The same assertions. |
+| `sim/acceptance_stories_test.go`, `sim/round_stories_test.go`, `sim/pool_stories_test.go` | An assertion or two cases more. | Stricter. |
+| `hostile/recollections_test.go` | An honest area's memory has the seal and lacks the secret, as a real one now does. Three more lies. | Stricter. The same area is unaware, and the assertions are unchanged. |
+| `hostile/reports_test.go` | An area that says that it is ahead may have the second run refused in its own name ([T3](bug-t3-unsteady-tests.md)). | **Wider** by one report, for which the test was wrong: 5489f1a documents that refusal. The old seeds are judged as before. |
+
+## Other tests in Go
+
+| File | What changed, and why | Verdict |
+|---|---|---|
+| `daemon/cluster_test.go` | Any replica that was stuck was started again. Logs were thrown away. | Was weaker. Restored. |
+| `daemon/upgrade_test.go` | It gives an administrator's word for the old stores, whose authorities' keys were not kept ([L4](bug-l4-group-identity.md)). | The same assertions. It cannot show that such a store opens without that word. |
+| `method/integeronly_test.go` | Plans that never settle are tried at a second pace too. | Stricter. |
+| `method/trial_test.go` | The model of an area has new settings, whose defaults change nothing, and reports prices when it confirms from its base. | No assertion has changed. |
+| `method/heuristics_test.go`, `method/certificate_test.go`, `method/rolling_test.go`, `coupling/ramps_test.go` | A function was extracted or renamed, or has a new argument. | The same assertions and seeds. |
+| `coupling/horizon_test.go` | A tie that trips from 500 MW goes to its nearer limit, 100, and no longer anywhere (W1). | As exact. The old value was the bug. |
+| `coordinator/outages_test.go`, `publish/recollections_test.go`, `disk/protocol_test.go`, `replica/upkeep_test.go`, `latercard_test.go`, `rpc/codec_test.go` | New arguments, a shared fixture, or another package. | The same assertions. |
+| `archive_test.go` | The store keeps one key more. A file's serial number is compared too. | As exact. |
+| `logins_test.go`, `connlimit_test.go` | A counter and a flag are atomic. A new argument is empty. | The same limits and assertions. |
+| `identitytest.go`, `replicatest.go` | Each test process has a loopback address of its own. | No assertion depends on it. |
+| `damage_linux_test.go`, `process_linux_test.go` | The replica flips the bit itself, between commits ([T2](bug-t2-flip-lost-to-a-commit.md)). It has the daemon's kind of socket. | Stricter: a flip can no longer be lost. Only the call that flips may take over 2 s. |
+| `replica/group_test.go` | The hand-over waits until the leader has heard from its followers (T3). | The same assertion, once its precondition holds. |
+| `rejoin/world_test.go`, `rejoin/orderly_test.go` | Marks and crashes are off by default. The model records its vote, as a replica now does ([B25](bug-b25-stop-in-an-election.md)). | The same steps and checks for the old seeds. |
+
+## Tests in Python
+
+| File | What changed, and why | Verdict |
+|---|---|---|
+| `worker/test_worker.py` | Its worker never rations a solver, and that solver becomes idle only once it has loaded ([B53](bug-b53-ration-before-the-first-slice.md)). | The same assertions, but an **eased** set-up. They are about the idle solver, which a busy machine would now replace or starve. A new test checks that the unpatched one becomes idle. |
+| `cluster/test_acceptance.py` | One what-if takes its first agreement (T3). | A **shorter** run, with the same exact comparison. That does not hold if the clock ends a search. |
+| `deploy/test_runbook.py` | It waits for a first version, which it had expected of earlier tests. | As strict: an error still fails it. |
+| `model/test_rolling.py` | A unit runs until its outage begins. The old row was W3. | As exact. |
+| `client/test_outages.py`, `cluster/test_daily_operation.py` | `--over` cancels a booked outage only if it is named. The old row and line were [L6](bug-l6-over-twice.md). The dates are in 2090. | Stricter. |
+| `page/test_browser.py` | An area sees only its own ties' flows. The old test demanded [S10](bug-s10-other-areas-ties.md). | Stricter. |
+| `adapter/test_own_file.py` | `os:abort` is no longer even loaded ([S1](bug-s1-code-from-a-study.md)). The two old messages are demanded of other names. | Stricter. |
+| `adapter/test_model_file.py`, `adapter/test_example.py`, `test_generate.py`, `page/test_actions.py`, `cluster/test_outages.py` | A more exact message, or more cases and assertions. | Stricter. |
+| `cluster/test_runs.py` | A run no longer deletes a scenario, so the test loads first ([W7](bug-w7-status-2.md)). The trace has a cluster of its own, with the same seed. | The old assertions, and more. |
+| `tasks/test_responder.py` | Its area consents to offers, as it now must. | The same assertions. |
+| `page/test_reads.py` | The wrong login can no longer be the right one. | As strict. |
+| `privacy/recording.py`, `privacy/wiretap.py` | Five more runs are recorded. One order is rewritten, during the last of them only. | Stricter. The old runs are all still made, and searched. |
+| `test_carried_flows.py` | Its dates are in 2090. | The same assertions. |
+| `test_lane.py`, `test_lifecycle.py`, `test_storage.py`, `test_party.py`, `test_area_page.py`, `test_monitoring.py`, `hostile/doc.go` | Imports and comments. | The old tests are unchanged. |
