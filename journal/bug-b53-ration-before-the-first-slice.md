@@ -1,6 +1,6 @@
 # B53: what-ifs slowed a publishing run by more than a twelfth
 
-**State:** partly fixed. A long run keeps to the twelfth. A run can still pay once for a look, and for a solver that loads.
+**State:** partly fixed. A long run keeps to the twelfth, unless other programs fill some of the processors. A run can still pay once for a look, and for a solver that loads.
 
 **How it showed.** In [B40's trial](bug-b50-starved-in-time-slices.md), on one processor, the publishing run was slowed by 8.6 to 8.9%, and by 13 and 19% in its first 13 s. The promise (P81) is "at most a twelfth", as it was at 5489f1a.
 
@@ -24,6 +24,9 @@ where it had got 7.1 to 7.5% on a quieter machine. An idle worker reads the shar
 
 **What remains** is shown by `test_a_short_run_is_slowed_by_no_more_than_a_twelfth`. Another worker learns that a run has begun only at its next look, which costs the run up to 0.05 s. And a solver that loads keeps its ration,
 which costs about a second of processor time. In time slices alone it would take minutes to load, which is the worse fault.
+
+Workers also count only each other. If other programs fill some of the processors, a solver at idle priority is not held to its ration, and can take [4% of a publishing run's processor](bug-b40-two-shares-added-up.md) besides the slices.
+`test_a_solver_at_idle_priority_slows_a_long_run_by_no_more_than_a_twelfth` gives the worker's loop that share by a simulated clock. It passes on one processor, and is expected to fail beside another program, with 12.8%.
 
 **The tests of workers** no longer load a solver at idle priority, except the one about starving, because that can take minutes on a busy machine. The solver makes the same call to lower its priority, but once it has loaded (`idle_once_loaded.py`).
 No assertion or limit changed. The tests of the priority and of the pause while loading were seen to fail with those taken out, and the folder passed on two processors that it shared with two busy programs and other tests.

@@ -26,13 +26,14 @@ class OverError(Exception):
 class Machine:
     """One worker has an endless what-if at the foreground's priority, and another publishes."""
 
-    def __init__(self, folder: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def __init__(self, folder: Path, monkeypatch: pytest.MonkeyPatch, processors: int = 1) -> None:
+        self.share = 1.0  # What the solver takes of the processor while the other worker solves.
         self.ticks, self.used_s, self.running = 0, 0.0, True
         self.published_s = self.lost_s = 0.0
         clock = SimpleNamespace(time=self.now, monotonic=self.now)
         monkeypatch.setattr(activity, "time", clock)
         monkeypatch.setattr(loop, "time", clock)
-        monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0})
+        monkeypatch.setattr(os, "sched_getaffinity", lambda _: {*range(processors)})
         monkeypatch.setattr(renewal, "connect", Mock())
 
         def touch(file: Path) -> None:
@@ -68,9 +69,11 @@ class Machine:
                 if now == "lent" != before:
                     self.publisher.mark_slice(1)
                 before, self.ticks = now, self.ticks + 1
-                self.used_s += self.running / TICKS_PER_S
-                if now == "solving" and not self.running:
-                    self.published_s += 1 / TICKS_PER_S
+                taken = self.running * (self.share if now == "solving" else 1)
+                self.used_s += taken / TICKS_PER_S
+                if now == "solving":
+                    self.published_s += (1 - taken) / TICKS_PER_S
+                    self.lost_s += taken / TICKS_PER_S
                 elif now != "idle":
                     self.lost_s += 1 / TICKS_PER_S
 
@@ -124,4 +127,24 @@ def test_lulls_between_runs_do_not_cost_a_what_if_its_thirteenth(
 def test_a_short_run_is_slowed_by_no_more_than_a_twelfth(machine: Machine, loaded: bool) -> None:
     machine.solver.ready = loaded
     machine.run(13, with_slices)
+    assert machine.lost_s <= machine.published_s / 12 + 1e-6
+
+
+_BESIDE_ANOTHER_PROGRAM = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue B53: a processor that another program fills is taken to be free",
+)
+
+
+@pytest.mark.parametrize("others", [0, pytest.param(1, marks=_BESIDE_ANOTHER_PROGRAM)])
+def test_a_solver_at_idle_priority_slows_a_long_run_by_no_more_than_a_twelfth(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, others: int
+) -> None:
+    """Other programs fill their processors, so both solvers share one, in the measured parts."""
+    machine = Machine(tmp_path, monkeypatch, 1 + others)
+    machine.solver.priority, machine.share = Priority.BACKGROUND, 0.04
+    machine.run(13, with_slices)
+    machine.published_s = machine.lost_s = 0.0
+    machine.run(3 * 13, with_slices)
     assert machine.lost_s <= machine.published_s / 12 + 1e-6
