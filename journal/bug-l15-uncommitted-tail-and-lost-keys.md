@@ -1,6 +1,6 @@
 # L15: A restore could commit a decision that never was, and forget a key
 
-**State:** partly fixed. A backup that ends in an uncommitted decision for [version 1](#the-first-version) is refused.
+**State:** partly fixed. A backup that ends in an uncommitted decision for [version 1](#the-first-version) is refused on a new machine.
 
 **How it showed.** In the simulator, a backup had a decision that never reached a majority, and the run was then cancelled. The restored coordinator served it as a version that no area had, or had with other flows.
 Separately, the key of a version newer than the backup published a second time.
@@ -13,7 +13,7 @@ Each version now carries its *origin* to the areas: a digest of its key, its fir
 **Tests.** `TestADecisionThatWasOnlyInTheBackupsLogIsWithdrawn`, `TestARestoredCoordinatorKnowsTheKeysAndTimesOfItsVersions`.
 
 **Cost.** `Version.origin` crosses the border, with nothing that an operator cannot read in the run. Versions that an earlier release committed have none, so their keys are still lost. If the uncommitted decision is
-that of version 1, nothing shows that the backup is this system's, and it is refused as another group's. It has no committed version to lose.
+that of version 1, the areas cannot show that the backup is this system's: see [below](#the-first-version).
 
 **A second reader** read the recovery and reran its tests, and found one gap in the comparison, which is under [L4](bug-l4-group-identity.md).
 
@@ -41,10 +41,17 @@ The changed tests are as strict as before. The study files' fuzzer found nothing
 
 ## The first version
 
-A backup that ends in a decision for version 1 which never reached a majority is still taken for another group's. No version is lost, but the grid and the scenarios must come from another backup, or be loaded again.
-`TestABackupWithAFirstDecisionThatNeverCommittedCanBeRestored` is expected to fail.
+A backup that ends in a decision for version 1 which never reached a majority was taken for another group's. The areas' recollections are the same for both: they know nothing of the backup's only version.
 
-We tried withdrawing that decision without a version in common. The restore still did not finish, and `TestTheBackupOfAnotherSystemIsNeverServed` failed, so that was not kept.
-The areas' recollections are the same for both: they know nothing of the backup's only version.
+We first tried withdrawing that decision without a version in common. The restore still did not finish, and `TestTheBackupOfAnotherSystemIsNeverServed` failed, so that was not kept.
 
-**A fix is left to try,** though not for a new machine. A replica that has run in the group has [a note of its identity](bug-l4-group-identity.md), so `restore` could record that the backup is the group's own, and the recovery could then withdraw the decision.
+**Fix.** `restore` now vouches for a backup that has the identity in [the replica's note](bug-l4-group-identity.md), and whose database has no version, so that any decision is only in its log. It says so in the value of the key that marks a restore.
+The recovery then withdraws version 1 on the same evidence as any other, and deletes the counter of versions, since a counter at zero must be absent.
+
+**Tests.** `TestTheGroupsOwnFirstDecisionIsWithdrawnOnlyIfItNeverCommitted` failed in three of its four cases before. `TestARestoreVouchesOnlyForItsOwnGroupsBackupWithoutACommittedVersion` is for the command. No uncommitted tail was made with real processes.
+
+**Cost.** One more pass over the backup's database. A leader of an earlier build ignores the value, and refuses as before. A backup whose database has a version is judged as before, whoever's it is.
+A replica that has run with a trial's backup notes the trial's identity. If that backup caught its first decision in the log and is restored there again, it passes for the trial's backup of a moment earlier, which has no version and is accepted under L4.
+
+**What is left** is a replica without a note, such as a new machine. No version is lost, but the grid and the scenarios must come from another backup, or be loaded again.
+`TestABackupWithAFirstDecisionThatNeverCommittedCanBeRestored` is expected to fail. To vouch there would let in a trial's backup that is refused now.

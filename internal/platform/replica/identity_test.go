@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline/internal/host/store"
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/rejoin"
 	"tieline/internal/platform/replica/replicatest"
@@ -211,6 +212,35 @@ func TestAnotherGroupsBackupWithoutVersionsIsRefused(t *testing.T) {
 		t.Fatalf("the restore left %v: %v", left, err)
 	}
 	must(t, replica.Restore(lone.Node, bytes.NewReader(ours)))
+}
+
+func TestARestoreVouchesOnlyForItsOwnGroupsBackupWithoutACommittedVersion(t *testing.T) {
+	g := startGroup(t, 1)
+	lone := g.members[0]
+	note := lone.TLS.Trust + ".group"
+	awaitNote := func() { eventually(t, func() error { _, err := os.Stat(note); return err }) }
+	awaitNote()
+	unpublished := g.backup()
+	g.put(store.LatestKey, "1")
+	published := g.backup()
+	for i, c := range []struct {
+		backup         []byte
+		noted, vouched bool
+	}{{published, true, false}, {unpublished, false, false}, {unpublished, true, true}} {
+		awaitNote()
+		g.stop(lone)
+		wipe(t, lone.DataDir)
+		if !c.noted {
+			must(t, os.Remove(note))
+		}
+		must(t, replica.Restore(lone.Node, bytes.NewReader(c.backup)))
+		g.start(lone)
+		var mark []byte
+		eventually(t, func() error { return store.Read(t.Context(), lone, store.Bytes(store.RestoredKey, &mark)) })
+		if len(mark) == 0 || bytes.HasSuffix(mark, []byte(store.OwnAndUnpublished)) != c.vouched {
+			t.Errorf("restore %d left the mark %q", i, mark)
+		}
+	}
 }
 
 func TestAnOlderCopyOfADiskRejoinsAfterABackupWithoutAnIdentityIsRestored(t *testing.T) {

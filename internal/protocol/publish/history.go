@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -111,6 +112,13 @@ func (l Ledger) compareHistory(ctx context.Context, latest uint64, areas Recolle
 	if area := areas.tooFarBehind(base); mismatch == nil && !sharesAny && area != "" {
 		mismatch = fmt.Errorf("%w: it has version %d, and %s only %d", errOtherHistory, latest, area, areas[area].InstalledVersion)
 	}
+	if disowned && latest == 1 { // There is no previous version, so only the restore can know whose backup it is.
+		var mark []byte
+		if err := store.Read(ctx, l.Store, store.Bytes(store.RestoredKey, &mark)); err != nil {
+			return false, err
+		}
+		sharesPrevious = bytes.HasSuffix(mark, []byte(store.OwnAndUnpublished))
+	}
 	switch {
 	case mismatch != nil || !disowned:
 		return false, mismatch
@@ -161,6 +169,9 @@ func (l Ledger) withdraw(ctx context.Context, base Base) error {
 		If:     []store.Condition{store.Exists(store.RestoredKey), store.CounterAt(latestKey, number)},
 		Put:    []store.Entry{store.Counter(latestKey, number-1)},
 		Delete: []store.Span{store.Key(versionKey(number)), store.Key(basisKey(number)), store.Key(UnheardKey)},
+	}
+	if number == 1 { // A counter at zero is absent.
+		change.Put, change.Delete = nil, append(change.Delete, store.Key(latestKey))
 	}
 	var record *records.Run
 	if err := store.Read(ctx, l.Store, store.One(runPrefix+base.Version.Key.Run, &record)); err != nil {

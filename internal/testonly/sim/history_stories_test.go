@@ -158,6 +158,7 @@ func TestADecisionThatWasOnlyInTheBackupsLogIsWithdrawn(t *testing.T) {
 	}
 }
 
+// The simulator's restore is that of a new machine, which cannot vouch for the backup.
 func TestABackupWithAFirstDecisionThatNeverCommittedCanBeRestored(t *testing.T) {
 	s := newStory(t, 1)
 	s.operatorsTake = 1000 * time.Hour
@@ -186,6 +187,47 @@ func TestABackupWithAFirstDecisionThatNeverCommittedCanBeRestored(t *testing.T) 
 	s.runFor(restoreTakes + 5*time.Second)
 	s.wantLatest(0, s.groups()...)
 	t.Skip("known issue L15: a backup that ends in an uncommitted decision for version 1 is taken for another group's")
+}
+
+func TestTheGroupsOwnFirstDecisionIsWithdrawnOnlyIfItNeverCommitted(t *testing.T) {
+	for _, sequel := range []string{"it commits", "it is lost", "another commits", "two others commit"} {
+		t.Run(sequel, func(t *testing.T) {
+			s := newStory(t, 1)
+			run := s.submit(dayAhead(time.Minute))
+			var before []store.Entry
+			var restore func()
+			s.until(beforeDecision, func(*leader) { before = slices.Clone(s.coordinator.entries) })
+			s.until(afterDecision, func(l *leader) {
+				if restore = s.backUp(s.coordinator); sequel != "it commits" {
+					s.coordinator.entries = before
+					s.kill(l)
+				}
+			})
+			latest := map[string]uint64{"it commits": 1, "another commits": 1, "two others commit": 2}[sequel]
+			want := pb.Run_OUTCOME_REFUSED
+			if sequel == "it commits" {
+				want = s.wantCommitted(run, 1).Outcome
+			} else {
+				s.must(func() error { _, err := s.frontend(&process{}).Cancel(ctx, run.run.Id); return err })
+				s.wantRefused(run, pb.Run_REFUSAL_CANCELLED, 0)
+				s.runFor(5 * time.Second)
+				s.commit(1, latest)
+			}
+
+			restore()
+			s.coordinator.write(store.Change{Put: []store.Entry{{Key: store.RestoredKey, Value: []byte(store.OwnAndUnpublished)}}})
+			s.runFor(restoreTakes + 5*time.Second)
+			s.wantLatest(latest, s.groups()...)
+			s.must(func() error {
+				outcome, err := s.ledger().Run(ctx, run.run.Id)
+				if err == nil && outcome.Outcome != want {
+					t.Errorf("the first run is now %v", outcome)
+				}
+				return err
+			})
+			s.commit(latest+1, latest+1)
+		})
+	}
 }
 
 func TestARestoredCoordinatorKnowsTheKeysAndTimesOfItsVersions(t *testing.T) {

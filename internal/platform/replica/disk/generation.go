@@ -1,7 +1,9 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -56,6 +58,10 @@ func (d *Dir) Restore(backup io.Reader, now time.Time, identity []byte, accept f
 	if image.Log.Generation == 1 {
 		puts = slices.Insert(puts, 0, store.Entry{Key: ForkKey, Value: puts[0].Value})
 	}
+	if identity != nil && bytes.Equal(identity, stored) && image.lacksVersions() {
+		mark := slices.IndexFunc(puts, func(put store.Entry) bool { return put.Key == store.RestoredKey })
+		puts[mark].Value = slices.Concat(puts[mark].Value, []byte(store.OwnAndUnpublished))
+	}
 	// Elections are slower than milliseconds, so this term is also above those
 	// that the old generation reached after the backup was taken.
 	log := &image.Log
@@ -78,6 +84,15 @@ func (d *Dir) Restore(backup io.Reader, now time.Time, identity []byte, accept f
 		err = d.Install(image)
 	}
 	return err
+}
+
+// lacksVersions reports whether the database is known to have no version, whatever the log has.
+func (i Image) lacksVersions() bool {
+	var published bool
+	err := i.View(func(s store.Store) error {
+		return store.Read(context.Background(), s, store.Has(store.LatestKey, &published))
+	})
+	return err == nil && !published
 }
 
 // dropAnnouncements blanks the entries in which members announce themselves:
