@@ -1,6 +1,6 @@
 # L8: creating a scenario deleted the operator's own patch
 
-**State:** partly fixed. A patch that an earlier release's `revise` loaded is lost if [its scenario changes during the upgrade](#patches-in-an-upgrade).
+**State:** partly fixed. An operator's own `load` still deletes a patch that [an earlier release's `revise` loaded](#patches-in-an-upgrade), if its folder lacks it.
 
 **How it showed.** On a local cluster, `load` with a new and empty scenario folder deleted what `revise --scenario` had
 stored.
@@ -59,5 +59,12 @@ A swap that is followed by `sed -i` in the same folder still gives only the warn
 A patch that an earlier release's `revise` had loaded has no mark, and its scenario has no record of the study's patches. So the next reload of that scenario on a local cluster replaced or deleted it, however long after the upgrade.
 `up` and `load` now make the record for each scenario whose files are still those that were loaded, which costs one reading of it. Two cases of `test_an_operators_patch_outlasts_an_upgrade` failed first.
 
-The third is expected to fail: the scenario's files change between the last load under the earlier release and the first under this one. The gateway's patch may then be an earlier one of the study's, which must go, or the operator's.
-No call returns a patch, so it can be neither compared nor copied. The command could keep every such patch and fail, as it does for an area's file. That has not been tried.
+If the scenario's files change between the last load under the earlier release and the first under this one, the gateway's patch may be an earlier one of the study's, which must go, or the operator's.
+No call returns a patch, so it can be neither compared nor copied. Such a scenario is now left as it is until each of its patches has been deleted with `scenarios --delete`, or loaded again with `revise`, which marks it.
+`up` skips it with a warning. `load` and `run --scenario` fail, and give both commands for each area. They do so every time, so that no script goes on with a stale patch.
+Both cases of `test_a_scenario_that_changes_during_an_upgrade_waits_for_its_patches_owners` failed first. It replaces the expected failure, which wanted the `load` to succeed.
+
+**The cost** falls on somebody who edits a scenario before the first `up`: one command for each area that has a patch in it. Until then `load` stops at that scenario, and a run that is submitted with a dispatcher's credentials gets the scenario as it was.
+
+**What is left** is the `load` that makes a gateway's scenarios those of a folder, which an operator runs, and a local `load` runs after a restore. It deletes every patch without a mark, as it did in the earlier release
+(`test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade` is expected to fail). A study's patch has no mark either, and this command keeps no record. To spare the one, it would have to stop deleting the other, which is its purpose.

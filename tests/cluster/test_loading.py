@@ -238,37 +238,70 @@ def test_a_revision_outlasts_an_upgrade_and_a_later_change_to_the_study(upgraded
     assert file_in_force(upgraded)["reserves"] == 1
 
 
-@pytest.mark.parametrize(
-    "changed_meanwhile",
-    [
-        "nothing",
-        "the study",
-        pytest.param(
-            "the scenario",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="known issue L8: nothing says whose patch an earlier release has loaded",
-            ),
-        ),
-    ],
-)
-def test_an_operators_patch_outlasts_an_upgrade(upgraded: Rig, changed_meanwhile: str) -> None:
-    own = upgraded.folder / "credentials/areas" / NORTH
-    write_json(patch := upgraded.study / f"scenarios/mild/areas/{BASIN}.json", {"reserves": 0})
-    assert upgraded("load").status == 0
-    with Gateway(Cluster.open(upgraded.folder).endpoint(NORTH)) as gateway:
+def load_patches_as_an_earlier_release(rig: Rig) -> Path:
+    """North's patch is its operator's own. This returns the study's, which is Basin's."""
+    write_json(patch := rig.study / f"scenarios/mild/areas/{BASIN}.json", {"reserves": 0})
+    assert rig("load").status == 0
+    with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as gateway:
         gateway.load_area(b'{"reserves": 1}', "mild")  # An earlier `revise` did not mark it.
     for record in ("loaded-patches.json", "loaded-areas.json"):
-        (upgraded.folder / record).unlink()
+        (rig.folder / record).unlink()
+    return patch
+
+
+@pytest.mark.parametrize("changed_meanwhile", ["nothing", "the study"])
+def test_an_operators_patch_outlasts_an_upgrade(upgraded: Rig, changed_meanwhile: str) -> None:
+    own = upgraded.folder / "credentials/areas" / NORTH
+    patch = load_patches_as_an_earlier_release(upgraded)
     if changed_meanwhile == "the study":
         file = upgraded.study / f"areas/{BASIN}.json"
         write_json(file, json.loads(file.read_bytes()) | {"reserves": 2})
-    elif changed_meanwhile == "the scenario":
-        write_json(patch, {"reserves": 2})
     upgraded.up()
     write_json(patch, {"reserves": 3})
     assert upgraded("load").status == 0
+    assert "mild" in tieline("scenarios", "--dir", own).stdout
+
+
+@pytest.mark.parametrize("study_patches_north", [False, True])
+def test_a_scenario_that_changes_during_an_upgrade_waits_for_its_patches_owners(
+    upgraded: Rig, tmp_path: Path, study_patches_north: bool
+) -> None:
+    cluster = Cluster.open(upgraded.folder)
+
+    def held(area: str) -> tuple[list[str], list[str]]:
+        with Gateway(cluster.endpoint(area)) as gateway:
+            return [*(listed := gateway.scenarios()).scenarios], [*listed.revised]
+
+    write_json(patch := load_patches_as_an_earlier_release(upgraded), {"reserves": 2})
+    if study_patches_north:
+        write_json(patch.with_name(f"{NORTH}.json"), {"reserves": 2})
+    said = upgraded.up().stderr
+    assert held(NORTH) == (["mild"], [])
+    assert "scenario mild is skipped" in said
+    before = logs(upgraded)
+    delete = f"tieline scenarios --delete mild --dir {cluster.organisation(BASIN)}"
+    for refused in (upgraded.run("--scenario", "mild"), upgraded("load")):
+        assert (refused.status != 0, delete in refused.stderr) == (True, True)
+    assert logs(upgraded) == before
+
+    assert tieline(*delete.split()[1:]).status == 0
+    assert upgraded("load").status != 0
+    write_json(own := tmp_path / "own.json", {"reserves": 1})
+    assert upgraded("revise", own, "--scenario", "mild", "--area", NORTH).status == 0
+    assert upgraded("load").status == 0
+    assert (held(NORTH), held(BASIN)) == ((["mild"], ["mild"]), (["mild"], []))
+    upgraded.run("--scenario", "mild").json()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue L8: nothing says whose patch an earlier release has loaded",
+)
+def test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade(upgraded: Rig) -> None:
+    own = upgraded.folder / "credentials/areas" / NORTH
+    load_patches_as_an_earlier_release(upgraded)
+    tieline("load", upgraded.study, "--dir", own)
     assert "mild" in tieline("scenarios", "--dir", own).stdout
 
 

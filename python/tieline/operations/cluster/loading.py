@@ -335,9 +335,10 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
             )
         check()
         patches, digests = checked.study.patch_json, checked.patch_digests()
-        # An earlier release did not record which patches it loaded.
-        unknown = dict.fromkeys(patches if name in loaded.scenarios else (), "")
-        earlier = loaded.patches.get(name, unknown)
+        if name in loaded.scenarios and name not in loaded.patches:  # An earlier release loaded it.
+            unchanged = loaded.scenarios[name] == checked.digest
+            loaded.patches[name] = digests if unchanged else _settled(cluster, name, checked)
+        earlier = loaded.patches.get(name, {})
         due = {area for area in patches if digests.get(area) != earlier.get(area)}
         # If this is interrupted, no digest may vouch for the mixture that it leaves.
         loaded.scenarios[name], loaded.patches[name] = "", earlier | dict.fromkeys(due, "")
@@ -354,6 +355,27 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
             coordinator.load_scenario(name, checked.study.grid_patch)
         loaded.scenarios[name], loaded.patches[name] = checked.digest, digests
         loaded.write(cluster)
+
+
+def _settled(cluster: Cluster, name: str, checked: CheckedStudy) -> dict[str, str]:
+    """The record for a changed scenario that has none. It spares the revised patches.
+
+    Any other patch may be its operator's, or a stale one of the study's, and no call returns it.
+    """
+    areas, digests = list(checked.study.patch_json), checked.patch_digests()
+    held = ask_gateways(cluster.access(), areas, lambda gateway, _: gateway.scenarios())
+    if doubts := [
+        f"{area} keeps its patch. To give it up for the study's files, run `tieline scenarios "
+        f"--delete {name} --dir {cluster.organisation(area)}`. To keep it, run `tieline revise "
+        f"PATCH --scenario {name} --area {area} --dir {cluster.folder}` with its file."
+        for area in areas
+        if name in held[area].scenarios and name not in held[area].revised
+    ]:
+        reason = f"scenario {name} has changed, and an earlier release did not record whose patches"
+        raise BadRequestError("\n".join([f"{reason} it had.", *doubts, "Then run `tieline load`."]))
+    if revised := [area for area in areas if name in held[area].revised]:
+        _warn_of_kept(name)
+    return {area: digests[area] for area in revised if area in digests}
 
 
 def _load_patch(gateway: Gateway, scenario: str, patch: bytes) -> None:
