@@ -79,6 +79,9 @@ The table has studies that had no part in choosing the rule, judged against a ce
 **Tests.** `test_a_price_that_a_quick_area_has_shown_to_be_too_low_is_not_published` and `test_a_price_that_sharpening_has_left_far_behind_is_not_published` fail without the fix. The first has the study of the
 former expected failure, which had 289 for 1,000, and accepts an unknown price as the other tests do. The expected failure has a new study, in which 214 is published for 300 beside a slow area, and it would accept an unknown price too.
 
+**A fifth reader** took out each part of the fix in turn. No test failed without the rule on steps, since sharpening cast doubt on the same prices. `test_a_price_that_left_every_area_at_a_step_is_not_published` now does, with 289 for 1,000.
+To accept an unknown price is less strict than the former expected failure was, so that is back, as `test_rounds_of_two_seconds_find_the_price_of_a_scarce_hour`. With calls of 0.1 s the true price is found, and a test demands it.
+
 **Cost.** The rule takes no round or call. In the studies that it was chosen on, it withheld a right price in 2 of 120 with whole units, and in 2 of 150 rings.
 
 **What is left.** Before the rule on sharpening was added, 6 of another 80 scarce studies had a price over 25% off. Two were of the kind that this rule is for. One is the expected failure, and in three an engine's price was 27 to 69% too high.

@@ -82,3 +82,14 @@ Two excuses have been narrowed. What is still wider than at 5489f1a is marked **
 | `privacy/recording.py`, `privacy/wiretap.py` | Five more runs are recorded. One order is rewritten, during the last of them only. | Stricter. The old runs are all still made, and searched. |
 | `test_carried_flows.py` | Its dates are in 2090. | The same assertions. |
 | `test_lane.py`, `test_lifecycle.py`, `test_storage.py`, `test_party.py`, `test_area_page.py`, `test_monitoring.py`, `hostile/doc.go` | Imports and comments. | The old tests are unchanged. |
+
+## Changed after aebb2a37: the tests of prices
+
+A reader who wrote none of these changes ran each test with its fix taken out.
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `TestTheTraceHasOneLineForEachRound` | Its rounds of 3 s are now spent on sharpening too ([W41](bug-w41-prices-near-a-step.md#dear-rounds)), so prices follow the bound. | As exact. Its study and its other assertions are the same, and it fails without those rounds. |
+| W41's expected failure | Its calls take 6 s, not 2 s. | As strict. The old case is now an ordinary test, with the same study, pace and limit, and fails without the fix. |
+| W35's expected failure | It has a new study. The old study is in an ordinary test. Both accept an unknown price, where the true one was demanded ([W35](bug-w35-price-of-a-scarce-hour.md#quick-areas-and-full-ties)). | Was **weaker.** Restored. An unknown price is no wrong answer, since every figure that is not known may say so, and these tests rightly show that. But the price has still not been found, so the old study, pace and limit are an expected failure again, in `test_scarce_prices.py`. |
+| `test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published` | The ordinary hours must have prices. | Stricter. |
