@@ -98,5 +98,5 @@ which `test_a_small_surplus_is_proved_in_the_first_attempt` does not allow, so t
 - In 28 fresh scarce studies with calls of 1, 2 or 5 s, no ordinary hour lost its price. The rounds put right a price that had been 47% off, and three that had been 5 or 6% off. Four runs kept a price that was 13 to 73% off.
   The worst two had calls of 5 s, so only five extra rounds: 52 was published for 30, and 41 for 25.
 - **The 3% limits these rounds, and not the run's delay.** They come before the first schedule, so `--improve-for` does not cut them short, and the later stages start from other curves. Of twelve runs on tiny generated days with calls
-  of 1.5 s, one took 84 s for 50 s, where 3% was 18 s, because fixing took 130 rounds for 59. One first schedule was 0.9% dearer, within its gap bound.
+  of 1.5 s, one took 84 s for 50 s, where 3% was 18 s, because fixing took 130 rounds for 59. One first schedule was 0.9% dearer.
 - On a real cluster with calls of 1.05 s, the coordinator's leader was killed during these rounds. The run went on, kept to their time, and committed a valid schedule. Its unknown price was `unknown` in the report and `nan` in the export.
