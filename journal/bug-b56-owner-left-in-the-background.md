@@ -14,3 +14,5 @@ That needed a pause of a second until [B54](bug-b54-publishing-runs-behind-what-
 
 **The cost.** That one call begins again, and the background solver is replaced unless it soon ends its own. Where the median call takes a second or more, the call is left to finish, since much work could be lost.
 So is one that an earlier leader of the gateway gave out.
+
+**A second reader** found no fault, by reading and in [the random mixes of B55](bug-b55-long-call-dropped-again-and-again.md). The tests of both bugs fail without their fixes.

@@ -32,3 +32,10 @@ becomes 0. An outage takes it off.
 | `make chains`, seeds 300 to 311 | 128 |
 
 Nor did 7,001 solves of single areas, except that five bounds were out by under 0.003 in money. That is the size of the allowance for rounding in the check's own model.
+
+**A second reader** took one unit through random chains of rolls, intraday runs and outages, with a maximum that went to 0 and back. That found [W48](bug-w48-idle-unit-taken-for-tripped.md), and [W49](bug-w49-output-moved-down.md) was confirmed by hand.
+With those fixed, the validator accepted all of 4,127 plans. The referee accepted all 1,416 whose data never changed, joined across their rolls. No run that kept periods or had rolled was refused.
+Before those two fixes, 173 runs of the kind `odd`, on seeds from 84000, had no fault.
+
+One difference is left. The validator, like the referee, accepts a unit with a minimum and a maximum of 0 being on at 0 MW after it has tripped, or if it is must-run and was off. That is cheaper only if the unit is paid to start or to idle.
+[The rule](../docs/formats.md#intraday-runs) is that such a unit is off, and the bound is for the schedules that keep it.

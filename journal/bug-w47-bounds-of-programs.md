@@ -15,3 +15,6 @@ and a quick restart is a hot start. So the file can charge more than the true co
 In their runs from period 0 it did not grow. The example for Egret gives no bound. A second file, with costs that are never too high, would give a tighter bound, and has not been tried.
 
 **A check of the allowance.** The files for 1,989 random solves of single areas were solved by an independent model. Six had an optimum above the true one, and the allowance covered each.
+
+**A second reader** compared the file's start-up costs with the true ones for the valid commitments of one unit, in 4,127 random runs of six periods. Of those, 2,824 had rolled and 945 had an outage.
+The file overcharged in 79 runs, and never by more than the bound is lowered.

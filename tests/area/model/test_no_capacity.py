@@ -3,6 +3,7 @@
 A run that lacks one of them proves a false bound.
 """
 
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -12,7 +13,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan, UnitPlan
 
 from tests.area.handmade import PERIODS, RUNNING, inputs, plan
-from tests.area.model.test_rolling import timed, version
+from tests.area.model.test_rolling import rules, timed, version
 from tests.area.tasks.test_intraday import solve
 
 EMPTY = {"power_output_minimum": 0, "power_output_maximum": 0}
@@ -70,3 +71,18 @@ def test_its_obligations_carry_on_in_a_study_with_times(
     base = version(timed(0, unit), idle([1] * PERIODS))
     (made,), _ = solve(timed(hour, unit, kept=kept, base=base))
     assert made.thermal["g"].on[kept:][:5].astype(int).tolist() == on
+
+
+@pytest.mark.parametrize("has_times", [False, True])
+@pytest.mark.parametrize(
+    ("obligation", "rule"), [({"time_up_minimum": 13}, "min_up"), ({"must_run": 1}, "must_run")]
+)
+def test_the_validator_excuses_it_only_if_it_has_tripped(
+    obligation: Any, rule: str, has_times: bool
+) -> None:
+    unit, stopped = IDLING | obligation, [1, 1, 0, 0, 0, 0]
+    idled = intraday(unit, idle([1] * PERIODS), 2, has_times)
+    assert rules(idled, idle(stopped)) == {rule}
+
+    tripped = replace(plan([50 * on for on in stopped]), flows_mw={})
+    assert rules(intraday(unit, tripped, 2, has_times), tripped) == set()

@@ -7,9 +7,10 @@ from typing import Any
 import numpy as np
 import pytest
 from tieline.area.engines.own.model import FaultySolutionError, table_of
+from tieline.area.engines.own.pglib_view import PglibView
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import Initial, Plan, UnitState
+from tieline.area.model.plan import SHED, Initial, Plan, UnitState
 from tieline.area.tasks.responder import Responder
 from tieline.area.validator import validate
 from tieline.solvers.problem import InfeasibleAreaError
@@ -19,6 +20,7 @@ from tieline.v1.worker_pb2 import GetInputsResponse, Job
 
 from tests.area.handmade import PERIODS, RUNNING, inputs, plan
 from tests.area.model.test_rolling import rules, timed, version
+from tests.area.tasks.test_intraday import solve
 from tests.catalogue.handmade import unit_document
 
 RAMP = {"ramp_mw": [10] * PERIODS}
@@ -230,3 +232,19 @@ def test_a_series_must_be_named_as_it_will_be_read_back(name: Any) -> None:
     """The next intraday plan would have both 1 and "1", and could not be read at all."""
     with pytest.raises(FaultySolutionError, match="must be a string"):
         table_of("plan", {name: [1.0] * PERIODS}, [name], PERIODS)
+
+
+@pytest.mark.parametrize("limit", [{"ramp_shutdown_limit": 50}, {"ramp_down_limit": 30}])
+def test_an_output_just_above_a_limit_for_stopping_may_rise_by_its_whole_ramp(limit: Any) -> None:
+    """A model that lacks this schedule proves a false bound."""
+    best = replace(plan(50.0009 + 10 * np.array([0, 0, 1, 2, 3, 4])), flows_mw={})
+    best = replace(best, shortage_mw={SHED: 100 - best.thermal["g"].output_mw})
+    unit = RUNNING | limit | {"ramp_up_limit": 10}
+    area = inputs(unit, from_period=2, base=best, demand=100, shedding_price=1e6)
+    del area.brief.ties[:]
+    verdict = validate(area, best)
+    assert not verdict.violations
+    assert solve(area)[1] <= (verdict.cost or 0) + 1
+
+    (stated,) = PglibView(area).area().file["thermal_generators"].values()
+    assert stated["power_output_t0"] + stated["ramp_up_limit"] == pytest.approx(60.0009, abs=1e-6)

@@ -73,7 +73,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         bus=bus,
         minimum_mw=low,
         maximum_mw=high,
-        ramp_up_mw=generator.ramp_up_limit,
+        ramp_up_mw=generator.ramp_up_limit + _lowered_mw(generator, past, from_period, state),
         ramp_down_mw=generator.ramp_down_limit,
         startup_limit_mw=generator.ramp_startup_limit,
         shutdown_limit_mw=generator.ramp_shutdown_limit,
@@ -132,6 +132,20 @@ def _denoised(generator: ThermalGenerator, output_mw: float) -> float:
     if low - NOISE_MW <= output_mw < low:
         return low
     return min([output_mw, *(limit for limit in ceilings if output_mw <= limit + NOISE_MW)])
+
+
+def _lowered_mw(
+    generator: ThermalGenerator, past: UnitPlan, from_period: int, state: _State
+) -> float:
+    """How far a unit's output has been moved down so that it may stop, beyond mere rounding.
+
+    Its ramp up must make up for that: a model that lacks its quickest rise proves false bounds.
+    """
+    if not state.on or state.output_mw >= generator.power_output_maximum:
+        return 0.0
+    true_mw = float(past.output_mw[from_period - 1]) if from_period else generator.power_output_t0
+    lowered_mw = min(true_mw - state.output_mw, NOISE_MW)
+    return lowered_mw if lowered_mw > 1e-6 else 0.0
 
 
 def _within_reach(generator: ThermalGenerator, state: _State) -> _State:

@@ -13,6 +13,8 @@ from tieline.area.validator.findings import TOLERANCE_MW, Findings
 from tieline.common.arrays import Bools, Floats
 from tieline.study.area_file import ThermalGenerator
 
+_NOTHING_MW = 1e-3  # A unit that produced no more does not contradict a maximum of 0.
+
 
 @dataclass(frozen=True)
 class _Fleet:
@@ -73,7 +75,12 @@ def _tabulate(inputs: AreaInputs, plan: Plan) -> _Fleet:
 def _allow_for_events(fleet: _Fleet, start: int) -> None:
     """Today's data may contradict the past: a unit may have tripped, or jumped to a new range."""
     for row, unit in enumerate(fleet.generators):
-        if unit.power_output_maximum == 0 and not fleet.on[row, start]:
+        idled = (
+            fleet.was_on[row, start]
+            and unit.power_output_minimum == 0
+            and fleet.was_output_mw[row, start] <= _NOTHING_MW
+        )
+        if unit.power_output_maximum == 0 and not idled and not fleet.on[row, start]:
             fleet.generators[row] = unit.model_copy(update={"must_run": False})
             fleet.was_on[row, start] = False
             fleet.was_output_mw[row, start] = 0

@@ -121,6 +121,7 @@ class PglibView:
             "must_run": int(unit.must_be_on.all()),
             "unit_on_t0": int(on),
             "power_output_t0": unit.initial_mw,
+            "ramp_up_limit": unit.ramp_up_mw,
             "time_up_t0": held * on,
             "time_down_t0": held * (not on),
             "piecewise_production": [{"mw": mw, "cost": cost} for mw, cost in curve],
