@@ -39,3 +39,5 @@ Before those two fixes, 173 runs of the kind `odd`, on seeds from 84000, had no 
 
 One difference is left. The validator, like the referee, accepts a unit with a minimum and a maximum of 0 being on at 0 MW after it has tripped, or if it is must-run and was off. That is cheaper only if the unit is paid to start or to idle.
 [The rule](../docs/formats.md#intraday-runs) is that such a unit is off, and the bound is for the schedules that keep it.
+
+The fix had also made reading and checking a study import the solvers' package, for one constant. `test_reading_and_checking_load_no_solver` failed until that was moved.

@@ -9,7 +9,7 @@ from itertools import pairwise
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import UnitPlan
+from tieline.area.model.plan import IDLE_MW, UnitPlan
 from tieline.area.model.stretch import windows
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.problem import NOISE_MW, InfeasibleAreaError, Startup, Unit
@@ -115,7 +115,7 @@ def _stays_off(generator: ThermalGenerator, state: _State) -> bool:
     if generator.power_output_minimum > 0:
         return True
     if state.on:
-        return state.output_mw > NOISE_MW
+        return state.output_mw > IDLE_MW
     _, idle_cost = _cost_curve(generator.piecewise_production, 0)
     earns = min(idle_cost[0], *(category.cost for category in generator.startup)) < 0
     return generator.must_run or not earns

@@ -17,6 +17,7 @@ from tieline.study.times import time_text
 
 # A plan's series of demand that is not served, and of reserve that is not held.
 SHED, RESERVE_SHORT = "shed_mw", "reserve_short_mw"
+IDLE_MW = 1e-3  # a unit that produced no more than this does not contradict a maximum of 0
 
 
 @dataclass(frozen=True)

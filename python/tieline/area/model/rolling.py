@@ -12,10 +12,9 @@ from typing import TypeVar
 
 import numpy as np
 
-from tieline.area.model.plan import Initial, Plan, UnitPlan, UnitState
+from tieline.area.model.plan import IDLE_MW, Initial, Plan, UnitPlan, UnitState
 from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.common.arrays import Bools, Floats
-from tieline.solvers.problem import NOISE_MW
 from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.fields import LARGEST_COUNT
@@ -156,7 +155,7 @@ def _carried(
 ) -> ThermalGenerator:
     """Today's data may contradict the past, with the allowances that build.py lists."""
     state = initial.thermal[name]
-    idles = state.on and unit.power_output_minimum == 0 and state.mw <= NOISE_MW
+    idles = state.on and unit.power_output_minimum == 0 and state.mw <= IDLE_MW
     # Where periods are kept, a unit trips after them and not before.
     lost = unit.power_output_maximum == 0 and not idles and from_period == 0
     on = state.on and not lost

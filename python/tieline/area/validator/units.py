@@ -8,12 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import Plan
+from tieline.area.model.plan import IDLE_MW, Plan
 from tieline.area.validator.findings import TOLERANCE_MW, Findings
 from tieline.common.arrays import Bools, Floats
 from tieline.study.area_file import ThermalGenerator
-
-_NOTHING_MW = 1e-3  # A unit that produced no more does not contradict a maximum of 0.
 
 
 @dataclass(frozen=True)
@@ -78,7 +76,7 @@ def _allow_for_events(fleet: _Fleet, start: int) -> None:
         idled = (
             fleet.was_on[row, start]
             and unit.power_output_minimum == 0
-            and fleet.was_output_mw[row, start] <= _NOTHING_MW
+            and fleet.was_output_mw[row, start] <= IDLE_MW
         )
         if unit.power_output_maximum == 0 and not idled and not fleet.on[row, start]:
             fleet.generators[row] = unit.model_copy(update={"must_run": False})
