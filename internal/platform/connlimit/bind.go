@@ -22,5 +22,20 @@ func Bind(address string) (net.Listener, error) {
 		return cmp.Or(err, optionErr)
 	}}
 	config.SetMultipathTCP(false) // Older kernels refuse the option on such a socket.
-	return config.Listen(context.Background(), "tcp", address)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return boundPort{listener.(*net.TCPListener)}, nil
+}
+
+type boundPort struct{ *net.TCPListener }
+
+// Close frees the port at once. Closing alone would not while a child, such as a disk's checker, has
+// been forked and has yet to run its program, since that child has a copy of the socket.
+func (p boundPort) Close() error {
+	if socket, err := p.SyscallConn(); err == nil {
+		_ = socket.Control(func(file uintptr) { _ = syscall.Shutdown(int(file), syscall.SHUT_RD) })
+	}
+	return p.TCPListener.Close()
 }

@@ -173,7 +173,7 @@ func TestAPortIsNotToldOfACallerUntilItSpeaks(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer port.Close()
-	socket, _ := port.(*net.TCPListener).SyscallConn()
+	socket, _ := port.(syscall.Conn).SyscallConn()
 	_ = socket.Control(func(file uintptr) {
 		if seconds, _ := syscall.GetsockoptInt(int(file), syscall.IPPROTO_TCP, syscall.TCP_DEFER_ACCEPT); seconds < silenceSeconds {
 			t.Errorf("the kernel keeps a silent caller for %d s", seconds)

@@ -50,12 +50,8 @@ func (g *group) adopt(founded []replicatest.Member) {
 func (g *group) start(members ...*member) {
 	for _, m := range members {
 		log := slog.New(slog.NewTextHandler(g.t.Output(), nil)).With("node", m.Name)
-		var started *replica.Replica
-		// A child that a parallel test is forking holds every open port until it executes.
-		eventually(g.t, func() (err error) {
-			started, err = replica.Start(m.Node, log, g.options...)
-			return err
-		})
+		started, err := replica.Start(m.Node, log, g.options...)
+		must(g.t, err)
 		m.Replica = started
 		led := make(chan struct{})
 		g.t.Cleanup(func() { <-led }) // so that it logs nothing after the test

@@ -63,7 +63,8 @@ func (r *Replica) servePeers() error {
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(r.log.Handler(), slog.LevelDebug),
 	}
-	go r.peerServer.Serve(r.node.Credentials.PeerListener(writeTimeouts{listener}))
+	r.peerPort = r.node.Credentials.PeerListener(writeTimeouts{listener})
+	go r.peerServer.Serve(r.peerPort)
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,7 @@ type Replica struct {
 	peers      peers
 	clockPeers peers
 	peerServer *http.Server
+	peerPort   net.Listener
 	settings   settings
 	candidacy  candidacy
 	answers    sync.Map // by question: see Answer
@@ -214,6 +216,7 @@ func (r *Replica) Close() {
 		r.stopEtcd(e, othersCanGoOn)
 	}
 	_ = r.peerServer.Close()
+	_ = r.peerPort.Close() // The server knows of it only once its goroutine has run.
 	r.clockPeers.route.transport.CloseIdleConnections()
 	if e != nil {
 		r.recordStop(e)

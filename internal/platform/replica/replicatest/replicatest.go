@@ -4,13 +4,13 @@ package replicatest
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
 
 	"tieline/internal/platform/config"
+	"tieline/internal/platform/connlimit"
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/identity/identitytest"
 	"tieline/internal/platform/replica"
@@ -70,7 +70,7 @@ func FreeAddress(t testing.TB) string {
 	const first, count = 10_000, 7_000
 	for range count {
 		address := fmt.Sprintf("%v:%d", identitytest.OwnHost(), first+portsTried.Add(1)%count)
-		if listener, err := net.Listen("tcp", address); err == nil {
+		if listener, err := connlimit.Bind(address); err == nil {
 			check(t, listener.Close())
 			return address
 		}
