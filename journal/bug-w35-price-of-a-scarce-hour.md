@@ -1,6 +1,6 @@
 # W35: a scarce hour was published at a fraction of its price
 
-**State:** partly fixed. It is left in a few runs in which no area's cost contradicts the price in the way that the last section describes.
+**State:** partly fixed. It is left in runs in which no area's cost contradicts the price, and the last section has one fix that is yet to be built.
 
 **How it showed.** A second reader of [sparing](bug-w17-engines-stop-too-soon.md#sparing-in-place-of-relief) compared the published prices of 100 fresh scarce studies with the cost of the unit that
 sets them. Schedules at the optimum had prices of 2,510 for 5,000, 83 for 300, and 52 for 5,000. Sparing had made that more frequent, but it was there before.
@@ -24,7 +24,7 @@ what it left on, and published prices are those of the relaxation. A slow area's
 To correct after a surplus as well withheld five prices that were right. For holding the stopping test back, see [W41](bug-w41-prices-near-a-step.md).
 
 **Tests.** `test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published` and `test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published` fail without the fix.
-`test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost` is expected to fail.
+The expected failure is named in the last section.
 
 **Cost.** No round or call, and no schedule changes. Some prices beside slow areas and engines are unknown, and so is the income that rests on them.
 
@@ -86,4 +86,36 @@ To accept an unknown price is less strict than the former expected failure was, 
 
 **What is left.** Before the rule on sharpening was added, 6 of another 80 scarce studies had a price over 25% off. Two were of the kind that this rule is for. One is the expected failure, and in three an engine's price was 27 to 69% too high.
 Two earlier studies beside a slow area had 330 and 562 for 5,000. To doubt more prices has withheld right ones each time that it was tried. What remains is a relaxed call at the agreed flows, which would be a new stage after the agreement,
-would outlast `--improve-for`, and cannot be put to an engine. It has not been tried.
+would outlast `--improve-for`, and cannot be put to an engine. The next section weighs it.
+
+## The relaxed call, and steady costs
+
+The relaxed call was not built, but emulated in its best case: each area's exact relaxed marginal costs were worked out from its data, at the flows of a recorded run.
+There were 281 scarce studies and 213 with whole units and large steps, four in five of them beside a slow area or an engine. The table counts studies, by the prices of their free ties.
+A price is wrong if it is over 25% from that of a central linear programme, and right within 10%. No engine is given the call.
+
+| A price is withheld if it is over a quarter from | Scarce: wrong | Right, but withheld | Whole units: wrong | Right, but withheld |
+|---|---|---|---|---|
+| Only what the earlier rules show | 4 | | 39 | |
+| Any area's relaxed cost at the agreed flows | 1 | 12 | 31 | 39 |
+| Those costs, if all the areas agree on the direction | 2 | 0 | 35 | 0 |
+| The same at pricing's last targets | 1 | 0 | 35 | 0 |
+| Any area's cost in pricing's last answer | 0 | 12 | 36 | 1 |
+| An exporter's steady cost | 1 | 0 | 39 | 0 |
+
+The plain call fails, since the agreed flows are often on the other side of a step from the relaxation's.
+
+**Fix.** The last row takes no call, and is now the rule. A cost is steady if the area gave it in pricing's last answer, and within 2% again in confirming. It counts in either direction, in a zone that pricing left out of balance.
+Runs that keep the flows inherit that doubt, so they now also keep one while the zone has a surplus, or their price is far above the cost.
+
+At first an importer's steady cost counted too. On 206 fresh scarce studies that withheld both wrong prices, but also four right ones, each beside a slow area that planned to export too much.
+The final rule withholds those two and none of the four. On another 124 scarce studies and 67 with whole units it withheld nothing new: no scarce one had a wrong price, and one of the others kept its own.
+None of these runs was refused. The first, wider form withheld no price in 36 small generated days, of which a third had a slow area and a third an engine. No day of full size was run.
+
+**Tests.** `test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost`, which was the expected failure, and `test_a_price_far_above_an_engines_steady_cost_is_not_published` fail without the fix.
+
+**Cost.** No round, call or field, and no schedule changes. A few more prices are unknown.
+
+**What is left.** `test_a_scarce_hour_that_a_slow_area_oversupplies_is_published_at_its_cost` has 481 for 1,000, and is expected to fail. The two earlier studies with 330 and 562 for 5,000 were not run again.
+With whole units and large steps, a price was wrong in 33 of 89 studies beside an engine, in 6 of 77 beside a slow area, and in none of 47 with quick areas alone. An engine has no relaxation to ask.
+The call at pricing's last targets, on which all areas must agree, would withhold that 481 and mend 4 of those 39. It withheld no right price in the emulation. It is yet to be built. It would be a new stage, and cost every slow area one more call.

@@ -12,12 +12,16 @@ import (
 // Its marginal cost is no better: it may have left off a cheaper unit that the relaxation would run in part. So the price is unknown.
 // The same holds for an area that is called in every round, if pricing ended with all such areas waiting at a step in their costs,
 // or if the price climbed as far in sharpening.go without coming to rest.
+// A price is also unknown if it is far from a marginal cost that an exporter gave twice: in pricing's last answer, and with its units fixed.
 
 // contradictingShare is by how much of a price an area's marginal cost must exceed it.
 const contradictingShare = 0.25
 
 // stepSlope is how many times as steep as its weight an area's costs are at a step.
 const stepSlope = 10
+
+// steadyShare is by how much of itself a marginal cost may change, and count as the same.
+const steadyShare = 0.02
 
 // noCostShown contradicts no price.
 var noCostShown = math.Inf(-1)
@@ -46,11 +50,13 @@ func (r *Run) correctPrices(prices table.Table) (shownCosts table.Table) {
 			var cost float64
 			if confirmedAfresh {
 				climbed := sharp != nil && sharp.Reached != nil && r.contradicts(sharp.Reached[ties[0]][t], prices[ties[0]][t])
-				cost = r.shownCost(zone, t, climbed)
+				if cost = r.shownCost(zone, t, climbed); !r.contradicts(cost, prices[ties[0]][t]) {
+					cost = r.steadyCost(zone, t, prices)
+				}
 			} else {
 				cost = r.inheritedCost(zone, ties, t)
 			}
-			if !r.contradicts(cost, prices[ties[0]][t]) {
+			if !r.isFarFrom(cost, prices[ties[0]][t]) {
 				continue
 			}
 			if shownCosts == nil {
@@ -83,11 +89,39 @@ func (r *Run) contradicts(cost, price float64) bool {
 	return cost-price > contradictingShare*max(math.Abs(price), r.Equilibrium.Market.TypicalPrice)
 }
 
+// isFarFrom is contradicts in either direction.
+func (r *Run) isFarFrom(cost, price float64) bool {
+	return cost != noCostShown && r.contradicts(price+math.Abs(cost-price), price)
+}
+
+// steadyCost is a marginal cost that is far from the price of a zone that pricing left out of balance. It is the same in the area's
+// last answer there as in its confirmed plan, so it comes neither from a step in its costs nor from a unit that was left off.
+// Only an exporter's counts, since an importer's falls below the true price as soon as a slow area plans to send it too much.
+func (r *Run) steadyCost(zone []*area, t int, prices table.Table) float64 {
+	if math.Abs(lackingIn(zone, t)) <= 2*toleratedMW {
+		return noCostShown
+	}
+	for _, a := range zone {
+		confirmed := r.Best.Areas[a.Index].MarginalCosts
+		if confirmed == nil || a.Latest.ExportsMW[:a.Ties].Net(t) <= toleratedMW {
+			continue
+		}
+		for i, end := range a.Ends[:a.Ties] {
+			cost := -a.Latest.Multipliers[i][t]
+			steady := math.Abs(confirmed[i][t]+cost) <= steadyShare*math.Abs(cost)
+			if steady && !r.Equilibrium.Market.isFull(end.Tie, t) && r.isFarFrom(cost, prices[end.Tie][t]) {
+				return cost
+			}
+		}
+	}
+	return noCostShown
+}
+
 // inheritedCost is for a run that keeps the base version's flows, in which nobody is asked to supply those MW again. What the
-// base had been shown casts doubt on the price until pricing closes the lack.
+// base had been shown casts doubt on the price until pricing balances the zone.
 func (r *Run) inheritedCost(zone []*area, ties []int, t int) float64 {
 	cost := noCostShown
-	if r.Equilibrium.Converged && lackingIn(zone, t) <= 2*toleratedMW {
+	if r.Equilibrium.Converged && math.Abs(lackingIn(zone, t)) <= 2*toleratedMW {
 		return cost
 	}
 	for _, k := range ties {

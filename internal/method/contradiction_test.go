@@ -19,6 +19,7 @@ func TestAContradictedPriceOfKeptFlowsIsUnknownUntilPricingAnswersTheDoubt(t *te
 		"inherited prices":      {price: 50, held: true, unknown: true},
 		"nothing is lacking":    {price: 50, converged: true, held: true},
 		"the price has got far": {price: 4500, lackingMW: 10, converged: true, held: true},
+		"far above the cost":    {price: 9000, lackingMW: -10, converged: true, held: true, unknown: true},
 		"new flows":             {price: 50, lackingMW: 10, converged: true},
 	} {
 		b := newTrial(t, 1).main()

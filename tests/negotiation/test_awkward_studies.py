@@ -236,10 +236,12 @@ def test_a_price_that_a_quick_area_has_shown_to_be_too_low_is_not_published(
         assert isnan(last) or last == pytest.approx(peak_price, rel=0.1)
 
 
-def scarce_among_three(folder: Path, ties: str, **demands_mw: list[float]) -> Study:
-    """Beyond 10,000 MW in a, power costs 300."""
+def scarce_among_three(
+    folder: Path, ties: str, peak_price: float = 300, **demands_mw: list[float]
+) -> Study:
+    """Beyond 10,000 MW in a, power costs the peak price."""
     areas = {
-        "a": area(demands_mw["a"], unit(10000, 20), unit(2000, 300, rise=0)),
+        "a": area(demands_mw["a"], unit(10000, 20), unit(2000, peak_price, rise=0)),
         "b": area(demands_mw["b"], unit(10000, 30), shedding_price=20000),
         "c": area(demands_mw["c"], unit(5000, 25), shedding_price=20000),
     }
@@ -263,11 +265,6 @@ def test_a_price_that_sharpening_has_left_far_behind_is_not_published(
         assert not any(map(isnan, ordinary))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W35: pricing ends while the price of a scarce hour is still climbing",
-)
 def test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost(
     negotiator: Path, tmp_path: Path
 ) -> None:
@@ -283,6 +280,49 @@ def test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost(
         raise RefusedError(run.reason)
     price = run.prices["ab0"][8]
     assert isnan(price) or price == pytest.approx(300, rel=0.1)
+
+
+def test_a_price_far_above_an_engines_steady_cost_is_not_published(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    scarce = scarce_among_three(
+        tmp_path,
+        "ab bc",
+        100,
+        a=[4546, 4222, 4864, 10000, 4842, 4121],
+        b=[6619, 6718, 7085, 10020, 6532, 6055],
+        c=[3074, 2917, 2901, 5000, 2879, 2821],
+    )
+    run = None
+    for _ in range(2):
+        run = play(scarce, negotiator, engines="a", base=run)
+        assert run.prices
+        for prices in run.prices.values():
+            assert isnan(prices[3]) or prices[3] == pytest.approx(100, rel=0.1)
+            assert not any(map(isnan, [*prices[:3], *prices[4:]]))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W35: pricing ends while the price of a scarce hour is still climbing",
+)
+def test_a_scarce_hour_that_a_slow_area_oversupplies_is_published_at_its_cost(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    scarce = scarce_among_three(
+        tmp_path,
+        "ab bc",
+        1000,
+        a=[4526, 4656, 4060, 4241, 4390, 4694, 4415, 4145, 4284, 4420, 4342, 10000],
+        b=[6027, 6909, 6970, 6095, 6368, 7151, 6970, 7180, 6709, 6732, 6060, 10010],
+        c=[2856, 2809, 2965, 3144, 3122, 3118, 3059, 3156, 2893, 3067, 3122, 5000],
+    )
+    run = play(scarce, negotiator, slow="a")
+    if not run.prices:
+        raise RefusedError(run.reason)
+    price = run.prices["ab0"][11]
+    assert isnan(price) or price == pytest.approx(1000, rel=0.1)
 
 
 @pytest.mark.parametrize(
