@@ -19,3 +19,6 @@ The dates are now given after the merge (`test_a_patch_that_removes_the_start_ma
 
 **A scenario's patch** that removed the start still moved the file's outages in its own runs, so a unit could be scheduled through its maintenance. Those now keep their hours too, and an outage that only the scenario gives has no date.
 Both cases of `test_a_scenario_that_removes_the_start_moves_no_outage` failed first. It holds once the area's workers have been upgraded.
+
+**A fourth reader** saw both cases fail without that fix, and compared 480 combinations of outage, patch and horizon with the file alone. In a run without times, an outage that was counted from another start
+was still moved, and one given by its times was rejected. Such a run now places them from the start that was removed (`test_a_scenario_that_removes_the_start_keeps_a_dated_outage_in_a_run_without_times`, which failed first).

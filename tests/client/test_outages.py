@@ -130,6 +130,17 @@ def test_a_scenario_ends_no_recorded_outage(recorded: object) -> None:
     assert isinstance(area, AreaFile) and area.out("g")[8:].all()
 
 
+def test_a_scenario_that_removes_the_start_keeps_a_dated_outage_in_a_run_without_times() -> None:
+    outage = {"from": 32, "until": 34, "counted_from": "2029-12-31T12:00Z"}
+    file = {"start": "2030-01-01T00:00Z", "time_periods": 24, "demand": 0, "reserves": 0}
+    units = {"thermal_generators": {"g": unit_document(20, 100, 10)}}
+    base = json.dumps(file | units | {"recorded_outages": {"g": outage}}).encode()
+    brief = Brief(periods=24, period_ms=3_600_000)
+    area = parse_area("a", brief, base, b'{"start": null}')
+    assert isinstance(area, AreaFile)
+    assert place("a", area, brief, rolled=False).out("g").nonzero()[0].tolist() == [20, 21]
+
+
 @pytest.mark.parametrize("field", ["outages", "recorded_outages"])
 def test_a_scenario_that_removes_the_start_moves_no_outage(field: str) -> None:
     units = {"g": unit_document(20, 100, 10), "h": unit_document(20, 100, 10)}

@@ -4,7 +4,14 @@ from datetime import datetime
 from typing import Annotated, Any, Self
 
 import numpy as np
-from pydantic import BeforeValidator, Field, ValidationInfo, field_validator, model_validator
+from pydantic import (
+    BeforeValidator,
+    Field,
+    PrivateAttr,
+    ValidationInfo,
+    field_validator,
+    model_validator,
+)
 
 from tieline.common.arrays import Bools
 from tieline.study.documents import Source, check_removals, parse
@@ -127,12 +134,22 @@ class AreaFile(Model):
     # Those of `tieline outage`. They are kept apart so that no later `outages` can replace
     # them, and may name a unit that this revision or scenario lacks.
     recorded_outages: dict[Name, Outages] = Field(default_factory=dict)
+    _removed_start: datetime | None = PrivateAttr(default=None)
 
     @model_validator(mode="after")
     def _check(self) -> Self:
         for name in sorted(self.outages.keys() - self.thermal_generators.keys()):
             raise FieldError("is not one of thermal_generators", "outages", name)
         return self
+
+    def own_start(self) -> datetime | None:
+        """The file's start, even if a scenario has removed it."""
+        return self.start or self._removed_start
+
+    def without_start(self, start: datetime | None, outages: dict[str, Any]) -> Self:
+        area = self.model_copy(update=outages)
+        area._removed_start = start
+        return area
 
     def outages_of(self, unit: str) -> list[Outage]:
         return [*self.outages.get(unit, ()), *self.recorded_outages.get(unit, ())]
@@ -233,7 +250,7 @@ def _with_dates(area: AreaFile, source: Source, patch: Source) -> AreaFile:
             unit: [_dated(outage, before.get(unit, []), start) for outage in outages]
             for unit, outages in getattr(area, field).items()
         }
-    return area.model_copy(update=dated)
+    return area.without_start(start, dated)
 
 
 def _dated(outage: Outage, before: list[Outage], start: datetime | None) -> Outage:

@@ -74,7 +74,7 @@ def _by_period(
     source: str, unit: str, outage: Outage, file: AreaFile, brief: border_pb2.Brief, rolled: bool
 ) -> Outage:
     """A unit is out for the whole of any period that its outage touches."""
-    start, length = start_of(brief) or file.start, brief.period_ms * MS
+    start, length = start_of(brief) or file.own_start(), brief.period_ms * MS
     counted_from = outage.counted_from or file.start
 
     def period(moment: int | datetime, *, later: bool) -> int:
