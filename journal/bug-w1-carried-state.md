@@ -115,10 +115,17 @@ No run waits for the archive, so a worker did not get that plan, and a bent reco
 `TestAKeeperGivesRunsThePlanFromBeforeTheRollThoughItIsArchived` failed first. The leader reads back through the versions of the present horizon, and the store keeps one more plan, but only if a horizon has as many versions as the store keeps.
 A run that reads its inputs before the copy has been made still starts from the bent record, and the next corrects it.
 
+**A reader of that fix** saw its test fail without it. On a real cluster whose archives 5489f1a had written, both gateways made the copy after the upgrade.
+By the code, the plan that is copied is that of the last version before the roll. If the run that rolled also went back, it needs an earlier one, which then stays out of reach.
+
 ## A run that goes back through an upgrade
 
 An open run keeps a copy of the version that it goes back to, and an earlier release's copy lacks the record. If the archive could not be read, the new leader failed to take up that run, and by the code any other with it.
 It now goes on as it does with a latest version that lacks the record. `TestARunThatGoesBackThroughAnUpgradeDoesNotWaitForTheArchive` failed first, from period 0 and from period 1. That costs nothing.
+
+**A reader of that fix** saw its test fail without it, and then made the archive of a real cluster of 5489f1a hang during the upgrade. The leader waited 3 s for the latest version's record and 3 s for the copy's, but has 5 s to read the open runs.
+So it never took one up: the run was undecided after its deadline, and `up` failed. That read now tries the archive only until it has failed once, and the same case committed 10 s after it was submitted.
+`TestALeaderReadsRunsThatGoBackThroughAnUpgradeInTimeThoughTheArchiveHangs` failed first. The cost is that after one failure, such a run asks the ends for its record even if its own files could be read.
 
 ## Is a fix left to try?
 

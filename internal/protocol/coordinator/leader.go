@@ -211,6 +211,7 @@ func (l *Leader) refresh() machine.Effect {
 }
 
 func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Base, known []*run) (s snapshot, err error) {
+	ctx = publish.UntilTheArchiveFails(ctx)
 	if s.agenda, err = ledger.Agenda(ctx); err != nil {
 		return s, err
 	}

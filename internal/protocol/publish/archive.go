@@ -54,6 +54,15 @@ var (
 	errNoShelf = errors.New("this replica's file names none")
 )
 
+// shelfFailure is a context's key for the first failure of a shelf, and that failure.
+type shelfFailure struct{ err error }
+
+// UntilTheArchiveFails returns a context for one goroutine, in which no read tries the archive after another has failed there.
+// An effect has the time to wait for only one read that hangs.
+func UntilTheArchiveFails(ctx context.Context) context.Context {
+	return context.WithValue(ctx, shelfFailure{}, &shelfFailure{})
+}
+
 // Read implements store.Store. What is archived never changes, so it belongs in any snapshot.
 func (a Archive) Read(ctx context.Context, spans []store.Span) ([][]store.Entry, error) {
 	found, err := a.Store.Read(ctx, spans)
@@ -72,8 +81,15 @@ func (a Archive) Read(ctx context.Context, spans []store.Span) ([][]store.Entry,
 			}
 		}
 		if gone.covers(span.Key) {
-			if found[i], err = a.fetch(ctx, span.Key, *gone); err != nil {
-				return nil, fmt.Errorf("%w: %w", errArchive, err)
+			failure, shared := ctx.Value(shelfFailure{}).(*shelfFailure)
+			if !shared {
+				failure = &shelfFailure{}
+			}
+			if failure.err == nil {
+				found[i], failure.err = a.fetch(ctx, span.Key, *gone)
+			}
+			if failure.err != nil {
+				return nil, fmt.Errorf("%w: %w", errArchive, failure.err)
 			}
 		}
 	}
