@@ -57,3 +57,7 @@ It goes by the length of a day in the backup's timetable, or else by 24 hours.
 **What is left.** If a run since the backup went back to an archived version on such a horizon, only the archive has the mark, and the recovery waits until it can read that version.
 `TestARunThatWentBackToAHorizonOffMidnightIsRecoveredWithoutTheArchive` is expected to fail. The first attempt went on without the mark, and the next run's limits were shifted, which is worse than the wait.
 A backup that includes the archive brings that version back. To end the wait for good, the areas would have to tell the mark in their recollections, which has not been built.
+
+**A reader of that fix** saw its three cases fail without it. The wait also met studies that never had a timetable, and so can have no mark, such as one whose days begin at 23:00 UTC.
+Those no longer ask the archive (`TestARestoreOfAStudyThatNeverHadATimetableDoesNotWaitForTheArchive`, which failed first). A backup may be older than the timetable, so a recovery now stores one more key when it appends a version with the mark.
+The wait that is left has no end if that version's files are lost for good, and only the leader's log gives its reason.

@@ -51,3 +51,6 @@ while that lasted, with no roll. The old check did not, and now this one does no
 **The last of those three broke a promise,** since no run waits for the archive. After each failed read, all such what-ifs now stand aside for 2 s, and those behind them go ahead.
 They are taken up once the archive is back (`TestAWhatIfWhoseVersionIsInAMissingArchiveDoesNotHoldUpTheQueue`, which failed first). An archive that hangs instead of failing was not tried. By the code, each try then holds the queue until its read returns.
 The other two are no bugs. A deadline that a client has been told must not move later, and the warning was true when it was given, and is followed by one that tells of the roll.
+
+**A fourth reader** saw that test fail without the fix. After each pause, the same what-if tried again, so one damaged file held up every what-if that had once found the archive away.
+They now take turns (`TestAWhatIfWhoseVersionIsDamagedDoesNotHoldUpOneWhoseVersionIsBack`, which failed first). By the code, a read that hangs ends after 3 s, so the others are then taken up in the pauses. That was not run.

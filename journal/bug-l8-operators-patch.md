@@ -68,3 +68,6 @@ Both cases of `test_a_scenario_that_changes_during_an_upgrade_waits_for_its_patc
 
 **What is left** is the `load` that makes a gateway's scenarios those of a folder, which an operator runs, and a local `load` runs after a restore. It deletes every patch without a mark, as it did in the earlier release
 (`test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade` is expected to fail). A study's patch has no mark either, and this command keeps no record. To spare the one, it would have to stop deleting the other, which is its purpose.
+
+**A reader of the record for unchanged scenarios** had 5489f1a load a study and an operator's patch on a real cluster, upgraded, and then changed the scenario. The patch stayed.
+An `up` that fails because the cluster cannot take a run makes no record, so a scenario that changes after it counts as changed during the upgrade.

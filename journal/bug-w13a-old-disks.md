@@ -116,6 +116,8 @@ A running coordinator now holds the mark open for writing. Before its first vers
 `TestAMarkOfNoVersionEndsThoughItsFolderHasBecomeReadOnly` failed first, and needs the right to mount. To let the version through and leave the mark would have been simpler, but one more way into the case that is left.
 It costs one open file.
 
+**A sixth reader** saw that test fail without the fix, read the fix, and found no fault. Nothing else was run.
+
 ## Is a fix left to try?
 
 No. In the case that is left, the coordinator has the disk, the memory and the replies of a new one whose other area is down. It must give both the same answer, and the command line's contract demands version 0 of the new one.

@@ -46,8 +46,8 @@ type run struct {
 	startingFlows []*pb.Flow
 	// backTo is zero unless the run goes back to an earlier version: see pastOf.
 	backTo publish.Base
-	// pastUnreadable marks a queued what-if whose version could not be read: see unreadablePause.
-	pastUnreadable bool
+	// unreadableAt is when a queued what-if's version last could not be read, or zero: see unreadablePause.
+	unreadableAt time.Time
 	overtaking
 	holding
 	recalling

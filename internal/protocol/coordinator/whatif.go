@@ -52,14 +52,27 @@ func byTurn(a, b *run) int {
 	return cmp.Or(cmp.Compare(class(a), class(b)), a.Deadline.AsTime().Compare(b.Deadline.AsTime()))
 }
 
+// toReread returns the what-if that may try the archive again, if any. They take turns, since only one's file may be damaged.
+func (l *Leader) toReread() (next *run) {
+	if l.Host.Now().Before(l.nextReread) {
+		return nil
+	}
+	for _, r := range l.runs {
+		if r.phase == queued && !r.unreadableAt.IsZero() && (next == nil || r.unreadableAt.Before(next.unreadableAt)) {
+			next = r
+		}
+	}
+	return next
+}
+
 // admit takes up the next what-if in the queue, if there is room for it.
 func (l *Leader) admit() {
 	var next *run
-	running, paused := 0, l.Host.Now().Before(l.nextReread)
+	running, again := 0, l.toReread()
 	for _, r := range l.runs {
 		if isWhatIf(r) && r.phase != queued {
 			running++
-		} else if r.phase == queued && (!r.pastUnreadable || !paused) && (next == nil || byTurn(r, next) < 0) {
+		} else if r.phase == queued && (r.unreadableAt.IsZero() || r == again) && (next == nil || byTurn(r, next) < 0) {
 			next = r
 		}
 	}
@@ -84,7 +97,7 @@ func (l *Leader) admit() {
 			switch {
 			case err != nil && needsEarlier:
 				l.Log.Warn("cannot read the version that a what-if continues", "run", next.Id, "error", err)
-				next.pastUnreadable, l.nextReread = true, l.Host.Now().Add(unreadablePause)
+				next.unreadableAt, l.nextReread = l.Host.Now(), l.Host.Now().Add(unreadablePause)
 			case err != nil:
 				l.Log.Warn("cannot read a what-if", "run", next.Id, "error", err)
 			case len(works) == 0 || next.phase != queued: // The next refresh drops it.

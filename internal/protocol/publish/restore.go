@@ -191,6 +191,9 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	return err
 }
 
+// recoveredAlignedKey says that a recovery has appended a version that is aligned to the day. Its backup may have had no timetable.
+const recoveredAlignedKey = "recovered-aligned"
+
 // wasAlignedToDay works out what the areas do not keep with a version. Only a slot aligns a horizon to the day, and any
 // run that stays on that horizon inherits it.
 func (l Ledger) wasAlignedToDay(ctx context.Context, base, known Base) (bool, error) {
@@ -208,6 +211,10 @@ func (l Ledger) wasAlignedToDay(ctx context.Context, base, known Base) (bool, er
 	continued := known.Basis
 	if back := base.Version.Key.BackToVersion; back != 0 {
 		continued = nil
+		var recovered bool
+		if err := store.Read(ctx, l.Store, store.Has(recoveredAlignedKey, &recovered)); err != nil || rules == nil && !recovered {
+			return false, err // No slot has ever run, so there is no need to ask the archive.
+		}
 		if err := store.Read(ctx, l.Store, store.One(basisKey(back), &continued)); err != nil { // A guess could shift every series.
 			return false, fmt.Errorf("version %d went back to version %d: %w", base.Version.Number, back, err)
 		}
@@ -224,6 +231,9 @@ func appending(bases ...Base) store.Change {
 	for _, base := range bases {
 		number := base.Version.Number
 		change.Put = append(change.Put, store.Record(versionKey(number), base.Version), store.Record(basisKey(number), base.Basis))
+		if base.Basis.GetGrid().GetAlignedToDay() {
+			change.Put = append(change.Put, store.Entry{Key: recoveredAlignedKey})
+		}
 	}
 	return change
 }

@@ -435,3 +435,73 @@ func TestARunThatGoesBackThroughAnUpgradeDoesNotWaitForTheArchive(t *testing.T) 
 		s.wantCommitted(run, 4)
 	}
 }
+
+func TestARestoreOfAStudyThatNeverHadATimetableDoesNotWaitForTheArchive(t *testing.T) {
+	s := newStory(t, 1)
+	s.coordinator.shelf = shelf{}
+	grid := toy.Grid(s.areaNames()...)
+	grid.PeriodMinutes = 24 * 60 / float64(grid.Periods)
+	s.acceptTies("", grid)
+	s.must(func() error { return s.frontend(&process{}).LoadGrid(ctx, grid) })
+	offMidnight := dawn.Truncate(24 * time.Hour).Add(24*time.Hour + publish.HorizonOf(grid, nil).Period)
+	s.wantCommitted(s.submit(startingAt(offMidnight)), 1)
+	s.wantCommitted(s.submit(startingAt(offMidnight)), 2)
+	for moved := true; moved; {
+		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+	}
+	restore := s.backUp(s.coordinator)
+	s.wantCommitted(s.submit(backTo(1)), 3)
+	s.wantLatest(3, s.groups()...)
+
+	unmounted := maps.Clone(s.coordinator.shelf)
+	defer maps.Copy(s.coordinator.shelf, unmounted)
+	clear(s.coordinator.shelf)
+	restore()
+	if s.runFor(restoreTakes + time.Minute); s.coordinator.has(store.RestoredKey) {
+		t.Fatal("the restore waits for the archive")
+	}
+	s.wantCommitted(s.submit(startingAt(offMidnight)), 4)
+}
+
+func TestAWhatIfWhoseVersionIsDamagedDoesNotHoldUpOneWhoseVersionIsBack(t *testing.T) {
+	s := newPools(t, 20, 2, 10*ms)
+	s.coordinator.shelf = shelf{}
+	s.limit(coordinator.Limits{RunningWhatIfs: 1})
+	s.wantCommitted(s.submit(startingAt(dawn)), 1)
+	request := s.slowScenario(2*time.Second, 5*time.Minute)
+	request.FromPeriod = 1
+	first := s.submit(request)
+	var queued []*submission
+	for n := range uint64(2) {
+		s.runFor(time.Second)
+		next := whatIf(time.Duration(6+n) * time.Minute)
+		next.FromPeriod = 1
+		queued = append(queued, s.submit(next))
+		s.runFor(time.Second)
+		s.wantCommitted(s.submit(startingAt(dawn.Add(time.Duration(n)*time.Hour))), n+2)
+	}
+	s.wantLatest(3, s.groups()...)
+	for moved := true; moved; {
+		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+	}
+	unmounted := maps.Clone(s.coordinator.shelf)
+	clear(s.coordinator.shelf)
+	s.await(first)
+	s.runFor(10 * time.Second)
+	if !s.coordinator.has(publish.OpenKey(queued[1].run.Id)) {
+		t.Fatal("the what-if did not need the archive")
+	}
+
+	maps.Copy(s.coordinator.shelf, unmounted)
+	delete(s.coordinator.shelf, "basis/000000000001")
+	s.runFor(30 * time.Second)
+	if s.coordinator.has(publish.OpenKey(queued[1].run.Id)) {
+		t.Error("the what-if whose version is back still waits")
+	}
+	maps.Copy(s.coordinator.shelf, unmounted)
+	for _, run := range queued {
+		if run := s.await(run); run.Outcome != pb.Run_OUTCOME_EVALUATED {
+			t.Error(run.Outcome, run.Reason)
+		}
+	}
+}
