@@ -12,7 +12,7 @@ from typing import Any
 
 import pytest
 from tieline.cli import exits
-from tieline.client import BadRequestError, Coordinator, Gateway, outages
+from tieline.client import Access, BadRequestError, Coordinator, Gateway, outages
 from tieline.common import changed
 from tieline.generate import Networks, Settings, generate
 from tieline.operations.cluster import (
@@ -407,6 +407,26 @@ def test_an_interrupted_load_lets_no_scenario_run_without_a_new_stores_patch(
         assert rig.run("--scenario", "mild").status == 0
         with Gateway(cluster.endpoint(NORTH)) as north:
             assert "mild" in north.scenarios().scenarios
+
+
+def test_an_operators_interrupted_load_lets_no_scenario_run_without_its_patch(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(*_: object) -> None:
+        raise InterruptedError
+
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    write_json(rig.study / f"scenarios/mild/{AREA}", {"reserves": 0})
+    with rig.running():
+        nodes.give_a_new_store(gateway := Cluster.open(rig.folder).replicas(NORTH)[0])
+        processes.start(gateway)
+        own = rig.folder / "credentials/areas" / NORTH
+        monkeypatch.setattr(loading, "_load_patch", interrupt)  # The area has its file by then.
+        with pytest.raises(InterruptedError):
+            loading.load_own_part(Access.open(own), rig.study)
+        assert "tieline load" in rig.run("--scenario", "mild").json(3)["reason"]
+        assert tieline("load", rig.study, "--dir", own).status == 0
+        assert rig.run("--scenario", "mild").status == 0
 
 
 def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> None:

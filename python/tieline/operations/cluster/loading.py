@@ -427,13 +427,20 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
     names, areas = scenario_names(folder), access.areas if (folder / "areas").exists() else []
     study, *scenarios = [_loadable(folder, name, areas) for name in [None, *names]]
     accepting.check_periods(access, study.grid.message())
-    accepting.accept(access, {each.scenario: each.grid.message() for each in [study, *scenarios]})
+    grids = {each.scenario: each.grid.message() for each in [study, *scenarios]}
+    if not areas:
+        accepting.accept(access, grids)
     for area in areas:
         with Gateway(access.endpoint(area)) as gateway:
+            # A new store declines every run until it accepts grid.json, so its patches go first.
+            if not (is_new := all(file.scenario for file in gateway.acceptance().files)):
+                gateway.accept_ties(grids)
             mark = gateway.scenarios().mark  # A restore from here on may lose what is loaded.
             revising.load_keeping_outages(gateway, study.area_json[area])
             for scenario in scenarios:
                 _load_patch(gateway, scenario.scenario, scenario.patch_json[area])
+            if is_new:
+                gateway.accept_ties(grids)
             _end_load(gateway, names, mark)
     if not access.areas:
         with Coordinator(access.endpoint()) as coordinator:
