@@ -14,3 +14,5 @@
 
 **A second reader** ran intraday runs on the second day, and a model that starts at noon, which worked. A model of more than two horizons stopped every run once its start lay over a horizon back.
 Plans now carry the past variables of rows that still bind, as series under `history/`. `test_a_model_serves_more_than_two_horizons` failed before that.
+
+**A third reader** rolled 76 random models of up to five horizons by uneven steps, with intraday runs between. No run failed, and what was committed kept every row that spans horizons.

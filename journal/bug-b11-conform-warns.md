@@ -13,3 +13,5 @@
 **Cost.** An exact engine that gives no bound is warned of too.
 
 **A second reader** compared this with the review, which asks that `conform` notice a wide gap or slow calls and "not pass them in silence". A warning is that. This was checked by reading only.
+
+**A third reader** ran a class and a model file with gaps of 0, 5 and 30%, at two scales of money. The exact ones passed in silence, those at 5% were warned of, and those at 30% failed.

@@ -21,3 +21,6 @@ exception before. A worker has no port on which it could be told, and dials only
 are dead, nothing can reach it, short of a new directory service. Giving the replica a host name that moves with it needs no `move`.
 [No fix is possible](limits-without-a-fix.md#a-worker-whose-gateway-has-gone).
 The expected failure is `test_workers_find_a_gateway_of_one_whose_machine_was_lost`.
+
+**A third reader** gave `load` and `validate` seven odd scenarios, and they agreed on each. `validate` rejected every file that began too early, too late or between two periods, also with `--area`,
+and an LP model and a PyPSA network that did not cover the horizon.

@@ -16,3 +16,5 @@ But a what-if stays with its version, as it does when no leader fails.
 
 **A second reader** found that the fix brought back a refusal of B14. If a what-if had a checkpoint that could not be used, as after an upgrade, and the horizon had rolled, it was refused.
 It now begins again on its own version: `TestAWhatIfThatCannotResumeAfterARollBeginsAgainOnItsOwnVersion`.
+
+**A third reader** simulated 40 what-ifs through two to four failovers, with one or two commits or rolls between, and with checkpoints that could and could not be used. Each was evaluated on its own horizon.

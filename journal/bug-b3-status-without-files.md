@@ -15,3 +15,5 @@ area.
 
 **Another reader** found that a dispatcher's `status` said "The cluster can take a run" before any grid had been loaded. That is now an obstacle too, at the cost of
 one more read (`test_status_fails_while_the_coordinator_has_no_grid`, which failed first).
+
+**A further reader** reran the first case, and saw `status` name a gateway with a new store that had a revised file and had accepted only a scenario's ties. The check for a grid was only read, and its test run again.

@@ -17,3 +17,6 @@ If its operator then loaded one with `revise`, the area still lacked the study's
 so every run is refused at once and names `tieline load`. Another area's revised patch stayed in force.
 But a `load` accepted the ties before it looked for lost patches. If it was interrupted between the two, a scenario committed without the area's patch.
 It now looks first (`test_an_interrupted_load_lets_no_scenario_run_without_a_new_stores_patch`, which failed first).
+
+**A third reader** found the same gap in an operator's own `load`: interrupted after the file, it left a new store on which a scenario committed without the area's patch.
+A gateway that has not accepted `grid.json` now does so after its patches (`test_an_operators_interrupted_load_lets_no_scenario_run_without_its_patch`, which failed first). That costs one more request.

@@ -11,3 +11,5 @@ and wraps it again whenever etcd has taken over a leader's database (`disk/guard
 
 **A second reader** turned off the commit that etcd made by itself once a minute, which was outside the guard. Our own flush each second, and etcd's at each snapshot, make it needless.
 `TestEtcdNeverCommitsByItself` checks the setting, and fails without the change. A crash in that commit was not reproduced.
+
+**A third reader** only read that change, and found nothing that waits for etcd's own commit: every new revision is flushed, and a defragmentation forces a commit first.

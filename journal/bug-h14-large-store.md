@@ -10,3 +10,5 @@ plus a quarter of the file. `TestALargeSoundStorePassesInspection` uses a sparse
 **A second reader** built a sound store of five million small records, in 804 MiB, and it was called damaged: the check of the manifest remembers every key.
 The limit now also grows with each distinct key that this check meets, by four times the key's length and 256 bytes.
 `TestASoundStoreOfManySmallRecordsPassesInspection` scales the case down, and fails without that.
+
+**A third reader** inspected and rebuilt sound stores with keys of 2,000 bytes and with values of 1.5 MB, which passed. Two branches that led to themselves were still called damaged, within 3 s.

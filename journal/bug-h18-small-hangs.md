@@ -12,3 +12,6 @@
 The spin itself was not seen: on the test's small area, the built-in solver answered a NaN weight as if it had solved the task. None of the fixes has a cost.
 
 **A second reader** gave the built-in solver 84 tasks with infinite, huge or tiny numbers, on the test's small area. Each was answered or failed within 15 s.
+
+**A third reader** put a NaN in each of a task's 47 numeric fields, and each was caught. Eight replicas that could write no file ended within half a second of a SIGTERM, and opening a directory dropped half-made copies
+but kept the snapshot that the log continues. The guard against a panic was only read: the control room's only other goroutine calls a peer and runs no handler.

@@ -14,3 +14,6 @@
 **Another reader** found that the page's comparison of two versions misread a tie whose ends had been swapped, as `diff` once did ([W18](bug-w18-odd-units-and-grids.md)).
 An unchanged flow of 50 MW showed as a change of 100. It is mended (`test_a_tie_whose_ends_were_swapped_is_compared_the_same_way_round`, which failed first).
 With an area's keys, no call to the coordinator gave another area's flow after a roll, an outage, a what-if or a hold.
+
+**A further reader** reran all four cases. An expelled area stayed an obstacle in three parties' `status` after the coordinator had restarted. The documents of a first, a rolled and two intraday versions
+were unchanged by a restore, even from a backup without versions. Trying (b) with an area that gives up its own solver showed [B63](bug-b63-change-of-solver.md).

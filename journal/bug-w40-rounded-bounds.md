@@ -19,3 +19,5 @@ Found with it: `generate --period-minutes 1e-9` ended in a traceback. So did 1e1
 
 **A third reader** looked for every figure that is printed as a limit, and found one more. `report` said that an area alone would be short by "at least 0.1 MWh" where 0.06 was proved.
 That is now rounded down too (`test_a_proven_shortfall_is_still_true_when_it_is_rounded`, which failed first). The tables of a run's trace still round to the nearest.
+
+**A fourth reader** printed that sentence for about 3,000 shortfalls, each with four lengths of period. None was overstated by more than 1e-7 MWh, or understated by more than 0.1.

@@ -97,7 +97,9 @@ class Responder:
 
     @cached_property
     def _inputs(self) -> AreaInputs:
-        return AreaInputs.from_message(self._message, self._solver_name)
+        inputs = AreaInputs.from_message(self._message, self._solver_name)
+        _check_kind_of_past(inputs)
+        return inputs
 
     @cached_property
     def _tasks(self) -> Tasks | PlansOnlyTasks:
@@ -123,6 +125,21 @@ class Responder:
         if inputs.own:
             return OwnEngine(inputs)
         return BuiltinEngine(inputs, self._solver_name, self._settings)
+
+
+def _check_kind_of_past(inputs: AreaInputs) -> None:
+    """A plan has either units or series. If the past has the others, no plan can pass the check."""
+    if not (start := inputs.brief.from_period):
+        return
+    past = inputs.past
+    thermal = [unit.on for unit in past.thermal.values()]
+    built_in = [*thermal, *past.renewable_mw.values(), *past.shortage_mw.values()]
+    if any(row[:start].any() for row in (built_in if inputs.own else past.series.values())):
+        reason = (
+            f"the area has {'taken up' if inputs.own else 'given up'} its own solver, and cannot "
+            "keep the periods that were planned before that: run from period 0"
+        )
+        raise InputError("", "from_period", reason)
 
 
 def _failure(status: Answer.Status.ValueType, text: str) -> FinishJobRequest:
