@@ -118,6 +118,11 @@ A run that reads its inputs before the copy has been made still starts from the 
 **A reader of that fix** saw its test fail without it. On a real cluster whose archives 5489f1a had written, both gateways made the copy after the upgrade.
 By the code, the plan that is copied is that of the last version before the roll. If the run that rolled also went back, it needs an earlier one, which then stays out of reach.
 
+**The next reader** showed that, and that a run which goes back to another roll's version misled the gateway too. It now follows `back_to_version` in the keys, as the coordinator does.
+Two of the three cases of `TestAKeeperFollowsARunThatWentBackToThePlanFromBeforeTheRoll` failed first. That costs nothing.
+The keys of earlier releases do not say that a run went back, and a gateway keeps no other record of it, so their roll that also went back is left (`TestAKeeperFindsThePlanToWhichAnEarlierReleasesRollWentBack` is expected to fail).
+The gateway would have to copy the plan that a brief names, for the run after it. That has not been built.
+
 ## A run that goes back through an upgrade
 
 An open run keeps a copy of the version that it goes back to, and an earlier release's copy lacks the record. If the archive could not be read, the new leader failed to take up that run, and by the code any other with it.
@@ -126,9 +131,12 @@ It now goes on as it does with a latest version that lacks the record. `TestARun
 **A reader of that fix** saw its test fail without it, and then made the archive of a real cluster of 5489f1a hang during the upgrade. The leader waited 3 s for the latest version's record and 3 s for the copy's, but has 5 s to read the open runs.
 So it never took one up: the run was undecided after its deadline, and `up` failed. That read now tries the archive only until it has failed once, and the same case committed 10 s after it was submitted.
 `TestALeaderReadsRunsThatGoBackThroughAnUpgradeInTimeThoughTheArchiveHangs` failed first. The cost is that after one failure, such a run asks the ends for its record even if its own files could be read.
+The next reader ran that upgrade with a run from period 1, which committed 9 s after it was submitted.
 
 ## Is a fix left to try?
 
-Not for the wrong answers. With a lone end, or with the plan from before the roll out of reach, two different pasts leave the same data within reach, and no run can be right for both.
+For one corner, which is [described above](#a-plan-from-before-the-roll-that-is-archived): an earlier release's roll that also went back.
+
+Not for the other wrong answers. With a lone end, or with the plan from before the roll out of reach, two different pasts leave the same data within reach, and no run can be right for both.
 The only other answer is to refuse every such run, the honest ones too. An earlier attempt refused runs that needed the archive, and broke the promise that none waits for it.
 The refusals lose nothing and publish nothing. One of them might be avoided, if the method converged faster on a ramp whose start only the ends know. That has not been attempted.

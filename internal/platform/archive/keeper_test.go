@@ -84,3 +84,50 @@ func TestAKeeperGivesRunsThePlanFromBeforeTheRollThoughItIsArchived(t *testing.T
 		}
 	})
 }
+
+// keptAfter archives a gateway's versions, each given by its hour and the version that its key says it went back to.
+// It returns the plan that a run then gets for version 1.
+func keptAfter(t *testing.T, versions ...[2]uint64) (plan []byte) {
+	synctest.Test(t, func(t *testing.T) {
+		k, s := keeperOfOne(t, "north"), storetest.Memory{}
+		for i, version := range versions {
+			n := uint64(i + 1)
+			key := &pb.PlanKey{Run: fmt.Sprint("run-", n), BaseVersion: n - 1, BackToVersion: version[1], StartUnixMs: int64(version[0]) * 3_600_000, PeriodMs: 3_600_000}
+			_, _ = s.Write(t.Context(), store.Change{Put: []store.Entry{
+				store.Record(fmt.Sprintf("version/%012d", n), &pb.Version{Number: n, Key: key}),
+				store.Record(fmt.Sprintf("plan/%012d", n), &records.Prepared{PlanGzip: fmt.Append(nil, "plan ", n)}), store.Counter("installed", n),
+			}})
+		}
+		err := k.moveAll(t, s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, stop := context.WithTimeout(t.Context(), interval)
+		defer stop()
+		k.Keep(ctx, s)
+		if plan, err = (publish.Area{Store: s}).RolledFromPlan(t.Context(), &pb.Brief{RolledFromVersion: 1}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	return plan
+}
+
+func TestAKeeperFollowsARunThatWentBackToThePlanFromBeforeTheRoll(t *testing.T) {
+	for name, versions := range map[string][][2]uint64{
+		"the roll went back":                {{1, 0}, {1, 0}, {2, 1}, {2, 0}},
+		"a run went back over another roll": {{1, 0}, {2, 0}, {2, 0}, {3, 0}, {3, 0}, {2, 2}},
+		"a run went back to an older roll":  {{1, 0}, {3, 0}, {2, 1}, {3, 0}, {3, 2}},
+	} {
+		if plan := keptAfter(t, versions...); string(plan) != "plan 1" {
+			t.Errorf("%s: a run gets %q", name, plan)
+		}
+	}
+}
+
+// Version 3 went back to version 1, but the keys of earlier releases do not say so.
+func TestAKeeperFindsThePlanToWhichAnEarlierReleasesRollWentBack(t *testing.T) {
+	if keptAfter(t, [][2]uint64{{1, 0}, {1, 0}, {2, 0}, {2, 0}}...) != nil {
+		t.Fatal("known issue W1 is gone: make this an ordinary test")
+	}
+	t.Skip("known issue W1: a gateway cannot tell that an earlier release's roll went back, and copies another plan")
+}

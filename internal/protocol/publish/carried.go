@@ -238,7 +238,7 @@ func (a Archive) KeepRolledFrom(ctx context.Context, keep uint64) bool {
 	return err == nil
 }
 
-// beforeRoll returns the last version that begins earlier than the given one, or 0.
+// beforeRoll returns the last version that begins earlier than the given one, of those that it continues, or 0.
 func (a Archive) beforeRoll(ctx context.Context, number uint64) (uint64, error) {
 	var startMS int64
 	for ; number > 0; number-- {
@@ -246,7 +246,8 @@ func (a Archive) beforeRoll(ctx context.Context, number uint64) (uint64, error) 
 		if err := store.Read(ctx, a, store.One(versionKey(number), &version)); err != nil {
 			return 0, err
 		}
-		switch key := version.GetKey(); {
+		key := version.GetKey()
+		switch {
 		case key == nil:
 		case key.StartUnixMs == 0:
 			return 0, nil
@@ -254,6 +255,9 @@ func (a Archive) beforeRoll(ctx context.Context, number uint64) (uint64, error) 
 			startMS = key.StartUnixMs
 		case key.StartUnixMs < startMS:
 			return number, nil
+		}
+		if back := key.GetBackToVersion(); back != 0 && back < number && key.StartUnixMs == startMS {
+			number = back + 1
 		}
 	}
 	return 0, nil
