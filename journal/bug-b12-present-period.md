@@ -61,3 +61,12 @@ A backup that includes the archive brings that version back. To end the wait for
 **A reader of that fix** saw its three cases fail without it. The wait also met studies that never had a timetable, and so can have no mark, such as one whose days begin at 23:00 UTC.
 Those no longer ask the archive (`TestARestoreOfAStudyThatNeverHadATimetableDoesNotWaitForTheArchive`, which failed first). A backup may be older than the timetable, so a recovery now stores one more key when it appends a version with the mark.
 The wait that is left has no end if that version's files are lost for good, and only the leader's log gives its reason.
+
+**The next reader** looked for a small way to end that wait, and built none. The store cannot give the mark: a run by hand and a slot leave the same horizon, and the version that would tell them apart is the lost one.
+A recollection has the headings of only the last two versions up to the backup's. To go on with the mark unknown would take a third state, which every later version on that horizon inherits, and a refusal wherever a run is placed.
+It would also refuse runs by hand after an archive that was only away for a moment, unless something mended the record later. So the wait stays.
+Callers are now told its reason and what to do, and the runbook has the same. A backup from before the version was archived ends it, with the right hours, though the archive is empty.
+`TestARestoreThatWaitsForALostArchiveSaysWhyAndEndsWithAnOlderBackup` shows both, and failed first for want of the reason. Without such a backup, or one that includes the archive, there is no way out.
+
+That reader also had a real restore write the new key, with a build that writes it for every version. 5489f1a then opened that store, committed a run and took a backup.
+A timetable's record is replaced but never deleted, so a study that has turned its timetable off still asks the archive, as it must.

@@ -54,3 +54,5 @@ The other two are no bugs. A deadline that a client has been told must not move 
 
 **A fourth reader** saw that test fail without the fix. After each pause, the same what-if tried again, so one damaged file held up every what-if that had once found the archive away.
 They now take turns (`TestAWhatIfWhoseVersionIsDamagedDoesNotHoldUpOneWhoseVersionIsBack`, which failed first). By the code, a read that hangs ends after 3 s, so the others are then taken up in the pauses. That was not run.
+
+**A fifth reader** queued three such what-ifs, in both orders of deadline, and damaged each one's version in turn. In all six cases only that one waited, a new what-if was evaluated, and all were once the file was back.

@@ -22,3 +22,5 @@ Both cases of `test_a_scenario_that_removes_the_start_moves_no_outage` failed fi
 
 **A fourth reader** saw both cases fail without that fix, and compared 480 combinations of outage, patch and horizon with the file alone. In a run without times, an outage that was counted from another start
 was still moved, and one given by its times was rejected. Such a run now places them from the start that was removed (`test_a_scenario_that_removes_the_start_keeps_a_dated_outage_in_a_run_without_times`, which failed first).
+
+**A fifth reader** ran the 480 combinations again, and none differed. Five forms of outage in either field also kept their hours in a run without times when only the scenario gave them, and when the parsed file was copied or pickled.

@@ -22,7 +22,7 @@ var errOtherHistory = errors.New("the backup belongs to another group, or to ano
 
 // explain returns an error, having stored it for the group's callers if only a person can get past it.
 func explain(ctx context.Context, s store.Store, err error) error {
-	if errors.Is(err, errOtherHistory) || errors.Is(err, ErrContradiction) {
+	if errors.Is(err, errOtherHistory) || errors.Is(err, ErrContradiction) || errors.Is(err, errAlignmentArchived) {
 		_, _ = s.Write(ctx, store.Change{
 			If:  []store.Condition{store.Exists(store.RestoredKey)},
 			Put: []store.Entry{{Key: store.UnreconciledKey, Value: []byte(err.Error())}},

@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -194,6 +195,10 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 // recoveredAlignedKey says that a recovery has appended a version that is aligned to the day. Its backup may have had no timetable.
 const recoveredAlignedKey = "recovered-aligned"
 
+// errAlignmentArchived is why a recovery waits for the archive. See journal/bug-b12-present-period.md.
+var errAlignmentArchived = errors.New("only the archive says whether its series are aligned with the day: " +
+	"mount the archive, or restore a backup that includes that version or was taken before it was archived")
+
 // wasAlignedToDay works out what the areas do not keep with a version. Only a slot aligns a horizon to the day, and any
 // run that stays on that horizon inherits it.
 func (l Ledger) wasAlignedToDay(ctx context.Context, base, known Base) (bool, error) {
@@ -216,6 +221,9 @@ func (l Ledger) wasAlignedToDay(ctx context.Context, base, known Base) (bool, er
 			return false, err // No slot has ever run, so there is no need to ask the archive.
 		}
 		if err := store.Read(ctx, l.Store, store.One(basisKey(back), &continued)); err != nil { // A guess could shift every series.
+			if errors.Is(err, errArchive) {
+				err = fmt.Errorf("%w: %w", errAlignmentArchived, err)
+			}
 			return false, fmt.Errorf("version %d went back to version %d: %w", base.Version.Number, back, err)
 		}
 	}
