@@ -55,3 +55,6 @@ A replica that has run with a trial's backup notes the trial's identity. If that
 
 **What is left** is a replica without a note, such as a new machine. No version is lost, but the grid and the scenarios must come from another backup, or be loaded again.
 `TestABackupWithAFirstDecisionThatNeverCommittedCanBeRestored` is expected to fail. To vouch there would let in a trial's backup that is refused now.
+
+**A second reader** tried to have a confirmed version 1 withdrawn from a backup that is vouched for. In the simulator each of three areas kept its store, had a new one, or was restored from before or after the version. The run stayed committed in all 64 cases.
+The trial's backup that is restored twice was left as it is. Its decision is withdrawn and never served, and nothing is published until the files are confirmed. To note no identity until a restore is reconciled would close it, but would leave the next restore with no note to check.

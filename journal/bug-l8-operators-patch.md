@@ -1,6 +1,6 @@
 # L8: creating a scenario deleted the operator's own patch
 
-**State:** partly fixed. An operator's own `load` still deletes a patch that [an earlier release's `revise` loaded](#patches-in-an-upgrade), if its folder lacks it.
+**State:** partly fixed. A `load` can still delete a patch that was [revised during a roll-back](#patches-in-an-upgrade), if its folder lacks it.
 
 **How it showed.** On a local cluster, `load` with a new and empty scenario folder deleted what `revise --scenario` had
 stored.
@@ -66,8 +66,15 @@ Both cases of `test_a_scenario_that_changes_during_an_upgrade_waits_for_its_patc
 
 **The cost** falls on somebody who edits a scenario before the first `up`: one command for each area that has a patch in it. Until then `load` stops at that scenario, and a run that is submitted with a dispatcher's credentials gets the scenario as it was.
 
-**What is left** is the `load` that makes a gateway's scenarios those of a folder, which an operator runs, and a local `load` runs after a restore. It deletes every patch without a mark, as it did in the earlier release
-(`test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade` is expected to fail). A study's patch has no mark either, and this command keeps no record. To spare the one, it would have to stop deleting the other, which is its purpose.
-
 **A reader of the record for unchanged scenarios** had 5489f1a load a study and an operator's patch on a real cluster, upgraded, and then changed the scenario. The patch stayed.
 An `up` that fails because the cluster cannot take a run makes no record, so a scenario that changes after it counts as changed during the upgrade.
+
+**A second reader** upgraded a real store of 5489f1a with one changed and one unchanged scenario. `up`, `load` and `run --scenario` did as is said above.
+
+**An operator's own `load`,** which a local `load` also runs after a restore, still deleted every patch without a mark. A gateway now marks a study's patches too, and `ListScenarios` gives those with neither mark as `unattributed`.
+That `load` replaces and marks such a patch if the folder has one. Otherwise it keeps it, finishes, and then fails with both commands, since the patch may be a stale one of the study's. A local `load` says so once for each restore.
+The tests are `TestAnEarlierBuildsPatchIsUnattributedUntilItIsLoadedAgain` and `test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade`, which was the expected failure. A patch from the real store was kept as well.
+The cost is one field in a reply, one key for each patch, and one command for each patch that left the folder during the upgrade. A command or a gateway's leader of an earlier build deletes as it did.
+
+**What is left** is a roll-back. A build of protocol 3 that replaces a study's patch leaves the mark as it was, so `TestAPatchThatIsRevisedDuringARollBackIsNotTakenForTheStudys` is expected to fail.
+A mark with the patch's digest would show that, but every listing would then have to read every patch, of up to 5 MiB each. That has not been tried.

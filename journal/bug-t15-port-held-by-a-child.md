@@ -13,3 +13,5 @@ The replica's tests no longer wait for a port.
 **Test.** `TestAClosedPortIsFreeThoughAChildStillHasACopy`.
 
 **Cost.** None.
+
+**A second reader** found no fault by reading. No port is handed to another process, which the shutdown would cut off, and a second `Close` cannot reach a descriptor that has been used again.

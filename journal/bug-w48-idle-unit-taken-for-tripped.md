@@ -12,3 +12,5 @@ They stopped a unit that had been on at 0 MW, with a minimum and a maximum of 0,
 **Test.** All four cases of `test_the_validator_excuses_it_only_if_it_has_tripped` fail without the fix.
 
 **Cost.** In a study with times, builds from before W46 made such plans. The validator now rejects them.
+
+**A second reader** found no fault by reading, and reran the test.

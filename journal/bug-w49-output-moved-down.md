@@ -12,3 +12,5 @@ The model's optimum was dearer by 3,600 than a plan that keeps every limit exact
 **Test.** Both cases of `test_an_output_just_above_a_limit_for_stopping_may_rise_by_its_whole_ramp` fail without the fix. Of 2,867 solves in random chains, 426 had such a limit, and the validator accepted every plan.
 
 **Cost.** In that run, such a unit may rise by up to 0.001 MW more than its ramp in any period. The validator allows 0.005.
+
+**A second reader** found no fault by reading, and reran the test. A longer ramp only adds schedules, so it cannot raise a bound.

@@ -93,3 +93,22 @@ A reader who wrote none of these changes ran each test with its fix taken out.
 | W41's expected failure | Its calls take 6 s, not 2 s. | As strict. The old case is now an ordinary test, with the same study, pace and limit, and fails without the fix. |
 | W35's expected failure | It has a new study. The old study is in an ordinary test. Both accept an unknown price, where the true one was demanded ([W35](bug-w35-price-of-a-scarce-hour.md#quick-areas-and-full-ties)). | Was **weaker.** Restored. An unknown price is no wrong answer, since every figure that is not known may say so, and these tests rightly show that. But the price has still not been found, so the old study, pace and limit are an expected failure again, in `test_scarce_prices.py`. |
 | `test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published` | The ordinary hours must have prices. | Stricter. |
+
+## Changed after aebb2a37: the others
+
+A reader who wrote none of these changes, except the last, read each changed line with its surroundings. No limit, timing, workload or seed has changed.
+
+| File | What changed, and why | Verdict |
+|---|---|---|
+| `daemon/cluster_test.go`, `daemon/stuck_test.go` | A logged panic fails a test. No restart is allowed unless the test says so ([T11](bug-t11-survived-panics.md)). | Stricter. The two tests that allow restarts allow one and two, as before. |
+| `sim/world_test.go`, `sim/round_stories_test.go` | The coordinator's log is watched too, for any panic but the planted one. | Stricter. |
+| `faults/main.go`, `faults_test.go` | Both read the record by one function, which adds the logged panics. | Stricter. |
+| `check/events.go` | A run must have had its past by the first reply that shows the earlier deadline, and not only by its outcome. | Stricter. |
+| `check/restores.go`, `check/validator.go` | A bound that a command printed is audited, though a restore lost it later. | Stricter. Every run that is excused now was excused before. |
+| `PROMISES.md`, `PROMISE-LIST.md` | Three promises say more, and tests have their present names. | No promise is weaker. |
+| `connlimit_test.go` | It reaches the socket through an interface ([T15](bug-t15-port-held-by-a-child.md)). | The same assertion. |
+| `replica/group_test.go`, `replicatest.go` | A replica must start at the first try. | Stricter. |
+| `worker/test_twelfth.py` | The model's solver may take a part of the processor. | With the defaults, each tick is counted as before. |
+| `client/test_outages.py`, `model/test_starting_state.py`, `model/test_no_capacity.py` | Imports. | The old tests are unchanged. |
+| `cluster/test_loading.py`: a scenario that changes in an upgrade | The expected failure wanted `load` to succeed and keep the patch. Its successor wants it to fail and keep the patch ([L8](bug-l8-operators-patch.md#patches-in-an-upgrade)). | As strict about the patch. It no longer demands success, which would mean guessing whose patch it is. |
+| `cluster/test_loading.py`: an operator's `load` | The expected failure is an ordinary test. It has the gateway's reply say that the patch has no mark, since this gateway marks all that it stores. | It keeps its assertion and has more. Its author wrote this line. |

@@ -12,6 +12,7 @@ from typing import Any
 
 import pytest
 from tieline.cli import exits
+from tieline.cli.nodes import load
 from tieline.client import Access, BadRequestError, Coordinator, Gateway, outages
 from tieline.common import changed
 from tieline.generate import Networks, Settings, generate
@@ -293,16 +294,26 @@ def test_a_scenario_that_changes_during_an_upgrade_waits_for_its_patches_owners(
     upgraded.run("--scenario", "mild").json()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue L8: nothing says whose patch an earlier release has loaded",
-)
-def test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade(upgraded: Rig) -> None:
-    own = upgraded.folder / "credentials/areas" / NORTH
+@pytest.mark.parametrize("folder_has_scenario", [True, False])
+def test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade(
+    upgraded: Rig, monkeypatch: pytest.MonkeyPatch, folder_has_scenario: bool
+) -> None:
+    own, listed = upgraded.folder / "credentials/areas" / NORTH, Gateway.scenarios
     load_patches_as_an_earlier_release(upgraded)
-    tieline("load", upgraded.study, "--dir", own)
+    if not folder_has_scenario:
+        shutil.rmtree(upgraded.study / "scenarios")
+
+    def unmarked(gateway: Gateway) -> Any:
+        """This gateway marks all that it stores. A test in Go has an earlier build's store."""
+        (held := listed(gateway)).unattributed.extend(held.scenarios)
+        return held
+
+    monkeypatch.setattr(Gateway, "scenarios", unmarked)
+    with pytest.raises(BadRequestError, match="tieline scenarios --delete mild"):
+        load(own, upgraded.study)
     assert "mild" in tieline("scenarios", "--dir", own).stdout
+    assert tieline("scenarios", "--delete", "mild", "--dir", own).status == 0
+    load(own, upgraded.study)
 
 
 def test_a_revision_outlasts_a_change_to_the_study_during_an_upgrade(upgraded: Rig) -> None:

@@ -23,6 +23,9 @@ const maxFileGzipBytes = store.MaxChangeBytes / 3
 // revisedPrefix marks the patches that an operator has loaded by themselves, and not as part of a study.
 const revisedPrefix = "revised-patch/"
 
+// studyPrefix marks the others. A patch with neither mark is an earlier build's, and may be of either kind.
+const studyPrefix = "study-patch/"
+
 // LoadArea stores an area's file or a scenario's patch. Only the workers interpret its model.
 func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
 	file := "areas/" + area + ".json"
@@ -50,17 +53,23 @@ func setPatch(ctx context.Context, s store.Store, file string, request *pb.LoadA
 	} else {
 		change.Delete = append(change.Delete, store.Key(revisedKey))
 	}
+	ofStudy, studyKey := !request.Revised && next != nil, studyPrefix+request.Scenario
+	if ofStudy {
+		change.Put = append(change.Put, store.Entry{Key: studyKey})
+	} else {
+		change.Delete = append(change.Delete, store.Key(studyKey))
+	}
 	for done := false; !done && err == nil; {
 		var current []byte
-		var wasRevised bool
-		if err := store.Read(ctx, s, store.Bytes(key, &current), store.Has(revisedKey, &wasRevised)); err != nil {
+		var wasRevised, wasOfStudy bool
+		if err := store.Read(ctx, s, store.Bytes(key, &current), store.Has(revisedKey, &wasRevised), store.Has(studyKey, &wasOfStudy)); err != nil {
 			return err
 		}
 		change.If = []store.Condition{{Key: key, Exists: current != nil, Value: current}}
 		switch {
 		case !bytes.Equal(current, next):
 			done, err = audit.Write(ctx, s, change, note)
-		case revised != wasRevised: // No run will differ, so the log has nothing to say.
+		case revised != wasRevised || ofStudy != wasOfStudy: // No run will differ, so the log has nothing to say.
 			done, err = once.Write(ctx, s, change)
 		default:
 			return nil
@@ -146,13 +155,16 @@ func Lacks(ctx context.Context, s store.Store) (file, ties bool, err error) {
 
 // Scenarios lists those for which the area has a patch.
 func Scenarios(ctx context.Context, s store.Store) (*pb.ListScenariosResponse, error) {
-	var names, revised []string
-	err := store.Read(ctx, s, store.Names(patchPrefix, &names), store.Names(revisedPrefix, &revised))
+	var names, revised, ofStudy []string
+	err := store.Read(ctx, s, store.Names(patchPrefix, &names), store.Names(revisedPrefix, &revised), store.Names(studyPrefix, &ofStudy))
 	slices.Sort(names)
 	slices.Sort(revised)
 	// A replica of an earlier release deletes a patch without its mark.
 	revised = slices.DeleteFunc(revised, func(name string) bool { return !slices.Contains(names, name) })
-	return &pb.ListScenariosResponse{Scenarios: names, Revised: revised}, err
+	unattributed := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return slices.Contains(revised, name) || slices.Contains(ofStudy, name)
+	})
+	return &pb.ListScenariosResponse{Scenarios: names, Revised: revised, Unattributed: unattributed}, err
 }
 
 // ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.

@@ -115,7 +115,8 @@ def load(
         loading.load_restored(cluster)
         study, parts = Path(cluster.settings.study), ["grid", *cluster.members]
     elif study:
-        parts = loading.load_own_part(Access.open(folder), study)
+        parts = loading.load_own_part(access := Access.open(folder), study)
+        loading.refuse_unattributed(access, [area for area in access.areas if area in parts])
     else:
         raise BadRequestError("STUDY: is needed, because --dir is not a local cluster")
     text = f"These are up to date with {study} and its scenarios: {', '.join(parts)}."

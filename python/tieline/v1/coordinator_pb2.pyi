@@ -960,6 +960,7 @@ class ListScenariosResponse(_message.Message):
     SCENARIOS_FIELD_NUMBER: _builtins.int
     OUTDATED_FIELD_NUMBER: _builtins.int
     REVISED_FIELD_NUMBER: _builtins.int
+    UNATTRIBUTED_FIELD_NUMBER: _builtins.int
     MARK_FIELD_NUMBER: _builtins.int
     mark: _builtins.str
     """For the Ticket of a change."""
@@ -977,17 +978,22 @@ class ListScenariosResponse(_message.Message):
     def revised(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """At a gateway: those whose patch was loaded as `revised`."""
 
+    @_builtins.property
+    def unattributed(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """At a gateway: those whose patch an earlier build stored without saying whether it was revised."""
+
     def __init__(
         self,
         *,
         scenarios: _abc.Iterable[_builtins.str] | None = ...,
         outdated: _abc.Iterable[_builtins.str] | None = ...,
         revised: _abc.Iterable[_builtins.str] | None = ...,
+        unattributed: _abc.Iterable[_builtins.str] | None = ...,
         mark: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["mark", b"mark", "outdated", b"outdated", "revised", b"revised", "scenarios", b"scenarios"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["mark", b"mark", "outdated", b"outdated", "revised", b"revised", "scenarios", b"scenarios", "unattributed", b"unattributed"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

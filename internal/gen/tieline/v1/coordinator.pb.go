@@ -1819,6 +1819,8 @@ type ListScenariosResponse struct {
 	Outdated []string `protobuf:"bytes,2,rep,name=outdated,proto3" json:"outdated,omitempty"`
 	// At a gateway: those whose patch was loaded as `revised`.
 	Revised []string `protobuf:"bytes,61,rep,name=revised,proto3" json:"revised,omitempty"`
+	// At a gateway: those whose patch an earlier build stored without saying whether it was revised.
+	Unattributed []string `protobuf:"bytes,62,rep,name=unattributed,proto3" json:"unattributed,omitempty"`
 	// For the Ticket of a change.
 	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1872,6 +1874,13 @@ func (x *ListScenariosResponse) GetOutdated() []string {
 func (x *ListScenariosResponse) GetRevised() []string {
 	if x != nil {
 		return x.Revised
+	}
+	return nil
+}
+
+func (x *ListScenariosResponse) GetUnattributed() []string {
+	if x != nil {
+		return x.Unattributed
 	}
 	return nil
 }
@@ -3747,11 +3756,12 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x18\n" +
 	"\x16DeleteScenarioResponse\"\x16\n" +
-	"\x14ListScenariosRequest\"\x7f\n" +
+	"\x14ListScenariosRequest\"\xa3\x01\n" +
 	"\x15ListScenariosResponse\x12\x1c\n" +
 	"\tscenarios\x18\x01 \x03(\tR\tscenarios\x12\x1a\n" +
 	"\boutdated\x18\x02 \x03(\tR\boutdated\x12\x18\n" +
-	"\arevised\x18= \x03(\tR\arevised\x12\x12\n" +
+	"\arevised\x18= \x03(\tR\arevised\x12\"\n" +
+	"\funattributed\x18> \x03(\tR\funattributed\x12\x12\n" +
 	"\x04mark\x18< \x01(\tR\x04mark\"\xd9\x01\n" +
 	"\x17ChangeTieOutagesRequest\x12-\n" +
 	"\x06remove\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\x06remove\x12'\n" +

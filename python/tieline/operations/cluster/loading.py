@@ -416,7 +416,8 @@ def delete_scenario(access: Access, name: str) -> None:
 def load_own_part(access: Access, folder: Path) -> list[str]:
     """Loads an area's files or else the grid, and says which it was.
 
-    The scenarios become those of the folder: the others are deleted, except for revised patches.
+    The scenarios become those of the folder: the others are deleted, except for revised patches
+    and those that may be: see `refuse_unattributed`.
     An area also accepts the public files' ties, and does only that if there are no private ones.
     A group that was restored from a backup may publish again once it has its own files.
     """
@@ -438,7 +439,9 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
             mark = gateway.scenarios().mark  # A restore from here on may lose what is loaded.
             revising.load_keeping_outages(gateway, study.area_json[area])
             for scenario in scenarios:
-                _load_patch(gateway, scenario.scenario, scenario.patch_json[area])
+                patch = scenario.patch_json[area]
+                if patch or scenario.scenario not in gateway.scenarios().unattributed:
+                    _load_patch(gateway, scenario.scenario, patch)
             if is_new:
                 gateway.accept_ties(grids)
             _end_load(gateway, names, mark)
@@ -455,9 +458,26 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
 def load_restored(cluster: Cluster) -> None:
     """Gives the study to each group that was restored from a backup, whatever the digests say."""
     access = cluster.access()
-    for area in unconfirmed_groups(access):
+    for area in (restored := unconfirmed_groups(access)):
         own = replace(access, gateways={area: access.endpoint(area)} if area else {})
         load_own_part(own, Path(cluster.settings.study))
+    refuse_unattributed(access, [area for area in restored if area])
+
+
+def refuse_unattributed(access: Access, areas: list[str]) -> None:
+    """Fails after a load that kept patches which may be stale, so that no script relies on them.
+
+    It comes last, so that a restored group need not wait for the answer before it publishes.
+    """
+    held = ask_gateways(access, areas, lambda gateway, _: gateway.scenarios().unattributed)
+    if doubts := [
+        f"{area} keeps its patch for scenario {name}. With that area's credentials, run `tieline "
+        f"scenarios --delete {name}` to give it up, or `tieline revise PATCH --scenario {name}`."
+        for area in areas
+        for name in held[area]
+    ]:
+        reason = "the files are loaded, but an earlier release did not record whose these are:"
+        raise BadRequestError("\n".join([reason, *doubts]))
 
 
 def unconfirmed_groups(access: Access) -> list[str | None]:
@@ -478,9 +498,9 @@ def _end_load(group: Coordinator | Gateway, kept: list[str], mark: str) -> None:
 
 
 def _delete_all_but(group: Coordinator | Gateway, kept: list[str]) -> list[str]:
-    """It spares the revised patches too, and returns their names."""
+    """It spares the unattributed patches too, and the revised ones, whose names it returns."""
     held = group.scenarios()
-    for name in sorted({*held.scenarios, *held.outdated} - {*kept}):
+    for name in sorted({*held.scenarios, *held.outdated} - {*kept, *held.unattributed}):
         if name in held.revised:
             _warn_of_kept(name)
         else:
