@@ -20,3 +20,7 @@ It now looks first (`test_an_interrupted_load_lets_no_scenario_run_without_a_new
 
 **A third reader** found the same gap in an operator's own `load`: interrupted after the file, it left a new store on which a scenario committed without the area's patch.
 A gateway that has not accepted `grid.json` now does so after its patches (`test_an_operators_interrupted_load_lets_no_scenario_run_without_its_patch`, which failed first). That costs one more request.
+
+**A fourth reader** interrupted an operator's `load` of a new store at its first patch, at the acceptance and at its end, and then repeated it twice. Nothing was accepted before the patches were there, and the file stayed at revision 1.
+A bad scenario and a grid without the area left the store empty. By reading, the gateway rejects no ties that the client's own check has passed, so the later acceptance cannot turn a partial load into status 2.
+The order is only for a store that has accepted nothing. One that was first given the public files alone accepts before its patches, like any other.

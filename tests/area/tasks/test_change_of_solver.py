@@ -58,4 +58,5 @@ def test_a_past_that_the_new_file_cannot_keep_is_bad_input(
     refused = confirm(tmp_path, new, 1, base)
     assert refused.answer.status == Answer.STATUS_BAD_INPUT
     assert "run from period 0" in refused.failure
+    assert "start the horizon at the next period" in refused.failure  # It rewrites no past hour.
     assert confirm(tmp_path, new, 0, base).plan_json

@@ -137,7 +137,8 @@ def _check_kind_of_past(inputs: AreaInputs) -> None:
     if any(row[:start].any() for row in (built_in if inputs.own else past.series.values())):
         reason = (
             f"the area has {'taken up' if inputs.own else 'given up'} its own solver, and cannot "
-            "keep the periods that were planned before that: run from period 0"
+            "keep the periods that were planned before that: run from period 0 or, with a start "
+            "time, start the horizon at the next period"
         )
         raise InputError("", "from_period", reason)
 
