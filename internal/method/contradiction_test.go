@@ -56,3 +56,38 @@ func TestShownCostsMoveWithTheirPeriods(t *testing.T) {
 		t.Errorf("rolled, they are %v", costs)
 	}
 }
+
+func TestOnlyAnExportersSteadyCostInAZoneOutOfBalanceCastsDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		price, priced, confirmed, exportsMW, lackingMW float64
+		unknown                                        bool
+	}{
+		"a price too low":       {price: 200, priced: 300, confirmed: 300, exportsMW: 20, lackingMW: 10, unknown: true},
+		"a price too high":      {price: 500, priced: 300, confirmed: 300, exportsMW: 20, lackingMW: -10, unknown: true},
+		"a negative cost":       {price: -100, priced: -300, confirmed: -300, exportsMW: 20, lackingMW: -10, unknown: true},
+		"a negative price near": {price: -280, priced: -300, confirmed: -300, exportsMW: 20, lackingMW: -10},
+		"free power":            {price: 1, exportsMW: 20, lackingMW: -10},
+		"a zone in balance":     {price: 200, priced: 300, confirmed: 300, exportsMW: 20},
+		"a cost that moved":     {price: 200, priced: 300, confirmed: 400, exportsMW: 20, lackingMW: 10},
+		"an importer":           {price: 200, priced: 300, confirmed: 300, exportsMW: -20, lackingMW: 10},
+	} {
+		b := newTrial(t, 1).main()
+		r, m, periods := b.run, b.Market, b.run.Coupling.Periods
+		filled := func(rows int, value float64) table.Table {
+			return table.Of(rows, periods, func(int, int) float64 { return value })
+		}
+		m.FlowsMW, m.TypicalPrice = filled(len(r.Coupling.Ties), 0), 50
+		for _, a := range m.Areas {
+			a.Terms.ExportsMW = filled(len(a.Ends), 0)
+			a.Latest = point{filled(len(a.Ends), 0), filled(len(a.Ends), -c.priced)}
+		}
+		first := m.Areas[0]
+		first.Latest.ExportsMW[0][0], first.Terms.ExportsMW[0][0] = c.exportsMW, c.exportsMW+c.lackingMW
+		r.Equilibrium, r.Best = &equilibrium{Market: m, Converged: true}, &agreement{Areas: m.copy().Areas}
+		r.Best.Areas[0].MarginalCosts = filled(len(first.Ends), -c.confirmed)
+		prices := filled(len(r.Coupling.Ties), c.price)
+		if r.correctPrices(prices); math.IsNaN(prices[0][0]) != c.unknown || math.IsNaN(prices[0][1]) {
+			t.Errorf("%s: the prices are %v", name, prices)
+		}
+	}
+}
