@@ -119,3 +119,23 @@ None of these runs was refused. The first, wider form withheld no price in 36 sm
 **What is left.** `test_a_scarce_hour_that_a_slow_area_oversupplies_is_published_at_its_cost` has 481 for 1,000, and is expected to fail. The two earlier studies with 330 and 562 for 5,000 were not run again.
 With whole units and large steps, a price was wrong in 33 of 89 studies beside an engine, in 6 of 77 beside a slow area, and in none of 47 with quick areas alone. An engine has no relaxation to ask.
 The call at pricing's last targets, on which all areas must agree, would withhold that 481 and mend 4 of those 39. It withheld no right price in the emulation. It is yet to be built. It would be a new stage, and cost every slow area one more call.
+
+## A second reading of steady costs
+
+The rule stands. It only makes prices unknown, and the reading found no wrong price and no panic that it had caused. All runs were rehearsals without time for improving.
+
+| What was run | What it showed |
+|---|---|
+| The main job at full size, cold and then from period 12, with and without a slow area | No price was unknown, as at aebb2a37. |
+| The same with a slow area, on a solar day and on one with negative prices | No price was unknown. In the cold run of the latter, 179 of 1,440 were about zero or less. |
+| 67 small generated days of seven kinds, each cold and then from period 6, a third beside a slow area and a third beside an engine | Three days had more unknown prices than without the rule, all among the 23 beside an engine: see below. |
+| Two scarce studies with an unknown price, each run again unchanged and after six different changes | One right price was withheld that had been published: see below. Where the hour was no longer scarce, its price was known again. |
+| Four scarce studies, restored from a checkpoint once they had agreed | The scarce hour had the same price, or was unknown as before. No cluster was run. |
+
+**Further cost.** Every case was beside an engine. On a day with a priced shortage, an engine's steady cost of 74.5 withheld a price of 104.1, for which quick areas found 104.2. So an engine's cost can be steady and yet mislead.
+The intraday run kept that doubt, and also one of an earlier rule, about a right price of 47.8. It used to publish both.
+On a scarce day 125.2 was withheld, where quick areas found 118.5, and on a solar day -48.5, where they found -34.5. So two of those three prices were right within 10%.
+In one scarce study the dear unit's cost was tripled to 300, and the inherited cost of 100 withheld a price of 313.
+The rule was not narrowed, since an unknown price is the lesser harm.
+
+**Tests.** The two tests above, and the new row of the test of kept flows, were seen to fail without the rule. `TestOnlyAnExportersSteadyCostInAZoneOutOfBalanceCastsDoubt` now tests each of its conditions, and negative costs. It too fails without it.

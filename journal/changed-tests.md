@@ -93,6 +93,7 @@ A reader who wrote none of these changes ran each test with its fix taken out.
 | W41's expected failure | Its calls take 6 s, not 2 s. | As strict. The old case is now an ordinary test, with the same study, pace and limit, and fails without the fix. |
 | W35's expected failure | It has a new study. The old study is in an ordinary test. Both accept an unknown price, where the true one was demanded ([W35](bug-w35-price-of-a-scarce-hour.md#quick-areas-and-full-ties)). | Was **weaker.** Restored. An unknown price is no wrong answer, since every figure that is not known may say so, and these tests rightly show that. But the price has still not been found, so the old study, pace and limit are an expected failure again, in `test_scarce_prices.py`. |
 | `test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published` | The ordinary hours must have prices. | Stricter. |
+| `test_a_scarce_hour_that_a_quick_area_supplies_is_published_at_its_cost` | It is no longer expected to fail, and a new study has the mark ([W35](bug-w35-price-of-a-scarce-hour.md#the-relaxed-call-and-steady-costs)). `scarce_among_three` takes a peak price, which is 300 as before unless it is given. | As strict. Its study, pace and assertion are unchanged, and it fails without the fix, with 214 for 300. It passes because the price is unknown, which it already allowed. |
 
 ## Changed after aebb2a37: the others
 
