@@ -282,19 +282,55 @@ A first start of each had a mistyped option, and began no cluster. At the same c
 
 ## The sixth check
 
-A sixth reader, who wrote none of the code, added P235 to P251 to the list, and repeated the check at aebb2a37. In these runs the witness noted wake-ups and syncs of over 0.5 s, and not of over 0.25 s as before.
+A sixth reader, who wrote none of the code, added P235 to P251 to the list, and repeated the check at aebb2a37, and then in part on the fixes that followed. In these runs the witness noted wake-ups and syncs of over 0.5 s, and not of over 0.25 s as before.
 
 | | Commit | Command | Cores | Faults | Versions | What-ifs | Calls | Verdict |
 |---|---|---|---|---|---|---|---|---|
 | | aebb2a37 | `tests/faults/full-size FOLDER 40 540 48` | 32, idle | | | | | **No verdict.** The machine was stopped after about ten minutes, and the record was lost. |
 | 57 | aebb2a37 | The same | 32, idle | 214 | 16 | 5 | 77,932 | All kept. |
+| 58 | aebb2a37 | The recorder, as run 6 | 6 | 151 | 57 | 19 | 12,353 | All kept. |
+| 59 | aebb2a37 | `make faults-copies` | 6 | 65 | 40 | 4 | 28,716 | All kept. |
+| 60 | aebb2a37 | `make faults-loops` | 6 | 91 | 27 | 1 | 34,467 | All kept. |
+| 61 | aebb2a37 | `make faults-day` | 6 | 366 | 194 | 18 | 110,620 | All kept. |
+| 62 | aebb2a37 | `make faults-slow` | 4 | 304 | 119 | 7 | 110,849 | All kept. |
+| 63 | aebb2a37 | `make faults-clocks` | 4 | 150 | 259 | 8 | 69,834 | All kept. |
+| 64 | aebb2a37 | `make faults-partitions` | 4 | 55 | 239 | 12 | 64,417 | All kept. |
+| 65 | aebb2a37 | `make faults-flips` | 4 | 256 | 183 | 7 | 60,599 | All kept. |
+| 66 | aebb2a37 | `make faults-hold` | 4 | 372 | 235 | 14 | 73,805 | All kept. Thirteen versions held an area. |
+| 67 | 38b4024f | `make faults-pool` | 4 | 374 | 116 | 160 | 124,390 | All kept. |
+| 68 | fd470c89 | `make faults-hostile` | 4 | 29 | 91 | 4 | 26,291 | All kept. |
+| 69 | fd470c89 | The recorder, as run 5 | 4 | 162 | 31 | 11 | 7,389 | All kept. |
 
 **Run 57** is the repeat that [H17](bug-h17-unexplained-failures.md) asked for. The witness noted nothing, and the host took up to 12% of the processors' time. One version held an area. Its twelve timed runs took at most 123 s before the first fault, and at most 171 s
 under faults. Their medians were 41 s and 124 s, but with six runs each that depends on how many negotiated afresh: under faults those took about 70 rounds, and the others about 41 s.
 
+**Runs 58 to 69** ran two or three at a time, each on its own cores, of which they used 2.1 to 4.6 on average. The machine's other cores were busy, with a load average of up to 252, and its host took up to 6% of the processors' time.
+None was interrupted or repeated, and the witness noted nothing. Only run 68 was judged by a harness that [looks for survived panics](bug-t11-survived-panics.md), but the logs of runs 57 to 66 have no such line either.
+They do have panics with which the database met a damaged disk, and no node exited by one.
+
+In run 64 the harness's clock gave over 5 s for four of the six hand-overs under loss, as [in run 23](#the-second-check). By the replicas' logs, each successor's term began 2.5 to 4.5 s after the fault.
+
+**The recorder's `--fixed` was written anew,** since the earlier copy had been lost. It lets a unit trip only in the first open period of an outage, and ends a booked outage by naming it. It also follows the runs that its last
+submissions start to their end, and lets `outage --over` find no outage when it is repeated after status 4. No limit was changed, and nobody else has read these changes.
+
+**Four planted bugs** were tried at fd470c89 on four cores, and all were caught: `revoked-stays-connected`, `rewrites-passed-hours`, `outage-erases-others` and `deleted-scenario-runs`. The second also broke *survives*, since it makes a
+plain run name period 0, and such a run cannot follow a roll. The last also broke *admission*, which found the runs that it had wrongly started.
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
+
+### After the sixth check
+
+Promises that are not named here have the verdict of the next table. [The known issues](../README.md#known-issues) say which bugs are still open, and a run that keeps a promise did not meet their cases.
+
+| Verdict | Promises |
+|---|---|
+| **Kept** in runs 62 and 66 (aebb2a37), and most of them again in the others | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P35, P38, P41, P65, P66, P68 to P72, P75, P89, P95, P137, P147, P155, P156 and P163 |
+| **Kept** at full size, on one idle machine, in run 57 (aebb2a37) | P10 and P11 for one study, as far as the harness can judge the cost. P23, P36, P37, P83 and P85. |
+| **Kept** in the run that is made for them, at aebb2a37 | P51, P52, P54 and P136, in run 59. P40, in run 60. P57 to P59, P82, P90, P91, P99 and P176, in run 61. P74, and P237 as far as its story goes, in run 63. P73, in run 64. P71, in run 65. P45 to P47, in run 66. |
+| **Kept** in the run that is made for them, on later fixes | P14 with 40 what-ifs on a small cluster, P67, and P246 for the results, in run 67 (38b4024f). P83, P169, P172 and P185, in run 68 (fd470c89). |
+| **Not checked** by these runs. The list names their tests, and has none for P249 and P251. | P235, P236, P238 to P245, P247 to P251 |
 
 ### After the fifth check
 
