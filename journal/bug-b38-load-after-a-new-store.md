@@ -24,3 +24,9 @@ A gateway that has not accepted `grid.json` now does so after its patches (`test
 **A fourth reader** interrupted an operator's `load` of a new store at its first patch, at the acceptance and at its end, and then repeated it twice. Nothing was accepted before the patches were there, and the file stayed at revision 1.
 A bad scenario and a grid without the area left the store empty. By reading, the gateway rejects no ties that the client's own check has passed, so the later acceptance cannot turn a partial load into status 2.
 The order is only for a store that has accepted nothing. One that was first given the public files alone accepts before its patches, like any other.
+
+**A fifth reader** showed that gap: after the public files and an interrupted `load`, a scenario committed without the area's patch.
+To accept each scenario's ties after its patch would not close it, because the ties of `grid.json` count for every run, and no request withdraws them.
+So a store that has accepted ties but has no file now gets its patches first and its file last. Until then a run is rejected as bad input, since the area has no file.
+The test is `test_an_interrupted_load_after_the_public_files_lets_no_scenario_run_without_its_patch`, which failed first. An operator's `load` now fetches the area's file once more.
+A store that already has both ties and a file, even if from `revise`, answers with the patches that it holds, before a `load` and during one. To a gateway, a scenario without a patch leaves its area unchanged.

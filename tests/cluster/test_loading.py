@@ -440,6 +440,30 @@ def test_an_operators_interrupted_load_lets_no_scenario_run_without_its_patch(
         assert rig.run("--scenario", "mild").status == 0
 
 
+def test_an_interrupted_load_after_the_public_files_lets_no_scenario_run_without_its_patch(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt(*_: object) -> None:
+        raise InterruptedError
+
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    write_json(rig.study / f"scenarios/mild/{AREA}", {"reserves": 0})
+    public = shutil.copytree(rig.study, tmp_path / "public", ignore=shutil.ignore_patterns("areas"))
+    with rig.running():
+        nodes.give_a_new_store(gateway := Cluster.open(rig.folder).replicas(NORTH)[0])
+        processes.start(gateway)
+        own = rig.folder / "credentials/areas" / NORTH
+        assert tieline("load", public, "--dir", own).status == 0
+        monkeypatch.setattr(loading, "_load_patch", interrupt)
+        with pytest.raises(InterruptedError):
+            loading.load_own_part(Access.open(own), rig.study)
+        assert f"files of {NORTH}" in rig.run("--scenario", "mild").json(2)["reason"]
+        assert tieline("load", rig.study, "--dir", own).status == 0
+        with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as north:
+            assert "mild" in north.scenarios().scenarios
+        assert rig.run("--scenario", "mild").status == 0
+
+
 def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> None:
     rig = Rig(tmp_path, 1, "--replicas", 1)
     grid, file = (json.loads((rig.study / name).read_bytes()) for name in ("grid.json", AREA))

@@ -437,11 +437,15 @@ def load_own_part(access: Access, folder: Path) -> list[str]:
             if not (is_new := all(file.scenario for file in gateway.acceptance().files)):
                 gateway.accept_ties(grids)
             mark = gateway.scenarios().mark  # A restore from here on may lose what is loaded.
-            revising.load_keeping_outages(gateway, study.area_json[area])
+            # If it was given the public files first, only the lack of a file still stops its runs.
+            if not (file_last := not is_new and not gateway.area().json):
+                revising.load_keeping_outages(gateway, study.area_json[area])
             for scenario in scenarios:
                 patch = scenario.patch_json[area]
                 if patch or scenario.scenario not in gateway.scenarios().unattributed:
                     _load_patch(gateway, scenario.scenario, patch)
+            if file_last:
+                revising.load_keeping_outages(gateway, study.area_json[area])
             if is_new:
                 gateway.accept_ties(grids)
             _end_load(gateway, names, mark)
