@@ -121,7 +121,11 @@ By the code, the plan that is copied is that of the last version before the roll
 **The next reader** showed that, and that a run which goes back to another roll's version misled the gateway too. It now follows `back_to_version` in the keys, as the coordinator does.
 Two of the three cases of `TestAKeeperFollowsARunThatWentBackToThePlanFromBeforeTheRoll` failed first. That costs nothing.
 The keys of earlier releases do not say that a run went back, and a gateway keeps no other record of it, so their roll that also went back is left (`TestAKeeperFindsThePlanToWhichAnEarlierReleasesRollWentBack` is expected to fail).
-The gateway would have to copy the plan that a brief names, for the run after it. That has not been built.
+
+**The reader after that** found no fault in that walk. Each step lowers the version's number, so no key can make it loop.
+A gateway now also notes the version that a publishing run's brief names when it prepares a plan, and its leader copies that plan at its next look, every 5 s (`TestAKeeperCopiesThePlanThatABriefNames`, which failed first).
+It costs one more small key in that write, one more read of the store at each look, and room for one more plan. The copy has its own place, so a run that is refused cannot displace the other.
+The first run that names the plan still goes without it, since no run waits for the archive, and so do those that start before the copy is made. The expected failure stays for them. This was tested on a keeper, and not on a real cluster.
 
 ## A run that goes back through an upgrade
 
@@ -135,8 +139,6 @@ The next reader ran that upgrade with a run from period 1, which committed 9 s a
 
 ## Is a fix left to try?
 
-For one corner, which is [described above](#a-plan-from-before-the-roll-that-is-archived): an earlier release's roll that also went back.
-
-Not for the other wrong answers. With a lone end, or with the plan from before the roll out of reach, two different pasts leave the same data within reach, and no run can be right for both.
+Not for the wrong answers. With a lone end, or with the plan from before the roll out of reach, two different pasts leave the same data within reach, and no run can be right for both.
 The only other answer is to refuse every such run, the honest ones too. An earlier attempt refused runs that needed the archive, and broke the promise that none waits for it.
 The refusals lose nothing and publish nothing. One of them might be avoided, if the method converged faster on a ramp whose start only the ends know. That has not been attempted.

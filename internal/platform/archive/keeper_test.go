@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -85,23 +86,27 @@ func TestAKeeperGivesRunsThePlanFromBeforeTheRollThoughItIsArchived(t *testing.T
 	})
 }
 
+func archiveVersions(t *testing.T, k *Keeper, s storetest.Memory, versions [][2]uint64) {
+	for i, version := range versions {
+		n := uint64(i + 1)
+		key := &pb.PlanKey{Run: fmt.Sprint("run-", n), BaseVersion: n - 1, BackToVersion: version[1], StartUnixMs: int64(version[0]) * 3_600_000, PeriodMs: 3_600_000}
+		_, _ = s.Write(t.Context(), store.Change{Put: []store.Entry{
+			store.Record(fmt.Sprintf("version/%012d", n), &pb.Version{Number: n, Key: key}),
+			store.Record(fmt.Sprintf("plan/%012d", n), &records.Prepared{PlanGzip: fmt.Append(nil, "plan ", n)}), store.Counter("installed", n),
+		}})
+	}
+	if err := k.moveAll(t, s); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // keptAfter archives a gateway's versions, each given by its hour and the version that its key says it went back to.
 // It returns the plan that a run then gets for version 1.
 func keptAfter(t *testing.T, versions ...[2]uint64) (plan []byte) {
 	synctest.Test(t, func(t *testing.T) {
 		k, s := keeperOfOne(t, "north"), storetest.Memory{}
-		for i, version := range versions {
-			n := uint64(i + 1)
-			key := &pb.PlanKey{Run: fmt.Sprint("run-", n), BaseVersion: n - 1, BackToVersion: version[1], StartUnixMs: int64(version[0]) * 3_600_000, PeriodMs: 3_600_000}
-			_, _ = s.Write(t.Context(), store.Change{Put: []store.Entry{
-				store.Record(fmt.Sprintf("version/%012d", n), &pb.Version{Number: n, Key: key}),
-				store.Record(fmt.Sprintf("plan/%012d", n), &records.Prepared{PlanGzip: fmt.Append(nil, "plan ", n)}), store.Counter("installed", n),
-			}})
-		}
-		err := k.moveAll(t, s)
-		if err != nil {
-			t.Fatal(err)
-		}
+		archiveVersions(t, k, s, versions)
+		var err error
 		ctx, stop := context.WithTimeout(t.Context(), interval)
 		defer stop()
 		k.Keep(ctx, s)
@@ -124,7 +129,41 @@ func TestAKeeperFollowsARunThatWentBackToThePlanFromBeforeTheRoll(t *testing.T) 
 	}
 }
 
-// Version 3 went back to version 1, but the keys of earlier releases do not say so.
+// Version 3 went back to version 1, but the keys of earlier releases do not say so. A brief does.
+func TestAKeeperCopiesThePlanThatABriefNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k, s := keeperOfOne(t, "north"), storetest.Memory{}
+		area := publish.Area{Store: s}
+		archiveVersions(t, k, s, [][2]uint64{{1, 0}, {1, 0}, {2, 0}, {2, 0}})
+		for i, step := range []struct {
+			named  uint64
+			whatIf bool
+			want   string
+		}{{1, false, "plan 1,plan 2,"}, {3, true, "plan 1,plan 2,"}, {3, false, ",plan 2,plan 3"}} {
+			brief := &pb.Brief{Run: fmt.Sprint("next-", i), BaseVersion: 4, RolledFromVersion: step.named, WhatIf: step.whatIf}
+			_, _ = s.Write(t.Context(), publish.Join(brief.Run))
+			if err := area.Prepare(t.Context(), brief, &pb.Prepare{Key: &pb.PlanKey{Run: brief.Run, BaseVersion: 4}}, nil); err != nil {
+				t.Fatal(err)
+			}
+			ctx, stop := context.WithTimeout(t.Context(), interval)
+			k.Keep(ctx, s)
+			stop()
+			var plans []string
+			for n := range uint64(3) {
+				plan, err := area.RolledFromPlan(t.Context(), &pb.Brief{RolledFromVersion: n + 1})
+				if err != nil {
+					t.Fatal(err)
+				}
+				plans = append(plans, string(plan))
+			}
+			if got := strings.Join(plans, ","); got != step.want {
+				t.Errorf("after %+v, runs get %q", step, got)
+			}
+		}
+	})
+}
+
+// Version 3 went back to version 1, but the keys of earlier releases do not say so, and no brief has named it yet.
 func TestAKeeperFindsThePlanToWhichAnEarlierReleasesRollWentBack(t *testing.T) {
 	if keptAfter(t, [][2]uint64{{1, 0}, {1, 0}, {2, 0}, {2, 0}}...) != nil {
 		t.Fatal("known issue W1 is gone: make this an ordinary test")

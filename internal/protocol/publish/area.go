@@ -97,10 +97,11 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 	}
 	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties, Seal: order.Seal, OriginKey: order.OriginKey}
 	vote := store.Entry{Key: lastVoteKey(brief.Run), Value: []byte(key)}
-	stored, err := a.Store.Write(ctx, store.Change{
-		If:  append(conditions, store.Absent(key)),
-		Put: []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief), vote},
-	})
+	entries := []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief), vote}
+	if !brief.WhatIf && brief.RolledFromVersion != 0 {
+		entries = append(entries, store.Counter(namedVersionKey, brief.RolledFromVersion))
+	}
+	stored, err := a.Store.Write(ctx, store.Change{If: append(conditions, store.Absent(key)), Put: entries})
 	if err != nil || stored {
 		return err
 	}

@@ -194,19 +194,41 @@ func (l Ledger) continuedBy(ctx context.Context, version *pb.Version) (Base, err
 // does not have it, since no run waits for the archive.
 func (a Area) RolledFromPlan(ctx context.Context, brief *pb.Brief) ([]byte, error) {
 	var archived uint64
-	var plan *records.Prepared
+	var plan, named *records.Prepared
 	if brief.RolledFromVersion == 0 {
 		return nil, nil
 	}
-	err := store.Read(ctx, a.Store, store.Count(archivedKey, &archived), store.One(numbered(rolledFromKind, brief.RolledFromVersion), &plan))
+	err := store.Read(ctx, a.Store, store.Count(archivedKey, &archived), store.One(numbered(rolledFromKind, brief.RolledFromVersion), &plan),
+		store.One(numbered(namedPlanKind, brief.RolledFromVersion), &named))
 	if err == nil && brief.RolledFromVersion > archived {
 		err = store.Read(ctx, a.Store, store.One(planKey(brief.RolledFromVersion), &plan))
 	}
-	return plan.GetPlanGzip(), err
+	return cmp.Or(plan, named).GetPlanGzip(), err
 }
 
-// rolledFromKind names the copy of a plan that KeepRolledFrom makes.
-const rolledFromKind = "rolled-from"
+const (
+	// rolledFromKind names the copy of a plan that KeepRolledFrom makes.
+	rolledFromKind = "rolled-from"
+	// namedPlanKind names the one that KeepNamedPlan makes. They are apart, so that a refused run cannot displace the first.
+	namedPlanKind = "named-plan"
+	// namedVersionKey has the rolled_from_version of the last brief for which the area prepared a plan.
+	namedVersionKey = "named-version"
+)
+
+// KeepNamedPlan copies the archived plan that the last brief named into an area's store, for the runs after it.
+// KeepRolledFrom cannot find that plan if an earlier release's roll went back. It is given what it last returned,
+// which is the version that needs no more work.
+func (a Archive) KeepNamedPlan(ctx context.Context, done uint64) uint64 {
+	var named, archived uint64
+	var restored bool
+	var copies []string
+	err := store.Read(ctx, a.Store, store.Count(namedVersionKey, &named), store.Count(archivedKey, &archived),
+		store.Has(store.RestoredKey, &restored), store.Names(namedPlanKind+"/", &copies))
+	if err != nil || restored || named == 0 || named == done || named > archived || !a.copyPlan(ctx, namedPlanKind, named, copies) {
+		return done
+	}
+	return named
+}
 
 // KeepRolledFrom copies an area's plan from before the last roll into its store, unless that is among the last `keep`.
 // Its workers need it to correct a record that an earlier release has bent. It reports whether there is nothing left to do.
@@ -222,19 +244,24 @@ func (a Archive) KeepRolledFrom(ctx context.Context, keep uint64) bool {
 	if err != nil || number == 0 || number+keep > installed {
 		return err == nil
 	}
+	return a.copyPlan(ctx, rolledFromKind, number, copies)
+}
+
+// copyPlan replaces the copies of one kind with that of a version's plan. It reports whether there is nothing left to do.
+func (a Archive) copyPlan(ctx context.Context, kind string, number uint64, copies []string) bool {
 	var plan *records.Prepared
 	if err := store.Read(ctx, a, store.One(planKey(number), &plan)); err != nil || plan == nil {
 		return err == nil
 	}
-	key := numbered(rolledFromKind, number)
+	key := numbered(kind, number)
 	change := store.Change{Put: []store.Entry{store.Record(key, &records.Prepared{PlanGzip: plan.PlanGzip})}}
 	for _, name := range copies {
-		if rolledFromKind+"/"+name == key {
+		if kind+"/"+name == key {
 			return true
 		}
-		change.Delete = append(change.Delete, store.Key(rolledFromKind+"/"+name))
+		change.Delete = append(change.Delete, store.Key(kind+"/"+name))
 	}
-	_, err = a.Store.Write(ctx, change)
+	_, err := a.Store.Write(ctx, change)
 	return err == nil
 }
 
