@@ -70,3 +70,7 @@ Callers are now told its reason and what to do, and the runbook has the same. A 
 
 That reader also had a real restore write the new key, with a build that writes it for every version. 5489f1a then opened that store, committed a run and took a backup.
 A timetable's record is replaced but never deleted, so a study that has turned its timetable off still asks the archive, as it must.
+
+**The reader after that** put the archive's files back during the wait, in the simulator. The restore then ended, and the next run had the right hours.
+The reason ends with the archive's own error, which can name a file's path on the coordinator's machine. It has no file's contents, and by the code a failed read of an archived version gives its caller the same error.
+By the code, an archive that hangs is different from one that is missing: two reads of 3 s outlast the step's 5 s, so the reason is not stored, and only the leader's log has it. That case was not run.
