@@ -1,6 +1,6 @@
 # L8: creating a scenario deleted the operator's own patch
 
-**State:** partly fixed. A `load` can still delete a patch that was [revised during a roll-back](#patches-in-an-upgrade), if its folder lacks it.
+**State:** fixed.
 
 **How it showed.** On a local cluster, `load` with a new and empty scenario folder deleted what `revise --scenario` had
 stored.
@@ -76,5 +76,15 @@ That `load` replaces and marks such a patch if the folder has one. Otherwise it 
 The tests are `TestAnEarlierBuildsPatchIsUnattributedUntilItIsLoadedAgain` and `test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade`, which was the expected failure. A patch from the real store was kept as well.
 The cost is one field in a reply, one key for each patch, and one command for each patch that left the folder during the upgrade. A command or a gateway's leader of an earlier build deletes as it did.
 
-**What is left** is a roll-back. A build of protocol 3 that replaces a study's patch leaves the mark as it was, so `TestAPatchThatIsRevisedDuringARollBackIsNotTakenForTheStudys` is expected to fail.
-A mark with the patch's digest would show that, but every listing would then have to read every patch, of up to 5 MiB each. That has not been tried.
+**A roll-back** left three faults. The test of each failed first.
+
+| What happened | Fix | Test |
+|---|---|---|
+| A build of protocol 3 that replaced a study's patch left its mark, so an operator's `load` deleted the revised patch. | A mark is written with its patch, so one with an older revision in the store does not count. A digest would have had every listing read every patch, and most changes list first, for their ticket. | `TestAPatchThatIsRevisedDuringARollBackIsNotTakenForTheStudys`, which was the expected failure |
+| A local `load` deleted an unattributed patch once the study lost its own for that area, although an earlier `revise` might have replaced it. A plain upgrade had this too. | The scenario waits, with the same message as above. | `test_a_patch_that_leaves_the_study_takes_no_unmarked_one_with_it` |
+| The earlier build loaded a changed scenario, and left `loaded-patches.json` as it was. If the change was then undone, `load` succeeded and the gateway kept the changed patch. | `loaded-scenarios.json` shows that the record is stale, and the scenario is treated as in an upgrade. | `test_a_scenario_that_was_loaded_during_a_roll_back_leaves_no_patch_in_silence` |
+
+A real cluster was taken from 5489f1a to this release, back, and forward again. Both kinds of `load` kept the patch that had been revised meanwhile, and the operator's deleted one that was the study's.
+The cost is one more file, and one command for each patch that an earlier build loaded and the study later drops.
+
+A `revise` of an earlier build that gives the very bytes of the study's patch writes nothing, not even to the log. No later build can know of it, so that patch remains the study's.

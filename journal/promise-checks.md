@@ -367,7 +367,7 @@ Promises that are not named here have the verdict of the next table.
 |---|---|
 | **Broken** in run 29 (4204ead8), as the recorder judges it | P65, for a what-if while an area's only worker is mostly down |
 | **Broken** on purpose since 1e580b15, as a cost of [W17's fix](bug-w17-engines-stop-too-soon.md). No run times it. | P76, by about two calls when an agreement strains an area |
-| **Broken** by [an open bug](../README.md#known-issues), besides those in the next table | P186 (W13). P197, for an earlier release's archive (W1). P198, for a patch that was revised during a roll-back (L8). |
+| **Broken** by [an open bug](../README.md#known-issues), besides those in the next table | P186 (W13). P197, for an earlier release's archive (W1). |
 | **Kept** in run 31 (dba2d208), outside the cases that are broken, and most of them again in the later runs | P1 to P8, P12, P13, P16 to P24, P26 to P28, P30 to P38, P49, P51, P52, P54, P57 to P60, P65, P66, P68 to P72, P75, P82, P89, P90, P95, P99, P128, P137, P147, P155, P156, P163, P175, P176. P194 and P200, as far as the list says that a fault run checks them. |
 | **Kept** in the run that is made for them | P83, P169, P172 and P185, in run 33 (58b36296). P96 to P98 and P167, for the coordinator, in run 34 (58b36296). P45 to P47, beside an integer-only area, in run 35 (58b36296). P136, in run 36 (49694461). |
 | **Kept** by the recorder in runs 28 and 29 (4204ead8), and most of them again in run 32 (58b36296) | P1 to P8, P16 to P18, P23, P26 to P31, P33, P34, P36, P37, P45, P46, P57 to P59, P69, P72, P95 |

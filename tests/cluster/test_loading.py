@@ -316,6 +316,42 @@ def test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade(
     load(own, upgraded.study)
 
 
+def test_a_patch_that_leaves_the_study_takes_no_unmarked_one_with_it(
+    upgraded: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    own, listed = upgraded.folder / "credentials/areas" / BASIN, Gateway.scenarios
+    write_json(patch := upgraded.study / f"scenarios/mild/areas/{BASIN}.json", {"reserves": 0})
+    assert upgraded("load").status == 0
+    patch.unlink()
+
+    def replaced_by_an_earlier_build(gateway: Gateway) -> Any:
+        (held := listed(gateway)).unattributed.extend(held.scenarios)
+        return held
+
+    monkeypatch.setattr(Gateway, "scenarios", replaced_by_an_earlier_build)
+    for _ in range(2):
+        with pytest.raises(BadRequestError, match=f"{BASIN} keeps its patch"):
+            load(upgraded.folder)
+    assert "mild" in tieline("scenarios", "--dir", own).stdout
+    assert tieline("scenarios", "--delete", "mild", "--dir", own).status == 0
+    load(upgraded.folder)
+
+
+def test_a_scenario_that_was_loaded_during_a_roll_back_leaves_no_patch_in_silence(
+    upgraded: Rig,
+) -> None:
+    write_json(patch := upgraded.study / f"scenarios/mild/areas/{BASIN}.json", {"reserves": 0})
+    assert upgraded("load").status == 0
+    unknown_to_it = {file: file.read_bytes() for file in upgraded.folder.glob("loaded-*.json")}
+    write_json(patch, {"reserves": 2})
+    assert upgraded("load").status == 0
+    for file, content in unknown_to_it.items():
+        file.write_bytes(content)
+    write_json(patch, {"reserves": 0})
+    refused = upgraded("load")
+    assert (refused.status != 0, f"{BASIN} keeps its patch" in refused.stderr) == (True, True)
+
+
 def test_a_revision_outlasts_a_change_to_the_study_during_an_upgrade(upgraded: Rig) -> None:
     with (
         edited(upgraded.study / "grid.json", **{"x-note": "edited"}),

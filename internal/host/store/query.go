@@ -80,6 +80,14 @@ func LastNames(prefix string, last int, into *[]string) Query {
 	}}
 }
 
+// Revisions reads when each key under a prefix was last written, by the rest of the key.
+func Revisions(prefix string, into map[string]int64) Query {
+	return Query{Span{Key: prefix, Prefix: true, KeysOnly: true}, func(entry Entry) error {
+		into[strings.TrimPrefix(entry.Key, prefix)] = entry.Revision
+		return nil
+	}}
+}
+
 // Bytes reads a value as it is.
 func Bytes(key string, into *[]byte) Query {
 	return Query{Key(key), func(entry Entry) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -25,6 +26,20 @@ const revisedPrefix = "revised-patch/"
 
 // studyPrefix marks the others. A patch with neither mark is an earlier build's, and may be of either kind.
 const studyPrefix = "study-patch/"
+
+// patchWrites has, by scenario, the store's revisions of the patches and of the study's marks.
+type patchWrites struct{ patches, marks map[string]int64 }
+
+func readPatchWrites(ctx context.Context, s store.Store, also ...store.Query) (patchWrites, error) {
+	w := patchWrites{map[string]int64{}, map[string]int64{}}
+	return w, store.Read(ctx, s, append(also, store.Revisions(patchPrefix, w.patches), store.Revisions(studyPrefix, w.marks))...)
+}
+
+// ofStudy disregards a mark that is older than its patch, which an earlier build has then replaced.
+func (w patchWrites) ofStudy(scenario string) bool {
+	marked, exists := w.marks[scenario]
+	return exists && marked >= w.patches[scenario]
+}
 
 // LoadArea stores an area's file or a scenario's patch. Only the workers interpret its model.
 func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
@@ -61,15 +76,16 @@ func setPatch(ctx context.Context, s store.Store, file string, request *pb.LoadA
 	}
 	for done := false; !done && err == nil; {
 		var current []byte
-		var wasRevised, wasOfStudy bool
-		if err := store.Read(ctx, s, store.Bytes(key, &current), store.Has(revisedKey, &wasRevised), store.Has(studyKey, &wasOfStudy)); err != nil {
-			return err
+		var wasRevised bool
+		written, readErr := readPatchWrites(ctx, s, store.Bytes(key, &current), store.Has(revisedKey, &wasRevised))
+		if readErr != nil {
+			return readErr
 		}
 		change.If = []store.Condition{{Key: key, Exists: current != nil, Value: current}}
 		switch {
 		case !bytes.Equal(current, next):
 			done, err = audit.Write(ctx, s, change, note)
-		case revised != wasRevised || ofStudy != wasOfStudy: // No run will differ, so the log has nothing to say.
+		case revised != wasRevised || ofStudy != written.ofStudy(request.Scenario): // No run will differ, so the log has nothing to say.
 			done, err = once.Write(ctx, s, change)
 		default:
 			return nil
@@ -155,14 +171,14 @@ func Lacks(ctx context.Context, s store.Store) (file, ties bool, err error) {
 
 // Scenarios lists those for which the area has a patch.
 func Scenarios(ctx context.Context, s store.Store) (*pb.ListScenariosResponse, error) {
-	var names, revised, ofStudy []string
-	err := store.Read(ctx, s, store.Names(patchPrefix, &names), store.Names(revisedPrefix, &revised), store.Names(studyPrefix, &ofStudy))
-	slices.Sort(names)
+	var revised []string
+	written, err := readPatchWrites(ctx, s, store.Names(revisedPrefix, &revised))
+	names := slices.Sorted(maps.Keys(written.patches))
 	slices.Sort(revised)
 	// A replica of an earlier release deletes a patch without its mark.
 	revised = slices.DeleteFunc(revised, func(name string) bool { return !slices.Contains(names, name) })
 	unattributed := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return slices.Contains(revised, name) || slices.Contains(ofStudy, name)
+		return slices.Contains(revised, name) || written.ofStudy(name)
 	})
 	return &pb.ListScenariosResponse{Scenarios: names, Revised: revised, Unattributed: unattributed}, err
 }

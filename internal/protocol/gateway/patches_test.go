@@ -52,10 +52,12 @@ func TestAnEarlierBuildsPatchIsUnattributedUntilItIsLoadedAgain(t *testing.T) {
 }
 
 func TestAPatchThatIsRevisedDuringARollBackIsNotTakenForTheStudys(t *testing.T) {
-	s := storetest.Memory{}
+	s, other := storetest.Memory{}, []byte(`{"reserves": 1}`)
 	loadPatch(t, s, patchOfStudy, false)
-	if storeAsAnEarlierBuild(t, s, []byte(`{"reserves": 1}`)); isUnattributed(t, s) {
-		t.Fatal("known issue L8 is gone: make this an ordinary test")
+	if storeAsAnEarlierBuild(t, s, other); !isUnattributed(t, s) {
+		t.Error("the study's mark covers a patch that an earlier build stored later")
 	}
-	t.Skip("known issue L8: an earlier build replaces a study's patch and leaves its mark")
+	if loadPatch(t, s, other, false); isUnattributed(t, s) {
+		t.Error("the same patch, loaded again from a study, is unattributed")
+	}
 }

@@ -58,12 +58,19 @@ class _Loaded:
             recorded = json.loads((cluster.folder / "loaded-areas.json").read_bytes())
             # An earlier release may have loaded another study since, and left this file as it was.
             loaded.areas = recorded.get(loaded.study, {})
+        with suppress(FileNotFoundError):
+            seen = json.loads((cluster.folder / "loaded-scenarios.json").read_bytes())
+            for name, digest in loaded.scenarios.items():
+                # This release empties a digest before it changes it, so an earlier one did this.
+                if digest and seen.get(name) and digest != seen[name]:
+                    loaded.patches.pop(name, None)
         return loaded
 
     def write(self, cluster: Cluster) -> None:
         fields = asdict(self)  # An earlier release could not read loaded.json with the patches.
         files.write_json(cluster.folder / "loaded-patches.json", fields.pop("patches"))
         files.write_json(cluster.folder / "loaded-areas.json", {self.study: fields.pop("areas")})
+        files.write_json(cluster.folder / "loaded-scenarios.json", self.scenarios)
         files.write_json(cluster.folder / "loaded.json", fields)
 
 
@@ -340,6 +347,10 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
             loaded.patches[name] = digests if unchanged else _settled(cluster, name, checked)
         earlier = loaded.patches.get(name, {})
         due = {area for area in patches if digests.get(area) != earlier.get(area)}
+        # An earlier release's `revise` may have replaced a patch that the study no longer has.
+        emptied = [area for area in patches if area in due and not patches[area]]
+        held = ask_gateways(cluster.access(), emptied, lambda gateway, _: gateway.scenarios())
+        _refuse_doubts(cluster, name, [area for area in emptied if name in held[area].unattributed])
         # If this is interrupted, no digest may vouch for the mixture that it leaves.
         loaded.scenarios[name], loaded.patches[name] = "", earlier | dict.fromkeys(due, "")
         loaded.write(cluster)
@@ -364,18 +375,23 @@ def _settled(cluster: Cluster, name: str, checked: CheckedStudy) -> dict[str, st
     """
     areas, digests = list(checked.study.patch_json), checked.patch_digests()
     held = ask_gateways(cluster.access(), areas, lambda gateway, _: gateway.scenarios())
+    revised = [area for area in areas if name in held[area].revised]
+    patched = [area for area in areas if name in held[area].scenarios]
+    _refuse_doubts(cluster, name, [area for area in patched if area not in revised])
+    if revised:
+        _warn_of_kept(name)
+    return {area: digests[area] for area in revised if area in digests}
+
+
+def _refuse_doubts(cluster: Cluster, name: str, areas: list[str]) -> None:
     if doubts := [
         f"{area} keeps its patch. To give it up for the study's files, run `tieline scenarios "
         f"--delete {name} --dir {cluster.organisation(area)}`. To keep it, run `tieline revise "
         f"PATCH --scenario {name} --area {area} --dir {cluster.folder}` with its file."
         for area in areas
-        if name in held[area].scenarios and name not in held[area].revised
     ]:
         reason = f"scenario {name} has changed, and an earlier release did not record whose patches"
         raise BadRequestError("\n".join([f"{reason} it had.", *doubts, "Then run `tieline load`."]))
-    if revised := [area for area in areas if name in held[area].revised]:
-        _warn_of_kept(name)
-    return {area: digests[area] for area in revised if area in digests}
 
 
 def _load_patch(gateway: Gateway, scenario: str, patch: bytes) -> None:
