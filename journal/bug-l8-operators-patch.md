@@ -88,3 +88,5 @@ A real cluster was taken from 5489f1a to this release, back, and forward again. 
 The cost is one more file, and one command for each patch that an earlier build loaded and the study later drops.
 
 A `revise` of an earlier build that gives the very bytes of the study's patch writes nothing, not even to the log. No later build can know of it, so that patch remains the study's.
+
+Another reader read these last three repairs and found no fault, but ran no new case.
