@@ -125,7 +125,15 @@ The keys of earlier releases do not say that a run went back, and a gateway keep
 **The reader after that** found no fault in that walk. Each step lowers the version's number, so no key can make it loop.
 A gateway now also notes the version that a publishing run's brief names when it prepares a plan, and its leader copies that plan at its next look, every 5 s (`TestAKeeperCopiesThePlanThatABriefNames`, which failed first).
 It costs one more small key in that write, one more read of the store at each look, and room for one more plan. The copy has its own place, so a run that is refused cannot displace the other.
-The first run that names the plan still goes without it, since no run waits for the archive, and so do those that start before the copy is made. The expected failure stays for them. This was tested on a keeper, and not on a real cluster.
+The first run that names the plan still goes without it, since no run waits for the archive, and so do those that start before the copy is made. The expected failure stays for them.
+
+**A second reader of that copy** ran it on a real cluster of two areas, with one replica in each group. 5489f1a committed four versions, of which the third rolled and went back to the first.
+After the upgrade, with one version kept in each gateway's store, one gateway copied the first version's plan after the first run. At the other, that plan's file was made to hang.
+Runs still committed, later versions were still archived, and the gateway had the copy once the file was back. Rolled back to 5489f1a, the cluster committed again. All the runs after the roll had the same flows.
+No record was bent in that study, so it shows the copy and not its use. A brief that names a version which does not exist gets no plan, and displaces no copy (`TestABriefThatNamesNoRealVersionGetsNoOtherVersionsPlan`, which passed as it was written).
+
+By the code, a copy that fails is tried again at every look and is not logged, as with the other copy. While its file hangs, each try delays the next move by 3 s and holds one of the 64 turns to read the archive.
+A single file that hangs for about nine minutes would thus make the replica's other reads of the archive fail, until the hanging reads return or it restarts. That was not run, and neither was a restore.
 
 ## A run that goes back through an upgrade
 

@@ -170,3 +170,26 @@ func TestAKeeperFindsThePlanToWhichAnEarlierReleasesRollWentBack(t *testing.T) {
 	}
 	t.Skip("known issue W1: a gateway cannot tell that an earlier release's roll went back, and copies another plan")
 }
+
+func TestABriefThatNamesNoRealVersionGetsNoOtherVersionsPlan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k, s := keeperOfOne(t, "north"), storetest.Memory{}
+		area := publish.Area{Store: s}
+		archiveVersions(t, k, s, [][2]uint64{{1, 0}, {1, 0}, {2, 0}, {2, 0}})
+		for _, named := range []uint64{1, 5, 1e12 + 1, 1<<64 - 1} {
+			brief := &pb.Brief{Run: fmt.Sprint("next-", named), BaseVersion: 4, RolledFromVersion: named}
+			_, _ = s.Write(t.Context(), publish.Join(brief.Run))
+			if err := area.Prepare(t.Context(), brief, &pb.Prepare{Key: &pb.PlanKey{Run: brief.Run, BaseVersion: 4}}, nil); err != nil {
+				t.Fatal(err)
+			}
+			ctx, stop := context.WithTimeout(t.Context(), 3*interval)
+			k.Keep(ctx, s)
+			stop()
+			plan, err := area.RolledFromPlan(t.Context(), brief)
+			first, _ := area.RolledFromPlan(t.Context(), &pb.Brief{RolledFromVersion: 1})
+			if err != nil || (plan != nil) != (named == 1) || string(first) != "plan 1" {
+				t.Errorf("a brief that names %d gets %q and %v, and leaves %q for version 1", named, plan, err, first)
+			}
+		}
+	})
+}
