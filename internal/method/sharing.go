@@ -25,9 +25,9 @@ type sharing struct {
 // mostFirmings limits how far apart the reluctances lie, or the clearing would lose its accuracy.
 const mostFirmings = 2
 
-// startSharing returns nil unless engines are to confirm after plans that were only rounds of ADMM.
+// startSharing returns nil unless there are ties, and engines are to confirm after plans that were only rounds of ADMM.
 func startSharing(m *market) *sharing {
-	if m.coupling.Meshed() || !slices.ContainsFunc(m.Areas, func(a *area) bool { return a.IntegerOnly && a.ByRounds }) {
+	if len(m.coupling.Ties) == 0 || m.coupling.Meshed() || !slices.ContainsFunc(m.Areas, func(a *area) bool { return a.IntegerOnly && a.ByRounds }) {
 		return nil
 	}
 	s := &sharing{Misses: table.Zeros(len(m.Areas), m.coupling.Periods), Excesses: table.Zeros(len(m.Areas), m.coupling.Periods)}

@@ -497,6 +497,17 @@ def test_three_engines_with_large_units_agree_within_twenty_calls(negotiator: Pa
     assert excess_cost(lumpy, play(lumpy, negotiator, "a1", lumpy.areas, BIDS_ONLY_MILP)) < 0.25
 
 
+def test_engines_without_ties_have_no_mismatch_to_share(negotiator: Path, tmp_path: Path) -> None:
+    """The only unit of a cannot run as low as its demand, which no price can prove."""
+    large = unit(100, 30, 50) | {"must_run": 0}
+    apart = study(tmp_path, [], 0, a=area([60, 30], large), b=area([60, 60], unit(100, 20)))
+    setting = Setting(
+        negotiator, floor=lambda *_: 2, floors_only=True, bids_only=("a", "b"), deadline_s=120
+    )
+    run = rehearse(apart, setting)
+    assert (run.result, run.reason) == (None, "deadline")
+
+
 @pytest.mark.parametrize("improve_for_s", [0, 70])
 def test_no_load_is_shed_to_supply_an_area_that_spills_wind(
     improve_for_s: float, negotiator: Path, tmp_path: Path
