@@ -195,3 +195,29 @@ func TestARunThatGetsItsWorkerIsNotLeftInTheBackground(t *testing.T) {
 		})
 	}
 }
+
+// The gateway cannot tell a long call that is held up from one that is nearly done, so it recalls neither.
+func TestARunWithLongCallsIsNotLeftInTheBackgroundForAMinute(t *testing.T) {
+	now := time.Unix(0, 0)
+	p := &Pool{Now: func() time.Time { return now }}
+	for i, id := range []string{"owner", "later"} {
+		p.Offer(p.Open(&pb.Order{Brief: &pb.Brief{Run: id}, DeadlineUnixMs: int64(i)}, nil), &pb.Job{Id: id})
+	}
+	var given *pb.TakeJobResponse
+	take := func() {
+		p.Await("worker", &pb.TakeJobRequest{Seats: 3}, func(r *pb.TakeJobResponse) { given = r })
+	}
+	take()
+	now = now.Add(grace)
+	p.Finish(p.find("owner"), "worker")
+	now = now.Add(roundGap)
+	if take(); given.Job.Id != "later" || !given.Background {
+		t.Fatalf("the pause went to %v", given)
+	}
+
+	p.Close(p.find("owner"))
+	for end := now.Add(time.Minute); now.Before(end); now = now.Add(grace) {
+		p.Renew("worker", "later", func() { t.Fatal("known issue B56 is gone: make this an ordinary test") })
+	}
+	t.Skip("known issue B56: where calls take a second, one that is held up stays in the background although its run has the worker")
+}
