@@ -74,3 +74,6 @@ A timetable's record is replaced but never deleted, so a study that has turned i
 **The reader after that** put the archive's files back during the wait, in the simulator. The restore then ended, and the next run had the right hours.
 The reason ends with the archive's own error, which can name a file's path on the coordinator's machine. It has no file's contents, and by the code a failed read of an archived version gives its caller the same error.
 By the code, an archive that hangs is different from one that is missing: two reads of 3 s outlast the step's 5 s, so the reason is not stored, and only the leader's log has it. That case was not run.
+
+**A later reader** showed it for one step of a recovery, on a simulated clock, with a store that takes no write after the step's time. An archive that fails at once leaves the reason, and one that takes 3 s leaves none.
+`TestARestoreThatWaitsForAHangingArchiveSaysWhy` is expected to fail. The wait loses nothing. No fix was tried, and no real cluster was run.

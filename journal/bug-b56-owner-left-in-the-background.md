@@ -1,6 +1,6 @@
 # B56: a run that had got its worker could be left at the lowest priority
 
-**State:** fixed where most calls take under a second. It was found by reading, and has not been seen in a cluster.
+**State:** fixed where most calls take under a second, and open elsewhere. It was found by reading, and has not been seen in a cluster.
 
 **How it shows.** A publishing run that waits for a worker solves in the background process, as what-ifs do. If the run ahead of it ended during such a call, the call stayed there, while the foreground solver was idle.
 On a saturated machine, a background solver may starve for 5 s, be replaced, and then take tens of seconds to load ([B23](bug-b23-restarts-under-overload.md)).
@@ -16,3 +16,7 @@ That needed a pause of a second until [B54](bug-b54-publishing-runs-behind-what-
 So is one that an earlier leader of the gateway gave out.
 
 **A second reader** found no fault, by reading and in [the random mixes of B55](bug-b55-long-call-dropped-again-and-again.md). The tests of both bugs fail without their fixes.
+
+**What is left** breaks the rule of [the scheduling guide](../docs/scheduling.md#on-a-shared-machine) that the foreground process solves for the run that has reserved the worker.
+`TestARunWithLongCallsIsNotLeftInTheBackgroundForAMinute` is expected to fail: after a call of a second, the next is not recalled in a minute. It is recalled if the exception for long calls is taken out,
+but then a long call that is nearly done would be lost too. The test has no worker, so it does not measure the delay.

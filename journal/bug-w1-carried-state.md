@@ -135,6 +135,10 @@ No record was bent in that study, so it shows the copy and not its use. A brief 
 By the code, a copy that fails is tried again at every look and is not logged, as with the other copy. While its file hangs, each try delays the next move by 3 s and holds one of the 64 turns to read the archive.
 A single file that hangs for about nine minutes would thus make the replica's other reads of the archive fail, until the hanging reads return or it restarts. That was not run, and neither was a restore.
 
+**A later reader** ran a keeper on the real clock, with a pipe in place of that plan's file. After 508 s all 64 turns were held, and another version's file could not be read.
+That breaks the promise that an archived version stays readable, though nothing is lost. `TestTriesToCopyAPlanThatHangsLeaveTheOtherFilesReadable` makes the tries at once, and is expected to fail.
+It also shows that the other file can be read again once the hanging reads return. No fix was tried. One would be to start no second read of a file while the first still hangs.
+
 ## A run that goes back through an upgrade
 
 An open run keeps a copy of the version that it goes back to, and an earlier release's copy lacks the record. If the archive could not be read, the new leader failed to take up that run, and by the code any other with it.

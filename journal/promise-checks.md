@@ -311,7 +311,11 @@ They do have panics with which the database met a damaged disk, and no node exit
 In run 64 the harness's clock gave over 5 s for four of the six hand-overs under loss, as [in run 23](#the-second-check). By the replicas' logs, each successor's term began 2.5 to 4.5 s after the fault.
 
 **The recorder's `--fixed` was written anew,** since the earlier copy had been lost. It lets a unit trip only in the first open period of an outage, and ends a booked outage by naming it. It also follows the runs that its last
-submissions start to their end, and lets `outage --over` find no outage when it is repeated after status 4. No limit was changed, and nobody else has read these changes.
+submissions start to their end, and lets `outage --over` find no outage when it is repeated after status 4. No limit was changed.
+
+A second reader compared it with the original, and found it as strict but for one thing. It excused a trip as an outage began even if the unit had had time to shut down normally, which the original did only in the first open period.
+That reader judged the records of runs 58 and 69 again, and excused only a unit that had been running and could not have stopped in time. The same 58 and 2 rules were lifted, and every promise was still kept.
+The runs that are followed to their end must still commit or be refused by their deadlines. The excuse for `outage --over` needs that very message, straight after the same command's status 4.
 
 **Four planted bugs** were tried at fd470c89 on four cores, and all were caught: `revoked-stays-connected`, `rewrites-passed-hours`, `outage-erases-others` and `deleted-scenario-runs`. The second also broke *survives*, since it makes a
 plain run name period 0, and such a run cannot follow a roll. The last also broke *admission*, which found the runs that it had wrongly started.
