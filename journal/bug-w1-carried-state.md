@@ -136,8 +136,8 @@ By the code, a copy that fails is tried again at every look and is not logged, a
 A single file that hangs for about nine minutes would thus make the replica's other reads of the archive fail, until the hanging reads return or it restarts. That was not run, and neither was a restore.
 
 **A later reader** ran a keeper on the real clock, with a pipe in place of that plan's file. After 508 s all 64 turns were held, and another version's file could not be read.
-That breaks the promise that an archived version stays readable, though nothing is lost. `TestTriesToCopyAPlanThatHangsLeaveTheOtherFilesReadable` makes the tries at once, and is expected to fail.
-It also shows that the other file can be read again once the hanging reads return. No fix was tried. One would be to start no second read of a file while the first still hangs.
+That breaks the promise that an archived version stays readable, though nothing is lost. `TestTriesToCopyAPlanThatHangsLeaveTheOtherFilesReadable` makes the tries at once, and failed.
+One path may now hold only 16 of the turns, and the test passes. To allow just one would block a file for good if its first read never returned. The cost is that this now happens after 16 such reads and not 64, and four files that hang still use up all the turns, as a whole folder does.
 
 ## A run that goes back through an upgrade
 

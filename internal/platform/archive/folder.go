@@ -39,9 +39,6 @@ var errDamaged = errors.New("damaged")
 // writable is W_OK of access(2).
 const writable = 2
 
-// reading bounds the threads that a folder which hangs can hold, since a read cannot be interrupted.
-var reading = make(chan struct{}, 64)
-
 // Get reads a file. The error is fs.ErrNotExist if there is none.
 func (f Folder) Get(key string) (publish.File, error) {
 	return patiently(f.path(key), func() (publish.File, error) {
@@ -92,21 +89,20 @@ func (f Folder) check() error {
 func patiently[T any](path string, read func() (T, error)) (T, error) {
 	var value, none T
 	timeout, done := time.After(readPatience), make(chan error, 1)
-	for turn := reading; ; turn = nil {
+	if giveBack := takeTurn(path, timeout); giveBack != nil {
+		go func() {
+			defer giveBack()
+			var err error
+			value, err = read()
+			done <- err
+		}()
 		select {
-		case turn <- struct{}{}:
-			go func() {
-				defer func() { <-reading }()
-				var err error
-				value, err = read()
-				done <- err
-			}()
 		case err := <-done:
 			return value, err
 		case <-timeout:
-			return none, fmt.Errorf("%s could not be read within %s", path, readPatience)
 		}
 	}
+	return none, fmt.Errorf("%s could not be read within %s", path, readPatience)
 }
 
 func (f Folder) read(key string) (publish.File, error) {

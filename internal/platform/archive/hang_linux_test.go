@@ -54,8 +54,7 @@ func TestTriesToCopyAPlanThatHangsLeaveTheOtherFilesReadable(t *testing.T) {
 	if _, err := folder.Get("version/000000000002"); err != nil {
 		t.Fatal("the other file cannot be read even when nothing hangs: ", err)
 	}
-	if meanwhile == nil {
-		t.Fatal("known issue W1 is gone: make this an ordinary test")
+	if meanwhile != nil {
+		t.Error("the tries used up the turns to read the archive: ", meanwhile)
 	}
-	t.Skip("known issue W1: tries to copy a plan whose file hangs use up the turns to read the archive: ", meanwhile)
 }
