@@ -508,6 +508,16 @@ def test_engines_without_ties_have_no_mismatch_to_share(negotiator: Path, tmp_pa
     assert (run.result, run.reason) == (None, "deadline")
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=RefusedError,
+    reason="known issue H19: a price far above the money scale creeps while the mismatch is small",
+)
+def test_quick_areas_agree_although_one_is_far_cheaper_than_the_others(negotiator: Path) -> None:
+    uneven = load_study(Path(__file__).parent / "cheap-neighbour")
+    assert excess_cost(uneven, play(uneven, negotiator)) < 0.05
+
+
 @pytest.mark.parametrize("improve_for_s", [0, 70])
 def test_no_load_is_shed_to_supply_an_area_that_spills_wind(
     improve_for_s: float, negotiator: Path, tmp_path: Path
