@@ -139,6 +139,11 @@ A single file that hangs for about nine minutes would thus make the replica's ot
 That breaks the promise that an archived version stays readable, though nothing is lost. `TestTriesToCopyAPlanThatHangsLeaveTheOtherFilesReadable` makes the tries at once, and failed.
 One path may now hold only 16 of the turns, and the test passes. To allow just one would block a file for good if its first read never returned. The cost is that this now happens after 16 such reads and not 64, and four files that hang still use up all the turns, as a whole folder does.
 
+**A second reader of the turns** saw that test fail without the fix, and tried the new code with and without the race detector. No turn and no entry of a path was left over after 1,000 readers of one healthy file, who all succeeded,
+nor after 300 reads of six paths had hung for over 3 s and then returned. A read that panics ends the process, as it did by the earlier code.
+No read takes a second turn inside its first. When 100 were made to, they all failed at the timeout, and the turns came back.
+There is one more cost: a slow file serves a quarter as many readers at once. Of 200 simultaneous reads of one path that took 0.4 s each, 88 timed out, where none did before.
+
 ## A run that goes back through an upgrade
 
 An open run keeps a copy of the version that it goes back to, and an earlier release's copy lacks the record. If the archive could not be read, the new leader failed to take up that run, and by the code any other with it.

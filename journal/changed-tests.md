@@ -114,3 +114,5 @@ A reader who wrote none of these changes, except the last, read each changed lin
 | `cluster/test_loading.py`: a scenario that changes in an upgrade | The expected failure wanted `load` to succeed and keep the patch. Its successor wants it to fail and keep the patch ([L8](bug-l8-operators-patch.md#patches-in-an-upgrade)). | As strict about the patch. It no longer demands success, which would mean guessing whose patch it is. |
 | `cluster/test_loading.py`: an operator's `load` | The expected failure is an ordinary test. It has the gateway's reply say that the patch has no mark, since this gateway marks all that it stores. | As strict, by a second reader. The old setup cannot make an unmarked patch any more. The test in Go shows that an earlier build's patch is listed so, and a real store of 5489f1a gave the same outcome. The exit status is not tested there, and was 4. |
 | `gateway/patches_test.go`: a patch that is revised during a roll-back | The expected failure is an ordinary test, with the same steps. | It asserts what it used to wait for, and that a new load marks the patch again. A second reader agrees. |
+| `archive/hang_linux_test.go`: tries to copy a plan that hangs | The expected failure is an ordinary test, with the same steps ([W1](bug-w1-carried-state.md)). | As strict, by a second reader. It fails on the very error that it used to expect, and was seen to do so without the fix. |
+| `negotiation/test_awkward_studies.py` | One test is added ([H32](bug-h32-engines-without-ties.md)). | The old tests are unchanged. The new one demands a refusal at the deadline, and not just that nothing crashes. |
