@@ -75,5 +75,5 @@ func (r *Run) rescale(b *branch, typicalPrice float64) {
 	m.openPenalties()
 	r.Base.Warm = false // Its prices would look misleading, and a cold start would return to the old scale.
 	r.Equilibrium, r.Branches[0].Market = nil, m
-	r.startOver()
+	r.reprice()
 }

@@ -35,7 +35,7 @@ func refutesPrices(b *branch) bool {
 		m.stiffen(1) // This raises the weights to their new floors.
 		held := r.Best
 		e.Market = m
-		if r.startOver(); held != nil { // The base version's flows remain to be compared, as in negotiate.
+		if r.reprice(); held != nil { // The base version's flows remain to be compared, as in negotiate.
 			r.Best, held.Areas = held, nil
 		}
 	}

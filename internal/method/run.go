@@ -48,6 +48,8 @@ type shared struct {
 	Doubted *certificate
 	// Refutations counts the agreements that have sent the run back to pricing.
 	Refutations int
+	// Repricing says that the run has gone back to pricing by its own choice, with what a later stage had shown.
+	Repricing bool
 	// Rises says, by area, how much its answers have raised the prices: see blame.go.
 	Rises []float64
 
@@ -188,9 +190,16 @@ func (r *Run) startOver() {
 	m.forgetStates()
 	main := &branch{Market: m, Round: r.Round}
 	r.Branches, r.Equilibrium, r.Best, r.Attempts, r.SlowCalls = []*branch{main}, nil, nil, 0, slowCalls{}
-	r.Budget.ReliefEnds = 0
+	r.Budget.ReliefEnds, r.Repricing = 0, false
 	r.link()
 	main.follow(stateLost)
+}
+
+// reprice starts over by choice. Nothing has been lost, so a client is not told that the run is back at its first stage.
+func (r *Run) reprice() {
+	wasPastPricing := r.publicStage() != pb.Progress_STAGE_PRICE
+	r.startOver()
+	r.Repricing = wasPastPricing
 }
 
 // Progress reports where the run stands.

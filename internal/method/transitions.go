@@ -165,14 +165,14 @@ var publicStages = map[stageName]pb.Progress_Stage{
 	confirmStage:     pb.Progress_STAGE_CONFIRM,
 }
 
-// publicStage returns to pricing only if the run has started over. So holding the base version's flows
+// publicStage returns to pricing only if the run has had to start over. So holding the base version's flows
 // counts as pricing, and taking up the prices again after an attempt counts as committing.
 func (r *Run) publicStage() pb.Progress_Stage {
 	main := r.Branches[0]
 	switch stage := publicStages[main.Stage.name()]; {
 	case stage != pb.Progress_STAGE_PRICE && !holding(main):
 		return stage
-	case r.Attempts > 0:
+	case r.Attempts > 0 || r.Repricing:
 		return pb.Progress_STAGE_FIX
 	}
 	return pb.Progress_STAGE_PRICE
