@@ -139,6 +139,20 @@ Of [1,294 runs on fresh seeds](bug-w46-false-bounds-beside-odd-units.md), one wa
 The refused one is seed 82204 of `slow-engines`, with two engines and calls of 40 s. From 320 s on, the mismatch stood at 4.9 MW for about eight calls, while the dual residual grew a thousandfold. The plans then jumped by up to 38 MW,
 and the run was still pricing after its 22 calls. That looks like the case above of a price that must climb far among engines. The method was not changed.
 
+## The last differential check
+
+At c44aef1c, seeds 81000 to 81094 of all thirteen kinds made 3,231 runs, of which 2,979 were feasible. None had an invalid result, a broken ramp, a false bound or a false proof. One crashed, which was [H32](bug-h32-engines-without-ties.md), and is fixed.
+
+| Kind | Feasible runs | Refused | Unfinished at the limit of processor time |
+|---|---|---|---|
+| `slow-engines` | 258 | 11 | 1 |
+| `slow` | 264 | 5 | 1 |
+| `mixed` | 276 | 1 | 0 |
+| `medium` and `networks` | 531 | 0 | 2 |
+| The other eight | 1,650 | 0 | 0 |
+
+So about four runs in 100 are refused with slow engines, and two in 100 with a slow area. No diagnosis of those sixteen is recorded. Commit 5489f1a was not run on these seeds, except for single studies, so the table does not show a gain or a loss.
+
 ## Two studies with quick areas alone
 
 Both came from 3,231 runs on fresh seeds at c44aef1c. In both the money scale is far below prices that matter. Neither is new, and the method was not changed: a later change of scale would also reach runs that now commit.

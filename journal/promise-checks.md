@@ -320,9 +320,117 @@ The runs that are followed to their end must still commit or be refused by their
 **Four planted bugs** were tried at fd470c89 on four cores, and all were caught: `revoked-stays-connected`, `rewrites-passed-hours`, `outage-erases-others` and `deleted-scenario-runs`. The second also broke *survives*, since it makes a
 plain run name period 0, and such a run cannot follow a roll. The last also broke *admission*, which found the runs that it had wrongly started.
 
+## The seventh check
+
+A seventh reader, who wrote none of the code, judged the last check from its logs. It was made at c44aef1c. The product has changed three times since: for [grids without ties](bug-h32-engines-without-ties.md) (4130c61f),
+in [the turns to read the archive](bug-w1-carried-state.md#a-plan-from-before-the-roll-that-is-archived) (f2052906), and for [B66](bug-b66-refutation-reported-as-a-new-start.md) (b89e495b). **Of the runs in this table, only run 83 has those changes.**
+
+| | Commit | Command | Cores | Faults | Versions | What-ifs | Calls | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| 70 | c44aef1c | `make faults` | 5 | 595 | 398 | 14 | 119,150 | All kept. |
+| 71 | c44aef1c | `make faults-events` | 6 | 378 | 239 | 10 | 143,305 | All kept. |
+| 72 | c44aef1c | `make faults-pool` | 4 | 377 | 130 | 193 | 130,668 | All kept. |
+| 73 | c44aef1c | `make faults-chains` | 3 | | 190 | 36 | | All 24 passed, with 46 forced trips and 15 restores. |
+| 74 | c44aef1c | `make faults-slow` | 3 | 307 | 134 | 7 | 132,257 | **Failed** *resumes*, once. All else was kept. See below. |
+| 75 | c44aef1c | `make faults-day` | 5 | 378 | 201 | 18 | 127,215 | All kept. |
+| 76 | c44aef1c | `make faults-disks` | 4 | 61 | 187 | 13 | 64,975 | All kept. |
+| 77 | c44aef1c | The recorder, as run 6 | 5 | 157 | 18 | 4 | 10,527 | All kept. |
+| 78 | c44aef1c | The recorder, as run 5 | 4 | 139 | 20 | 4 | 6,859 | All kept. |
+| 79 | c44aef1c | `make faults-bids` | 4 | 91 | 43 | 1 | 20,222 | All kept. |
+| 80 | c44aef1c | `make faults-held-bids` | 4 | 62 | 47 | 2 | 29,337 | All kept. An area was held in 3 versions. |
+| 81 | c44aef1c | `make faults-restores` | 4 | 36 | 48 | 1 | 27,501 | All kept. |
+| 82 | c44aef1c | `make faults-hostile` | 4 | 29 | 87 | 10 | 32,528 | All kept. |
+| 83 | b89e495b | `make faults-slow` | | | | | | **No verdict.** It had not ended when this was written. |
+| 84 | c44aef1c | `make faults-archive` | 5 | 19 | 70 | 14 | 35,751 | All kept. |
+| 85 | c44aef1c | `make faults-hold` | | | | | | **No verdict.** It had not ended when this was written. |
+| 86 | c44aef1c | `make faults-flips` | | | | | | **No verdict.** It had not ended when this was written. |
+| 87 | c44aef1c | `make faults-loops` | | | | | | **No verdict.** It had not ended when this was written. |
+| 88 | c44aef1c | `make faults-clocks` | | | | | | **No verdict.** It had not ended when this was written. |
+| 89 | c44aef1c | `make faults-partitions` | | | | | | **No verdict.** It had not ended when this was written. |
+| 90 | c44aef1c | `make faults-copies` | | | | | | **No verdict.** It had not ended when this was written. |
+
+They ran up to five at a time, each on its own cores. The machine's other cores were busy, with a load average of up to 270, and its host took up to 15% of the processors' time. The witness noted nothing in those that ended.
+Nothing was run at full size or on separate machines.
+
+**Run 74** showed [B66](bug-b66-refutation-reported-as-a-new-start.md): one run of 456 went back to pricing by its own choice, and was reported as if it had lost its work. It counts as failed. The system was changed, and the check was not.
+Run 83 is the same command on the fix. Until it has ended, the only evidence for the fix is its own test.
+
+**Runs 77 and 78** were judged again from copies of their records, with the stricter rule for trips of [the sixth check](#the-sixth-check). Every promise was still kept. The same 27 rules were lifted in run 77, and none in run 78.
+
+**All sixteen planted bugs** of `make planted` were caught at c44aef1c, in three batches on four cores each. Each broke one check and no other.
+
+**Without faults,** at c44aef1c, all 200 chains of `make chains` passed. They had 2,045 runs, with 1,840 bounds, 495 forced trips and 122 restores. All 110 of the review's scripts said that their bug was gone.
+[The differential check](bug-h19-random-studies-that-are-refused.md#the-last-differential-check) found no wrong answer in 3,231 runs, but one crash, which has been fixed, and 17 refusals of feasible studies.
+`make fuzz` passed at 93482488, with a minute for each of its eight targets. A first start at c44aef1c fuzzed nothing, because a stray variable in the environment gave it a bad option.
+
+**`make test` has not passed ten times in a row.** [Its runs](test-time.md#all-the-runs) include three failures since aebb2a37, whose causes have been fixed. One test also **failed** [under the race detector](race-detector.md#the-last-run).
+
+### Runs by others since the fifth check
+
+These were made by those who wrote or attacked the fixes. They are not part of the independent check. The short run is `TestPromisesHoldUnderFaults`. Commit 7dd1d1e9 is an earlier form of b3f13728, and is not in the history.
+
+| Commit | Command | Cores | Verdict |
+|---|---|---|---|
+| 7dd1d1e9 | The story `restore-after-commit`, with a daemon that was made to panic | 2 | It broke *stays up* and nothing else, as [it was meant to](bug-t11-survived-panics.md). |
+| 7dd1d1e9 | The story `flipped-bits` and others, with two areas | 2 | **No verdict.** Its author's time limit cut it off in the first story, after 57 flips. Its logs have no survived panic. |
+| 7dd1d1e9, with the fixes that had been merged by then | `go test ./tests/faults` | 2, overloaded | **Failed:** *available*, with no commit of a new run for two minutes, and so *atomic* and *one outcome* for want of the read-back. The package's next run had no verdict when it ended after ten minutes. The load average was 120 to 170, and other tests shared the two cores. There was no witness, so overload is **not proven** to be the cause. It was not repeated, and counts under P65. |
+| 112008e2 | The short run | 3 | All kept: 28 faults, 25 versions and 14,751 calls. |
+| a775fa95 | The short run | 3 | All kept: 28 faults, 21 versions and 14,899 calls. |
+| Before cee7b12d | A cluster of 5489f1a, upgraded while its archive hung | 3 | **Failed:** no leader could read the open runs. That was [a bug in a fix](bug-w1-carried-state.md#a-run-that-goes-back-through-an-upgrade), and the same case committed with cee7b12d's change. |
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
+
+### After the seventh check
+
+This is the final verdict, and names each of the 251 promises once: 34 are broken, 81 kept, 14 kept in part, and 122 not checked. The later tables are history.
+
+A promise is *broken* if [a known issue](../README.md#known-issues) contradicts it in any case, however rare, even though the runs above kept it in the cases that they met. That verdict comes from reading the known issues at the commit given.
+Where the list marks a promise as **Weaker** in the documents, a verdict of *kept* does not remove that shortfall.
+
+| Verdict | Promises | Commit | Why |
+|---|---|---|---|
+| **Broken** | P6, P21 and P23 | b89e495b | W13 and W13a: an old version, or none, is given as the latest. The late replies of H17 (P23) were never explained. |
+| **Broken** | P150 | b89e495b | W13. |
+| **Broken** | P164, P186 and P215 | b89e495b | W13a. |
+| **Broken** | P10 and P11 | b89e495b | H19 has feasible studies refused, and W17 has schedules that are too dear. One study at full size kept both in run 57 (aebb2a37). |
+| **Broken** | P15 and P157 | b89e495b | S13: a residual can give away a cost. |
+| **Broken** | P85 | b89e495b | S20: an area can confirm a guess of other ties' flows. |
+| **Broken** | P32 and P35 | b89e495b | B57: an area's own first step can pass a ramp limit by 0.25 MW. |
+| **Broken** | P59, P176 and P197 | b89e495b | W1, with the records and the archive of an earlier release. |
+| **Broken** | P99 and P240 | b89e495b | W1 and B12: a run or a restore can depend on the archive. |
+| **Broken** | P97 | b89e495b | L4, L19 and B12. |
+| **Broken** | P162 | b89e495b | L4. |
+| **Broken** | P167 | b89e495b | L15, and S13 for the version that one area can invent. |
+| **Broken** | P212 | b89e495b | L19, for a version without a voucher. |
+| **Broken** | P65 | b89e495b | The known issue P65, B54 and B19. Four runs on overloaded cores committed no new run in time. |
+| **Broken** | P80 | b89e495b | B54 and B56. |
+| **Broken** | P81 and P219 | b89e495b | B53. |
+| **Broken** | P73 | b89e495b | B16. |
+| **Broken** | P79 and P226 | b89e495b | B41. |
+| **Broken** | P103 | b89e495b | B15. |
+| **Broken** | P117 | b89e495b | W35 and W41: a published price can be wrong. |
+| **Broken** | P232 | b89e495b | W41, in the runs whose prices are not corrected. |
+| **Broken** | P66 | c44aef1c | Run 74, by B66. That is fixed in b89e495b, but run 83 on the fix had not ended. |
+| **Kept** | P1 to P5, P7, P8, P12, P13, P16 to P20, P22, P24, P26 to P28, P30, P31, P33, P34, P38, P41, P68 to P72, P75, P89, P95, P137, P147, P155, P156, P163 and P218 | c44aef1c | Run 70, and most of them again in the others. |
+| **Kept** | P36, P37, P49, P51, P52, P54, P57, P58, P60, P82, P90, P91, P112, P128, P175 and P194 | c44aef1c | Run 71, and most of them again in run 75. |
+| **Kept** | P29 | c44aef1c | Runs 71, 77 and 78. |
+| **Kept** | P67 | c44aef1c | Run 72. |
+| **Kept** | P160 | c44aef1c | Run 76. |
+| **Kept** | P45 to P47 | c44aef1c | Run 80. |
+| **Kept** | P83, P169, P172 and P185 | c44aef1c | Run 82. |
+| **Kept** | P165 | c44aef1c | Run 84. |
+| **Kept** | P40 | aebb2a37 | Run 60. |
+| **Kept** | P74 and P237 | aebb2a37 | Run 63. P237 is checked as far as its story goes. |
+| **Kept** | P136 | aebb2a37 | Run 59. |
+| **Kept** | P53, P63, P109 to P111 and P115 | c44aef1c | The chains, and run 73. They have no load. |
+| **Kept** | P44, P50, P120, P121 and P135 | 62eb0b71, ee40e102 | Runs 41 and 44. They have not been checked since. |
+| **Kept** in part | P14, P183, P200 and P246 | c44aef1c | Run 72: P14 with 40 what-ifs on a small cluster, P183 and P200 for progress alone, and P246 for the results. |
+| **Kept** in part | P55, P96, P98, P108 and P210 | c44aef1c | P55 for ties, in the chains. P96 and P98 for the coordinator, in run 81. P108 for proofs, and P210 for safety, in run 70. |
+| **Kept** in part | P86, P119, P123 and P144 | 62eb0b71, ee40e102 | Runs 41 and 44, as far as [the fourth table](#after-the-fourth-check) says. |
+| **Kept** in part | P122 | f210859 | Run 12, for the version that a what-if names. |
+| **Not checked** | P9, P25, P39, P42, P43, P48, P56, P61, P62, P64, P76 to P78, P84, P87, P88, P92 to P94, P100 to P102, P104 to P107, P113, P114, P116, P118, P124 to P127, P129 to P134, P138 to P143, P145, P146, P148, P149, P151 to P154, P158, P159, P161, P166, P168, P170, P171, P173, P174, P177 to P182, P184, P187 to P193, P195, P196, P198, P199, P201 to P209, P211, P213, P214, P216, P217, P220 to P225, P227 to P231, P233 to P236, P238, P239, P241 to P245 and P247 to P251 | | No run of these checks judged them. The list names the tests that most have in `make test`. No open bug is known to break them. Those that broke P76 (part of W17), P153 (W8), P168 (H1) and P178 (L8) are fixed. |
 
 ### After the sixth check
 

@@ -8,6 +8,13 @@ Go 1.26 tells its race detector when a goroutine ends, but not when a coroutine 
 The simulator now keeps its coroutines for the next schedule. The same test then levelled off at 345 MB. `TestASimulationReusesTheCoroutinesOfEarlierOnes` fails without that.
 
 **The time is the size of the work.** Under the detector 200 seeds of `TestSchedules` took 15 s on one core, so its usual 10,000 need about a quarter of an hour of one, and the other kinds of schedule need their share. The whole package
-passed with `-schedules 200` in eight minutes on one core, with at most 560 MB and no race. It has not been run under the detector with all its seeds.
+passed with `-schedules 200` in eight minutes on one core, with at most 560 MB and no race.
 
 `TestTheLargestFilesAndPlanCanBeInstalled`, which timed out in the same run on shared cores, passed under the detector in 10 s on two cores of its own.
+
+## The last run
+
+At 4130c61f, `go test -race` was run on every package but `tests/faults` itself. It reported no data race. The simulator's package, with all its seeds, had not ended when this was written, so it has **no verdict**, and nor have the packages that are listed after it.
+
+`TestHistoryIsDroppedAndFollowersShrinkWithinOneTerm` **failed** after 226 s, because a call had no answer from a majority in time. A whole `make test` shared its twelve cores. There was no witness, so overload is not proven to be the cause,
+and the run counts as failed. The other packages before the simulator's passed.

@@ -77,3 +77,11 @@ Other programs were using the same cores in every run. Before these, the Go test
 | dbfd192 | 6 | Side by side | 14 min | The central solve, and the fault tests' time limit |
 | 6e8b651, with the shorter check | 6 | Side by side | 13 min | None |
 | d503a6e | 32 | Side by side | 4.6 min | The renewal, and the test after it |
+| aebb2a37 | 18 | Side by side | 18 min | A port that stayed taken ([T15](bug-t15-port-held-by-a-child.md)) |
+| aebb2a37, fresh clone | 2 | In turn | 60 min | None |
+| 794185ae | 18 | Side by side | 13 min | Two tests, by an import that broke the layers |
+| b3f13728 | 18 | Side by side | 14 min | The same two. The import was mended in 11456e81. |
+| e8dcc11b | 18 | Side by side | 11 min | None |
+| e8dcc11b | 12 | Side by side | 12 min | None |
+
+The runs between d503a6e and aebb2a37 are not listed. **Ten passes in a row have not been reached.**
