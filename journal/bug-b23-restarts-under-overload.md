@@ -81,4 +81,4 @@ so some area had no worker to reach for most of the time. `TestARunCommitsInTheS
 That shows that such spells add up. It does not show that the run on three cores would pass, and that still counts as failed.
 
 **Not shown.** The overload of the runs at 0a19a87 and 9fd388cc cannot be made again, and neither had a witness of the machine. So it is not shown that they would pass with the fixes of B23 and B54.
-A [later short run](promise-checks.md#runs-by-others-since-the-fifth-check), which had those fixes, failed in the same way on two overloaded cores. It had no witness either, and counts as failed.
+Two [later short runs](promise-checks.md#runs-by-others-since-the-fifth-check), which had those fixes, also committed no new run for two minutes, on two and on twelve overloaded cores. They had no witness either, and count as failed.

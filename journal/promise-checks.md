@@ -346,8 +346,8 @@ in [the turns to read the archive](bug-w1-carried-state.md#a-plan-from-before-th
 | 86 | c44aef1c | `make faults-flips` | | | | | | **No verdict.** It had not ended when this was written. |
 | 87 | c44aef1c | `make faults-loops` | | | | | | **No verdict.** It had not ended when this was written. |
 | 88 | c44aef1c | `make faults-clocks` | | | | | | **No verdict.** It had not ended when this was written. |
-| 89 | c44aef1c | `make faults-partitions` | | | | | | **No verdict.** It had not ended when this was written. |
-| 90 | c44aef1c | `make faults-copies` | | | | | | **No verdict.** It had not ended when this was written. |
+| 89 | c44aef1c | `make faults-partitions` | | | | | | **No verdict.** It had not begun when this was written. |
+| 90 | c44aef1c | `make faults-copies` | | | | | | **No verdict.** It had not begun when this was written. |
 
 They ran up to five at a time, each on its own cores. The machine's other cores were busy, with a load average of up to 270, and its host took up to 15% of the processors' time. The witness noted nothing in those that ended.
 Nothing was run at full size or on separate machines.
@@ -363,7 +363,7 @@ Run 83 is the same command on the fix. Until it has ended, the only evidence for
 [The differential check](bug-h19-random-studies-that-are-refused.md#the-last-differential-check) found no wrong answer in 3,231 runs, but one crash, which has been fixed, and 17 refusals of feasible studies.
 `make fuzz` passed at 93482488, with a minute for each of its eight targets. A first start at c44aef1c fuzzed nothing, because a stray variable in the environment gave it a bad option.
 
-**`make test` has not passed ten times in a row.** [Its runs](test-time.md#all-the-runs) include three failures since aebb2a37, whose causes have been fixed. One test also **failed** [under the race detector](race-detector.md#the-last-run).
+**`make test` has not passed ten times in a row.** [Its runs](test-time.md#all-the-runs) include four failures from aebb2a37 on. The causes of three have been fixed, and the fourth is the short run at 3115b814 below. One test also **failed** [under the race detector](race-detector.md#the-last-run).
 
 ### Runs by others since the fifth check
 
@@ -373,9 +373,10 @@ These were made by those who wrote or attacked the fixes. They are not part of t
 |---|---|---|---|
 | 7dd1d1e9 | The story `restore-after-commit`, with a daemon that was made to panic | 2 | It broke *stays up* and nothing else, as [it was meant to](bug-t11-survived-panics.md). |
 | 7dd1d1e9 | The story `flipped-bits` and others, with two areas | 2 | **No verdict.** Its author's time limit cut it off in the first story, after 57 flips. Its logs have no survived panic. |
-| 7dd1d1e9, with the fixes that had been merged by then | `go test ./tests/faults` | 2, overloaded | **Failed:** *available*, with no commit of a new run for two minutes, and so *atomic* and *one outcome* for want of the read-back. The package's next run had no verdict when it ended after ten minutes. The load average was 120 to 170, and other tests shared the two cores. There was no witness, so overload is **not proven** to be the cause. It was not repeated, and counts under P65. |
+| 7dd1d1e9, with the fixes that had been merged by then | `go test ./tests/faults` | 2, overloaded | **Failed:** *available*, with no commit of a new run for two minutes, and so *atomic* and *one outcome* for want of the read-back. The load average was 120 to 170, and other tests shared the two cores. There was no witness, so overload is **not proven** to be the cause. It was not repeated, and counts under P65. |
 | 112008e2 | The short run | 3 | All kept: 28 faults, 25 versions and 14,751 calls. |
 | a775fa95 | The short run | 3 | All kept: 28 faults, 21 versions and 14,899 calls. |
+| 3115b814 | The short run, within `make test` | 12, overloaded | **Failed:** *available*, with no commit of a new run for two minutes from the start of the story `forgetful-majority`, and so *atomic* and *one outcome* for want of the read-back. The rest of the suite and a run of the race detector shared those cores, and the machine's load average reached 270. There was no witness, and it has **not been diagnosed**. It counts under P65. |
 | Before cee7b12d | A cluster of 5489f1a, upgraded while its archive hung | 3 | **Failed:** no leader could read the open runs. That was [a bug in a fix](bug-w1-carried-state.md#a-run-that-goes-back-through-an-upgrade), and the same case committed with cee7b12d's change. |
 
 ## Each promise
@@ -404,7 +405,7 @@ Where the list marks a promise as **Weaker** in the documents, a verdict of *kep
 | **Broken** | P162 | b89e495b | L4. |
 | **Broken** | P167 | b89e495b | L15, and S13 for the version that one area can invent. |
 | **Broken** | P212 | b89e495b | L19, for a version without a voucher. |
-| **Broken** | P65 | b89e495b | The known issue P65, B54 and B19. Four runs on overloaded cores committed no new run in time. |
+| **Broken** | P65 | b89e495b | The known issue P65, B54 and B19. Five runs on overloaded cores committed no new run in time. |
 | **Broken** | P80 | b89e495b | B54 and B56. |
 | **Broken** | P81 and P219 | b89e495b | B53. |
 | **Broken** | P73 | b89e495b | B16. |
