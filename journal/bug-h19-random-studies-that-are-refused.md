@@ -151,7 +151,10 @@ At c44aef1c, seeds 81000 to 81094 of all thirteen kinds made 3,231 runs, of whic
 | `medium` and `networks` | 531 | 0 | 2 |
 | The other eight | 1,650 | 0 | 0 |
 
-So about four runs in 100 are refused with slow engines, and two in 100 with a slow area. No diagnosis of those sixteen is recorded. Commit 5489f1a was not run on these seeds, except for single studies, so the table does not show a gain or a loss.
+So about four runs in 100 are refused with slow engines, and two in 100 with a slow area. No diagnosis of those sixteen is recorded.
+
+Commit 5489f1a was run on the first 36 of these seeds only, which made 1,176 runs. It refused 8 feasible ones and left 15 unfinished, where c44aef1c refused 4 and left 2 unfinished.
+It also had 17 results that broke a ramp, one false bound and one crash, where c44aef1c had none. The two ran at different times on a busy machine, which can move the limit of processor time.
 
 ## Two studies with quick areas alone
 

@@ -34,7 +34,7 @@ becomes 0. An outage takes it off.
 Nor did 7,001 solves of single areas, except that five bounds were out by under 0.003 in money. That is the size of the allowance for rounding in the check's own model.
 
 **At c44aef1c,** the check made 3,231 runs on seeds 81000 to 81094 of all its kinds, 278 of them of the kind `odd`. None had an invalid result, a broken ramp, a false bound or a false proof.
-[Seventeen were refused and four unfinished](bug-h19-random-studies-that-are-refused.md#the-last-differential-check), and one crashed, which was [H32](bug-h32-engines-without-ties.md). Commit 5489f1a was not run on these seeds, except for single studies.
+[Seventeen were refused and four unfinished](bug-h19-random-studies-that-are-refused.md#the-last-differential-check), and one crashed, which was [H32](bug-h32-engines-without-ties.md). Commit 5489f1a was run on the first 36 seeds only, and had a false bound there.
 
 **A second reader** took one unit through random chains of rolls, intraday runs and outages, with a maximum that went to 0 and back. That found [W48](bug-w48-idle-unit-taken-for-tripped.md), and [W49](bug-w49-output-moved-down.md) was confirmed by hand.
 With those fixed, the validator accepted all of 4,127 plans. The referee accepted all 1,416 whose data never changed, joined across their rolls. No run that kept periods or had rolled was refused.

@@ -340,20 +340,20 @@ in [the turns to read the archive](bug-w1-carried-state.md#a-plan-from-before-th
 | 80 | c44aef1c | `make faults-held-bids` | 4 | 62 | 47 | 2 | 29,337 | All kept. An area was held in 3 versions. |
 | 81 | c44aef1c | `make faults-restores` | 4 | 36 | 48 | 1 | 27,501 | All kept. |
 | 82 | c44aef1c | `make faults-hostile` | 4 | 29 | 87 | 10 | 32,528 | All kept. |
-| 83 | b89e495b | `make faults-slow` | | | | | | **No verdict.** It had not ended when this was written. |
+| 83 | b89e495b | `make faults-slow` | 4 | 307 | 135 | 10 | 127,476 | All kept. |
 | 84 | c44aef1c | `make faults-archive` | 5 | 19 | 70 | 14 | 35,751 | All kept. |
-| 85 | c44aef1c | `make faults-hold` | | | | | | **No verdict.** It had not ended when this was written. |
-| 86 | c44aef1c | `make faults-flips` | | | | | | **No verdict.** It had not ended when this was written. |
-| 87 | c44aef1c | `make faults-loops` | | | | | | **No verdict.** It had not ended when this was written. |
-| 88 | c44aef1c | `make faults-clocks` | | | | | | **No verdict.** It had not ended when this was written. |
-| 89 | c44aef1c | `make faults-partitions` | | | | | | **No verdict.** It had not begun when this was written. |
-| 90 | c44aef1c | `make faults-copies` | | | | | | **No verdict.** It had not begun when this was written. |
+| 85 | c44aef1c | `make faults-hold` | 4 | 375 | 210 | 8 | 87,048 | All kept. An area was held in 11 versions. |
+| 86 | c44aef1c | `make faults-flips` | 4 | 262 | 180 | 3 | 72,737 | All kept. |
+| 87 | c44aef1c | `make faults-loops` | 5 | 91 | 30 | 3 | 44,489 | All kept. |
+| 88 | c44aef1c | `make faults-clocks` | 4 | 150 | 237 | 9 | 73,996 | All kept. |
+| 89 | c44aef1c | `make faults-partitions` | 4 | 55 | 239 | 5 | 69,133 | All kept. |
+| 90 | c44aef1c | `make faults-copies` | 5 | 76 | 34 | 3 | 33,295 | All kept. |
 
 They ran up to five at a time, each on its own cores. The machine's other cores were busy, with a load average of up to 270, and its host took up to 15% of the processors' time. The witness noted nothing in those that ended.
 Nothing was run at full size or on separate machines.
 
 **Run 74** showed [B66](bug-b66-refutation-reported-as-a-new-start.md): one run of 456 went back to pricing by its own choice, and was reported as if it had lost its work. It counts as failed. The system was changed, and the check was not.
-Run 83 is the same command on the fix. Until it has ended, the only evidence for the fix is its own test.
+Run 83 is the same command on the fix. It kept every promise, but the case was rare, and we did not look whether it came up again. So the evidence for the fix is its own test.
 
 **Runs 77 and 78** were judged again from copies of their records, with the stricter rule for trips of [the sixth check](#the-sixth-check). Every promise was still kept. The same 27 rules were lifted in run 77, and none in run 78.
 
@@ -376,7 +376,7 @@ These were made by those who wrote or attacked the fixes. They are not part of t
 | 7dd1d1e9, with the fixes that had been merged by then | `go test ./tests/faults` | 2, overloaded | **Failed:** *available*, with no commit of a new run for two minutes, and so *atomic* and *one outcome* for want of the read-back. The load average was 120 to 170, and other tests shared the two cores. There was no witness, so overload is **not proven** to be the cause. It was not repeated, and counts under P65. |
 | 112008e2 | The short run | 3 | All kept: 28 faults, 25 versions and 14,751 calls. |
 | a775fa95 | The short run | 3 | All kept: 28 faults, 21 versions and 14,899 calls. |
-| 3115b814 | The short run, within `make test` | 12, overloaded | **Failed:** *available*, with no commit of a new run for two minutes from the start of the story `forgetful-majority`, and so *atomic* and *one outcome* for want of the read-back. The rest of the suite and a run of the race detector shared those cores, and the machine's load average reached 270. There was no witness, and it has **not been diagnosed**. It counts under P65. |
+| 3115b814 | The short run, within `make test` | 12, overloaded | **Failed:** *available*, with no commit of a new run for two minutes from the start of the story `forgetful-majority`, and so *atomic* and *one outcome* for want of the read-back. The rest of the suite and a run of the race detector shared those cores, and the machine's load average reached 270. Three older runs committed in those two minutes, and the workers' jobs took four to five times as long as their solving. There was no witness, so overload is **not proven** to be the cause. It counts under P65. |
 | Before cee7b12d | A cluster of 5489f1a, upgraded while its archive hung | 3 | **Failed:** no leader could read the open runs. That was [a bug in a fix](bug-w1-carried-state.md#a-run-that-goes-back-through-an-upgrade), and the same case committed with cee7b12d's change. |
 
 ## Each promise
@@ -385,7 +385,7 @@ These were made by those who wrote or attacked the fixes. They are not part of t
 
 ### After the seventh check
 
-This is the final verdict, and names each of the 251 promises once: 34 are broken, 81 kept, 14 kept in part, and 122 not checked. The later tables are history.
+This is the final verdict, and names each of the 251 promises once: 33 are broken, 82 kept, 14 kept in part, and 122 not checked. The later tables are history.
 
 A promise is *broken* if [a known issue](../README.md#known-issues) contradicts it in any case, however rare, even though the runs above kept it in the cases that they met. That verdict comes from reading the known issues at the commit given.
 Where the list marks a promise as **Weaker** in the documents, a verdict of *kept* does not remove that shortfall.
@@ -413,18 +413,18 @@ Where the list marks a promise as **Weaker** in the documents, a verdict of *kep
 | **Broken** | P103 | b89e495b | B15. |
 | **Broken** | P117 | b89e495b | W35 and W41: a published price can be wrong. |
 | **Broken** | P232 | b89e495b | W41, in the runs whose prices are not corrected. |
-| **Broken** | P66 | c44aef1c | Run 74, by B66. That is fixed in b89e495b, but run 83 on the fix had not ended. |
-| **Kept** | P1 to P5, P7, P8, P12, P13, P16 to P20, P22, P24, P26 to P28, P30, P31, P33, P34, P38, P41, P68 to P72, P75, P89, P95, P137, P147, P155, P156, P163 and P218 | c44aef1c | Run 70, and most of them again in the others. |
+| **Kept** | P66 | b89e495b | Run 83. It was **broken** in run 74 (c44aef1c) by B66, which that commit fixes. These runs do not judge the 2 s. |
+| **Kept** | P1 to P5, P7, P8, P12, P13, P16 to P20, P22, P24, P26 to P28, P30, P31, P33, P34, P38, P41, P68 to P72, P75, P89, P95, P137, P147, P155, P156, P163 and P218 | c44aef1c | Run 70, and most of them again in the others. Run 83 kept them at b89e495b too. |
 | **Kept** | P36, P37, P49, P51, P52, P54, P57, P58, P60, P82, P90, P91, P112, P128, P175 and P194 | c44aef1c | Run 71, and most of them again in run 75. |
 | **Kept** | P29 | c44aef1c | Runs 71, 77 and 78. |
 | **Kept** | P67 | c44aef1c | Run 72. |
 | **Kept** | P160 | c44aef1c | Run 76. |
-| **Kept** | P45 to P47 | c44aef1c | Run 80. |
+| **Kept** | P45 to P47 | c44aef1c | Run 80 and run 85. |
 | **Kept** | P83, P169, P172 and P185 | c44aef1c | Run 82. |
 | **Kept** | P165 | c44aef1c | Run 84. |
-| **Kept** | P40 | aebb2a37 | Run 60. |
-| **Kept** | P74 and P237 | aebb2a37 | Run 63. P237 is checked as far as its story goes. |
-| **Kept** | P136 | aebb2a37 | Run 59. |
+| **Kept** | P40 | c44aef1c | Run 87. |
+| **Kept** | P74 and P237 | c44aef1c | Run 88. P237 is checked as far as its story goes. |
+| **Kept** | P136 | c44aef1c | Run 90. |
 | **Kept** | P53, P63, P109 to P111 and P115 | c44aef1c | The chains, and run 73. They have no load. |
 | **Kept** | P44, P50, P120, P121 and P135 | 62eb0b71, ee40e102 | Runs 41 and 44. They have not been checked since. |
 | **Kept** in part | P14, P183, P200 and P246 | c44aef1c | Run 72: P14 with 40 what-ifs on a small cluster, P183 and P200 for progress alone, and P246 for the results. |

@@ -83,6 +83,6 @@ Other programs were using the same cores in every run. Before these, the Go test
 | b3f13728 | 18 | Side by side | 14 min | The same two. The import was mended in 11456e81. |
 | e8dcc11b | 18 | Side by side | 11 min | None |
 | e8dcc11b | 12 | Side by side | 12 min | None |
-| 3115b814 | 12, shared with the race detector | Side by side | 25 min | [The short fault run](promise-checks.md#runs-by-others-since-the-fifth-check), which was not diagnosed |
+| 3115b814 | 12, shared with the race detector | Side by side | 25 min | [The short fault run](promise-checks.md#runs-by-others-since-the-fifth-check), probably through overload |
 
 The runs between d503a6e and aebb2a37 are not listed. **Ten passes in a row have not been reached.**
