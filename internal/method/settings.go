@@ -153,6 +153,9 @@ type ImproveSettings struct {
 	NarrowGap   float64
 	SettleAgain bool
 	// A gap within this share, or within this amount of money, is good enough.
+	// The amount is off, at 0, since no default would suit every currency. It ends a search that is not worth its
+	// time, but the gain was not measured. Give it with --good-enough-gap where little is traded, so that the share is
+	// tiny. journal/unusual-days.md describes that case, and journal/improving.md the rule for stopping.
 	WideGap, GoodEnoughMoney float64
 	// Otherwise attempts go on, with so many side by side on spare workers, until Patience attempts for each
 	// multiple of that gap, or MostFailures, have not narrowed the best by WorthwhileGain of itself.

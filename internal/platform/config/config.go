@@ -31,6 +31,9 @@ type Node struct {
 	Archive *Archive      `json:"archive,omitempty"`
 
 	// Members and Coordinator, if given, stand in for the trust file's addresses, as behind a proxy.
+	// The gain was not measured. They are off because they must be edited when a replica moves, whereas the trust file
+	// follows it (journal/trust.md). Give them only if its addresses do not work from here. No journal entry covers
+	// the two fields themselves, but docs/nodes.md does.
 	Members     []identity.Member `json:"members,omitempty"`
 	Coordinator []string          `json:"coordinator,omitempty"`
 

@@ -8,6 +8,9 @@ import (
 )
 
 // Monitor says where to serve probes and metrics.
+// The gain was not measured. It is off because it opens a port with plain HTTP, and an area's metrics are private.
+// Turn it on where a supervisor or Prometheus watches the replica from a trusted network. See
+// journal/monitoring.md.
 type Monitor struct {
 	Listen    string `json:"listen"`
 	TokenFile string `json:"token_file"`

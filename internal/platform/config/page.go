@@ -11,6 +11,10 @@ import (
 )
 
 // Page says where a replica serves its page: the control room, or at a gateway the area's own page.
+// It shows at a glance what is in force and what has gone wrong. That gain was not measured, but the cost was: 500
+// open pages took the coordinator's three replicas from at most 0.24 cores to at most 0.46. It is off because it
+// opens another port, and needs a URL and a certificate that browsers trust. Turn it on where people watch the runs
+// or act on them. See journal/control-room.md and journal/acting-from-the-page.md.
 type Page struct {
 	Listen string `json:"listen"`
 	// URL is where browsers find it.

@@ -27,6 +27,9 @@ CORES_FOR_REPLICATION = 4
 
 
 def demo(
+    # Leaves time to look at the control-room page. The gain was not measured. It is off so that the
+    # demo ends and cleans up by itself. Turn it on to explore the cluster. No journal entry covers
+    # it, but docs/command-line.md does.
     stay: Annotated[bool, Option("--stay", help="Keep the cluster up until Ctrl-C.")] = False,
     as_json: options.Json = False,
 ) -> None:

@@ -20,6 +20,7 @@ def up(
         int, Option(help="Replicas of the coordinator and of each gateway: 1, 3 or 5.")
     ] = 3,
     workers: Annotated[int, Option(min=1, help="The number of workers in each area.")] = 1,
+    # Only for trials: see `solve_floor_s` in area/worker/config.py.
     solve_floor: Annotated[
         list[str] | None,
         Option(
@@ -27,6 +28,11 @@ def up(
             help="Imitate a slow solver: make every call take at least this long.",
         ),
     ] = None,
+    # Shows how a study fares with engines that return only whole plans. It gains a run nothing,
+    # which is why it is off: with one such area at 40 s a call and the others at 2 s, 19 full-size
+    # cold rehearsals cost 0.019% more in the median, and 0.090% at worst (before the changes for
+    # scarce days). Turn it on for a trial before connecting such an engine. See
+    # journal/integer-only.md.
     bids_only: Annotated[
         list[str] | None,
         Option(

@@ -31,6 +31,8 @@ StudyFolder = Annotated[
 Scenario = Annotated[str, Option(metavar="NAME", help="Apply the changes of this scenario.")]
 Out = Annotated[Path | None, Option(metavar="RESULT", help="Write the result folder here.")]
 Json = Annotated[bool, Option("--json", help="Print one JSON object.")]
+# `SubmitRunRequest.allow_hold` in coordinator.proto says what this gains, why it is off and when to
+# turn it on. See journal/holding-an-area.md.
 AllowHold = Annotated[
     bool,
     Option(
@@ -57,6 +59,7 @@ ImproveFor = Annotated[
     ),
 ]
 
+# `program` in area/worker/config.py says what this gains, why it is off and when to turn it on.
 Engines = Annotated[
     list[str] | None,
     Option("--engine", metavar="AREA=COMMAND", help="Plan this area with an external program."),

@@ -13,6 +13,7 @@ from tieline.client import BadRequestError
 
 _SHOWN_VIOLATIONS = 20
 
+# `Tie.reactance` in study/grid_file.py says what this gains, why it is off and when to turn it on.
 Reactances = Annotated[
     bool,
     Option(
@@ -69,6 +70,7 @@ def generate(
         int, Option(help="Add a chain of this many small forecast updates, as scenarios.")
     ] = 0,
     reactances: Reactances = False,
+    # study/area_file.py says what this gains, why it is off and when to turn it on.
     share_offers: Annotated[
         bool,
         Option(
@@ -196,9 +198,16 @@ def central(
     ] = "600s",
     gap: Annotated[float, Option(min=0, max=1, help="Stop at this proven relative gap.")] = 1e-4,
     threads: Annotated[int, Option(min=1, help="The number of threads for the solver.")] = 1,
+    # Skips the search. The relaxation of 6,457 units took 93 s, and the whole solve of another
+    # study, of 6,870 units, took 372 s. The gain on one and the same study was not measured. It is
+    # off because it gives no schedule. Turn it on if a lower bound is enough. See
+    # journal/plain-model.md.
     relax: Annotated[
         bool, Option("--relax", help="Solve only the LP relaxation, for a lower bound.")
     ] = False,
+    # Gives the search a unit commitment to begin from. The gain was not measured. It is off because
+    # it needs an earlier result. Use it to see whether a run's result can be bettered.
+    # journal/plain-model.md says how a search takes its start.
     start: Annotated[
         Path | None,
         Option(metavar="RESULT", help="Start from the unit commitment in this result folder."),

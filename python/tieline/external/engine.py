@@ -27,6 +27,7 @@ class ProgramEngine(Engine):
     def __init__(self, area: Area, program: ExternalProgram | None = None) -> None:
         self._area, self._program = area, program
         self.typical_price = area.file["typical_price"]
+        # Off by default. adapter/model_file/solver.py says why, and when to turn it on.
         single_bus = area.file.get("single_bus", False)
         self.has_network = not single_bus
         if type(self.typical_price) not in (int, float) or not isinstance(single_bus, bool):

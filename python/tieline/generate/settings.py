@@ -62,6 +62,8 @@ class Settings:
     fleet: Fleet = Fleet.SYNTHETIC
     day: Day = Day.ORDINARY
     updates: int = 0  # the length of a chain of small forecast updates, written as scenarios
+    # These two are off as in a study's files. For their gains, the reasons and the journal entries,
+    # see `Tie.reactance` in study/grid_file.py and `share_offers` in study/area_file.py.
     reactances: bool = False  # whether the AC ties obey Kirchhoff's laws
     share_offers: bool = False  # whether the areas consent to sending their supply curves
 

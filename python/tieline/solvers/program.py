@@ -48,6 +48,10 @@ class Optimum:
 class Program:
     """Minimises what a Builder describes, on one thread and in silence."""
 
+    # `presolve` shortens a first solve. Together with two other changes it took the first call of
+    # SciGRID-DE from 69 s to 4.7 s, but its own gain was not measured. No reason for leaving it off
+    # is recorded, and every caller in this package turns it on. Do so for any large programme that
+    # starts without a basis. See journal/connecting-engines.md.
     def __init__(self, builder: Builder, money_unit: float, *, presolve: bool = False) -> None:
         """`presolve` matters only while there is no basis."""
         self.money_unit = money_unit

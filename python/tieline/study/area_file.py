@@ -125,9 +125,24 @@ class AreaFile(Model):
     thermal_generators: dict[Name, ThermalGenerator]
     renewable_generators: dict[Name, RenewableGenerator] = Field(default_factory=dict)
     network: Network | None = None
+    # Lets the area have ties that obey Kirchhoff's laws. `Tie.reactance` in grid_file.py has the
+    # recorded gain. It is off because an area with two or more such ties reveals the reactances
+    # between their buses, and its market flows. Turn it on if one of the area's ties is to have a
+    # reactance, and the operator accepts that. See journal/loop-law.md.
     share_market_flows: bool = False  # its consent to ties that have a reactance
+    # Small areas find cheaper schedules with offers. With them, 47 of 48 small studies were within
+    # 0.5% of the best known cost, and the worst was 0.52% above it (at 461d2fe). Without them, 43
+    # of 47 were, and the worst was 2.8% above (the method of 5489f1a). It is off because the
+    # coordinator and other areas learn steps of the area's supply curve. Turn it on for an area of
+    # under 100 units with the built-in solver, if its operator accepts that. See
+    # journal/bug-s2-offers-need-consent.md, journal/offers.md and docs/performance.md.
     share_offers: bool = False  # its consent to sending its supply curve
     # For each MW and period. Without its price, neither kind of shortage is allowed.
+    # With a price, an area that is short no longer has the run refused for all: none of 20
+    # rehearsals of a full-size day with priced shortages was refused (with an earlier form of the
+    # method). Both are off because the area then falls short whenever that is cheapest, even in
+    # order to export. Set them if the operator would rather shed load or hold less reserve, at that
+    # price, than have no new schedule. See journal/shortages.md.
     shedding_price: Amount | None = None
     reserve_shortfall_price: Amount | None = None
     outages: dict[Name, Outages] = Field(default_factory=dict)

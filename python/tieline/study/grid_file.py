@@ -36,6 +36,11 @@ class Tie(Model):
     reverse_limit_mw: Series
     ramp_mw: AmountSeries | None = None
     flow_t0_mw: Number | None = None
+    # A reactance keeps the tie's physical flow within 5 MW of its schedule. Without reactances,
+    # every schedule in earlier trials on seven public systems overloaded some line, by up to 87%.
+    # It is off because both ends must consent with `share_market_flows`, and an area with two such
+    # ties cannot be held. Give it for AC ties that form loops, if the schedule must hold for the
+    # physical flows. See journal/loop-law.md.
     reactance: Number | None = None  # with one, the flow obeys Kirchhoff's laws
 
     _states_reverse_limit: bool = PrivateAttr(default=True)
@@ -98,6 +103,9 @@ class Frame(Model):
     periods: Annotated[Count, Field(ge=1, le=MOST_PERIODS)]
     period_minutes: Annotated[Number, Field(gt=0)] = 60.0
     areas: list[FileName] = Field(min_length=1)
+    # A start allows a timetable and a rolling horizon, and has a run keep the hours that have
+    # begun. The gain was not measured. It is off because a study need not belong to any date. Set
+    # it for daily operation. See journal/timetable.md and journal/outages.md.
     start: Time | None = None
 
     @property

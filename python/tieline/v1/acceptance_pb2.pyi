@@ -134,7 +134,12 @@ class Acceptance(_message.Message):
     def files(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieLimits]: ...
     @_builtins.property
     def what_if_cap(self) -> Global___WhatIfCap:
-        """Unset if there is none."""
+        """Unset if there is none.
+        A cap limits how often dispatchers can probe the area with what-ifs. The gain was not measured.
+        It is off because every what-if needs every area, so one area's cap binds all. Set it if the
+        area answers more of them than its operator wants. It cannot bind the coordinator itself. See
+        journal/acceptance.md.
+        """
 
     def __init__(
         self,
@@ -286,7 +291,12 @@ class AcceptTiesRequest(_message.Message):
     KEEP_EARLIER_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
     keep_earlier: _builtins.bool
-    """Withdraw nothing, for as long as runs may be on either the old files or the new."""
+    """Withdraw nothing, for as long as runs may be on either the old files or the new.
+    No run is then declined while the grid changes. The gain was not measured. It is off because
+    the area goes on answering for the old limits. Turn it on before the coordinator loads a new
+    grid, and accept again without it afterwards, as a local `load` does. See
+    journal/acceptance.md.
+    """
     @_builtins.property
     def grids(self) -> _containers.MessageMap[_builtins.str, _coordinator_pb2.Grid]:
         """By scenario, with its patch applied. The empty name is grid.json. Each replaces what was

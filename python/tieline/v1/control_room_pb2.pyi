@@ -494,7 +494,11 @@ class CreateLoginRequest(_message.Message):
     READ_ONLY_FIELD_NUMBER: _builtins.int
     SECRET_FIELD_NUMBER: _builtins.int
     read_only: _builtins.bool
-    """The login can only read, even if its certificate is a dispatcher's."""
+    """The login can only read, even if its certificate is a dispatcher's.
+    Whoever gets hold of the link then cannot act. The gain was not measured. It is off so that a
+    dispatcher can act from the page. Turn it on for a wall display, or a link that is passed on.
+    See journal/acting-from-the-page.md.
+    """
     secret: _builtins.str
     """Drawn at random for each request, and at least 26 letters and digits. It becomes the login's secret, so
     that the copies of a request make one login. Without it each copy makes another.

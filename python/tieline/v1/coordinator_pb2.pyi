@@ -632,7 +632,12 @@ Global___Improvement: _TypeAlias = Improvement  # noqa: Y015
 
 @_typing.final
 class Timetable(_message.Message):
-    """Timetable says when the service starts runs by itself. Days are those of UTC."""
+    """Timetable says when the service starts runs by itself. Days are those of UTC.
+    With one, nobody has to submit the daily runs. The gain over runs by hand was not measured, but
+    at 3f80413 three series of 300 slots on small areas all committed, with about 75 faults each.
+    There is none until a dispatcher sets it, because it publishes unattended and needs a study with
+    times. Set it for daily operation. See journal/timetable.md and journal/earlier-figures.md.
+    """
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -644,6 +649,7 @@ class Timetable(_message.Message):
     ALLOW_HOLD_FIELD_NUMBER: _builtins.int
     DAY_AHEAD_ZONE_FIELD_NUMBER: _builtins.int
     allow_hold: _builtins.bool
+    """Off by default. SubmitRunRequest says what it gains, why it is off and when to turn it on."""
     day_ahead_zone: _builtins.str
     """The time zone of `day_ahead_closes` by its IANA name, such as Europe/Berlin. Empty for UTC."""
     @_builtins.property
@@ -1181,14 +1187,32 @@ class SubmitRunRequest(_message.Message):
     publishing run that gives 0 keeps those that have begun, unless it sets `rewrite_past`.
     """
     what_if: _builtins.bool
+    """Evaluates a schedule and leaves the version in force alone. The gain was not measured. It is
+    off because a what-if publishes nothing, and gives way to the runs that do. Turn it on to study
+    a scenario. See journal/what-ifs.md.
+    """
     rewrite_past: _builtins.bool
-    """Take a `from_period` of 0 at its word, even if that plans anew hours that have passed."""
+    """Take a `from_period` of 0 at its word, even if that plans anew hours that have passed.
+    The gain was not measured. It is off because published hours then change: in a trial from when
+    this was the default, past flows moved by 104 MW after demand was revised by 2%. Turn it on
+    only to replace those hours on purpose, as `tieline run --from-period 0` does. See
+    journal/outages.md.
+    """
     back_to_version: _builtins.int
     """Unless 0, the run takes its horizon and its past from this version instead of the latest. That is
     the way back from a horizon that was rolled by mistake.
+    In one trial it undid a roll of two days, and left the 25 past hours unchanged. It is off
+    because it assumes that the operators did not follow the versions since. Use it only after such
+    a mistake. See journal/clocks.md.
     """
     allow_hold: _builtins.bool
-    """Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands."""
+    """Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands.
+    Otherwise one such area stops all the others. In one trial with twelve areas of 300 to 800
+    units, a run just after a worker was killed committed in 4.0 s, and a version with one area
+    held cost 0.018% more than one with none. It is off because such a version has no gap bound,
+    and may cost more than necessary. Turn it on if a schedule on time matters more, as in an
+    unattended timetable. See journal/holding-an-area.md.
+    """
     id: _builtins.str
     """Drawn at random for each request, and the same in all its copies. Once one of them has been rejected, so
     are the others. It is not stored with the run.

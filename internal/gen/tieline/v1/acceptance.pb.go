@@ -156,6 +156,10 @@ type Acceptance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Files []*TieLimits           `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
 	// Unset if there is none.
+	// A cap limits how often dispatchers can probe the area with what-ifs. The gain was not measured.
+	// It is off because every what-if needs every area, so one area's cap binds all. Set it if the
+	// area answers more of them than its operator wants. It cannot bind the coordinator itself. See
+	// journal/acceptance.md.
 	WhatIfCap     *WhatIfCap `protobuf:"bytes,2,opt,name=what_if_cap,json=whatIfCap,proto3" json:"what_if_cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -425,6 +429,10 @@ type AcceptTiesRequest struct {
 	// empty grid withdraws one scenario.
 	Grids map[string]*Grid `protobuf:"bytes,1,rep,name=grids,proto3" json:"grids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Withdraw nothing, for as long as runs may be on either the old files or the new.
+	// No run is then declined while the grid changes. The gain was not measured. It is off because
+	// the area goes on answering for the old limits. Turn it on before the coordinator loads a new
+	// grid, and accept again without it afterwards, as a local `load` does. See
+	// journal/acceptance.md.
 	KeepEarlier   bool    `protobuf:"varint,2,opt,name=keep_earlier,json=keepEarlier,proto3" json:"keep_earlier,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields

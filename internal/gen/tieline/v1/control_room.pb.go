@@ -738,6 +738,9 @@ type CreateLoginRequest struct {
 	// 12 hours unless given, and at most 7 days. No login outlasts its certificate.
 	Lifetime *durationpb.Duration `protobuf:"bytes,1,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	// The login can only read, even if its certificate is a dispatcher's.
+	// Whoever gets hold of the link then cannot act. The gain was not measured. It is off so that a
+	// dispatcher can act from the page. Turn it on for a wall display, or a link that is passed on.
+	// See journal/acting-from-the-page.md.
 	ReadOnly bool `protobuf:"varint,2,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// Drawn at random for each request, and at least 26 letters and digits. It becomes the login's secret, so
 	// that the copies of a request make one login. Without it each copy makes another.

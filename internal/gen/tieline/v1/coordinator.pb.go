@@ -1201,6 +1201,10 @@ func (*Improvement_Gap) isImprovement_GoodEnough() {}
 func (*Improvement_GapShare) isImprovement_GoodEnough() {}
 
 // Timetable says when the service starts runs by itself. Days are those of UTC.
+// With one, nobody has to submit the daily runs. The gain over runs by hand was not measured, but
+// at 3f80413 three series of 300 slots on small areas all committed, with about 75 faults each.
+// There is none until a dispatcher sets it, because it publishes unattended and needs a study with
+// times. Set it for daily operation. See journal/timetable.md and journal/earlier-figures.md.
 type Timetable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The time of day by which the day-ahead run must be done, and how long before that it starts.
@@ -1212,7 +1216,8 @@ type Timetable struct {
 	Day *durationpb.Duration `protobuf:"bytes,4,opt,name=day,proto3" json:"day,omitempty"`
 	// For every slot's run, as in SubmitRunRequest.
 	Improvement *Improvement `protobuf:"bytes,20,opt,name=improvement,proto3" json:"improvement,omitempty"`
-	AllowHold   bool         `protobuf:"varint,21,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
+	// Off by default. SubmitRunRequest says what it gains, why it is off and when to turn it on.
+	AllowHold bool `protobuf:"varint,21,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
 	// The time zone of `day_ahead_closes` by its IANA name, such as Europe/Berlin. Empty for UTC.
 	DayAheadZone  string `protobuf:"bytes,5,opt,name=day_ahead_zone,json=dayAheadZone,proto3" json:"day_ahead_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2238,17 +2243,32 @@ type SubmitRunRequest struct {
 	// The periods before this one stay as the latest version has them. In a study with times, a
 	// publishing run that gives 0 keeps those that have begun, unless it sets `rewrite_past`.
 	FromPeriod uint32 `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
-	WhatIf     bool   `protobuf:"varint,5,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
+	// Evaluates a schedule and leaves the version in force alone. The gain was not measured. It is
+	// off because a what-if publishes nothing, and gives way to the runs that do. Turn it on to study
+	// a scenario. See journal/what-ifs.md.
+	WhatIf bool `protobuf:"varint,5,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
 	// When period 0 begins: by default as in the latest version, or else as in the grid. A later
 	// time rolls the horizon on.
 	Start *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
 	// Take a `from_period` of 0 at its word, even if that plans anew hours that have passed.
+	// The gain was not measured. It is off because published hours then change: in a trial from when
+	// this was the default, past flows moved by 104 MW after demand was revised by 2%. Turn it on
+	// only to replace those hours on purpose, as `tieline run --from-period 0` does. See
+	// journal/outages.md.
 	RewritePast bool `protobuf:"varint,10,opt,name=rewrite_past,json=rewritePast,proto3" json:"rewrite_past,omitempty"`
 	// Unless 0, the run takes its horizon and its past from this version instead of the latest. That is
 	// the way back from a horizon that was rolled by mistake.
+	// In one trial it undid a roll of two days, and left the 25 past hours unchanged. It is off
+	// because it assumes that the operators did not follow the versions since. Use it only after such
+	// a mistake. See journal/clocks.md.
 	BackToVersion uint64       `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
 	Improvement   *Improvement `protobuf:"bytes,20,opt,name=improvement,proto3" json:"improvement,omitempty"`
 	// Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands.
+	// Otherwise one such area stops all the others. In one trial with twelve areas of 300 to 800
+	// units, a run just after a worker was killed committed in 4.0 s, and a version with one area
+	// held cost 0.018% more than one with none. It is off because such a version has no gap bound,
+	// and may cost more than necessary. Turn it on if a schedule on time matters more, as in an
+	// unattended timetable. See journal/holding-an-area.md.
 	AllowHold bool `protobuf:"varint,21,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
 	// Drawn at random for each request, and the same in all its copies. Once one of them has been rejected, so
 	// are the others. It is not stored with the run.

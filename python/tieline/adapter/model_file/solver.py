@@ -26,8 +26,14 @@ class ModelFile(Model):
 
     solver: str
     start: Time | None = None
+    # Both consents are off as in study/area_file.py, which has the gains, reasons and journal
+    # entries. Only the built-in solver makes offers, so `share_offers` gains nothing here.
     share_market_flows: bool = False
     share_offers: bool = False
+    # Lets an engine that states no network have several ties with a reactance. The gain was not
+    # measured. It is off because Tieline cannot see the model's buses, and a false claim would give
+    # wrong physical flows. Turn it on if all the ties meet at one bus. journal/loop-law.md gives
+    # the reason under "What is left", and docs/solvers.md describes the field.
     single_bus: bool = False
     model_file: str
     packed_model: str

@@ -181,8 +181,11 @@ class NetworkFile(Model):
 
     solver: str
     start: Time | None = None
+    # Both consents are off as in study/area_file.py, which has the gains, reasons and journal
+    # entries. Only the built-in solver makes offers, so `share_offers` gains nothing here.
     share_market_flows: bool = False
     share_offers: bool = False
+    # As in adapter/model_file/solver.py, but a PyPSA area states its network and does not need it.
     single_bus: bool = False
     # The ties' reactances are in ohms at this voltage. By default it is that of their buses.
     tie_v_nom: Positive | None = None

@@ -35,14 +35,32 @@ class Monitor(BaseModel):
 class WorkerConfig(BaseModel):
     """All that a worker knows: it learns its area's data from the gateway."""
 
+    # Reaches the gateways at other addresses than the trust file's. The gain was not measured. It
+    # is off because the worker then does not avoid a gateway whose certificate has been revoked.
+    # Set it only if the trust file's addresses do not work from here, as behind a proxy. No journal
+    # entry covers it, but docs/nodes.md does.
     gateways: list[str] = Field(default_factory=list)
     tls: Tls
+    # Serves probes and metrics. The gain was not measured. It is off because it opens a port with
+    # plain HTTP, and solve times and memory reveal the size of the model. Turn it on where a
+    # supervisor or Prometheus watches the worker from a trusted network. See journal/monitoring.md.
     monitor: Monitor | None = None
     solver: str = "default"
+    # Plans with the operator's own engine, in any language. The gain was not measured. It is off
+    # because it needs such a program, which returns only whole plans: with Egret in one of three
+    # RTS-GMLC areas, the aim of four calls and 0.5% was missed on two of four days. Set it if the
+    # built-in solver cannot model the area. See journal/connecting-engines.md.
     program: ExternalProgram | None = None
     warm_runs: int = Field(default=3, ge=1)
     beacons: Path = Path("/dev/shm/tieline-beacons")
+    # Makes every call last at least this long, to imitate a slow solver. It gains nothing and only
+    # slows runs, so it is off. Set it to try a deadline or a failover with a slow area.
+    # journal/earlier-figures.md has such trials, under "A slow area".
     solve_floor_s: float = Field(default=0.0, ge=0, allow_inf_nan=False)
+    # Replaces a solver that has stopped working. A run whose solver was held as if in a deadlock
+    # committed in 7.9 s, where it had been refused at its deadline of 20 s. For the calls of an
+    # operator's solver it is off, because a wait for a licence server looks just the same. Set it
+    # above the longest such wait, if that is known. See journal/stalls.md.
     idle_limit_s: float | None = Field(default=None, ge=1)
 
     @classmethod

@@ -67,6 +67,10 @@ class ColumnRelaxation:
     a line may be overloaded instead, each MW of which counts as two of shortfall.
     """
 
+    # The compact master took first calls with about 80 watched lines from 86 and 204 s to 4.0 and
+    # 4.6 s, but one with 6 lines from 0.7 s to 2.2 s. So `compact` is off, and the solver changes
+    # master by itself in a large, congested network. Turn it on only to compile or to test that
+    # master. See journal/large-networks.md.
     def __init__(
         self, problem: AreaProblem, tolerance: float = 1e-7, *, compact: bool = False
     ) -> None:
