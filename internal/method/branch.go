@@ -93,9 +93,10 @@ func (b *branch) follow(e event) {
 	b.Stage, b.StageRounds = next(b, e), 0
 }
 
-// stop withdraws the open calls. A side branch's may never have had a worker, so that round is no news.
+// stop withdraws the open calls. A side branch's may never have had a worker, so that round is no news, unless it is
+// the run's highest: the report counts that one, and the trace must account for it.
 func (b *branch) stop() {
-	if !b.isMain() && len(b.Calls) > 0 {
+	if !b.isMain() && len(b.Calls) > 0 && b.Round < b.run.Round {
 		b.Tracing = nil
 	}
 	b.endRound()

@@ -1,6 +1,8 @@
 package method
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -56,5 +58,17 @@ func TestAKeptScheduleDoesNotReportThePricingsMismatch(t *testing.T) {
 	m.version()
 	if got := m.run.Progress().GetMismatchMw(); got != 0 {
 		t.Errorf("the mismatch is reported as %g MW", got)
+	}
+}
+
+func TestTheTraceReachesTheLastRoundThoughASideBranchWasCutOffInIt(t *testing.T) {
+	m := wasteful(t, math.MaxUint32)
+	m.answers = func(call Call) bool { // The side branches get three rounds ahead, and then nobody answers.
+		return len(m.run.Branches) == 1 || call.Branch != 0 && call.Round < m.run.Branches[0].Round+3
+	}
+	m.version()
+	last := slices.MaxFunc(m.run.TakeTrace(), func(a, b *pb.Progress_Sample) int { return cmp.Compare(a.Round, b.Round) })
+	if rounds := m.run.Progress().GetRound(); last.Round != rounds || last.Branch == 0 {
+		t.Errorf("the run had %d rounds, and its trace ends with round %d of branch %d", rounds, last.Round, last.Branch)
 	}
 }
