@@ -131,10 +131,15 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest. %s may have had the rest in an earlier store. "+
 			"Restore each such gateway from its newest backup, or, to give the version up, from a backup of its new store",
 			ErrContradiction, number, strings.Join(unaware, " and "))
-	case unsure < 2:
+	case unsure+t.passedOver(members) < 2:
 		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest", ErrContradiction, number)
 	}
-	return void(number), nil // Both ends of a tie have lost their disks too.
+	return void(number), nil // Both ends of a tie have lost their disks too, or have been expelled.
+}
+
+// passedOver counts the members that were not asked. That takes a person's decision to expel them, so their parts are gone for good.
+func (t Recollections) passedOver(members []string) int {
+	return len(slices.DeleteFunc(slices.Clone(members), func(area string) bool { return t[area] != nil }))
 }
 
 // unread reports whether an area has only the number of a version.

@@ -133,6 +133,39 @@ func TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore(t *testing.T) {
 	t.Skip("known issue L19: a restore waits for a person if both ends of a tie have new stores")
 }
 
+func TestARestoreGoesOnWithoutTheExpelledEndsOfATie(t *testing.T) {
+	members, restored := []string{"a", "b", "c", "d"}, &pb.Recollection{Restored: true}
+	for name, c := range map[string]struct {
+		ends Recollections
+		void bool
+	}{
+		"both are expelled":                     {Recollections{}, true},
+		"one is expelled, and one restored":     {Recollections{"c": restored}, true},
+		"one is expelled, and one is new":       {Recollections{"c": {Leaving: true}}, false},
+		"both are expelled, beside a new store": {Recollections{"e": {Leaving: true}}, false},
+		"one is expelled, and one hides the tie": {Recollections{"c": {InstalledVersion: 1, Installed: []*pb.Holding{{Version: &pb.Version{
+			Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest([]*pb.Flow{{Tie: "ab", Mw: []float64{7}}, {Tie: "cd", Mw: []float64{8}}})},
+		}}}}}, false},
+	} {
+		areas, none := twoNewStores()
+		c.ends["a"], c.ends["b"] = areas["a"], areas["b"]
+		if got, err := c.ends.version(1, none, members, nil); got.Version.GetVoid() != c.void || errors.Is(err, ErrContradiction) == c.void {
+			t.Errorf("%s: got %v, %v", name, got.Version, err)
+		}
+	}
+}
+
+// The coordinator hears the same if both areas still have the tie, and it has only lost their cards.
+func TestARestoreGoesOnThoughBothEndsOfATieCameAndWentSinceTheBackup(t *testing.T) {
+	areas, none := twoNewStores()
+	delete(areas, "c")
+	delete(areas, "d")
+	if _, err := areas.version(1, none, areas.areas(), nil); !errors.Is(err, ErrContradiction) {
+		t.Fatalf("known issue L19 is gone: %v", err)
+	}
+	t.Skip("known issue L19: a restore waits if a tie's end joined with a version that is newer than the backup, and has left again")
+}
+
 // This release committed version 1. During a roll-back an earlier one, which gives no vouchers, committed version 2.
 func TestAVersionOfARollBackIsRecoveredFromItsOnlyWitness(t *testing.T) {
 	ties, flows, id := []*pb.Tie{{Name: "tie", FromArea: "kept", ToArea: "new"}}, []*pb.Flow{{Tie: "tie", Mw: []float64{7}}}, Identity("random")

@@ -1,0 +1,17 @@
+# H35: A restore waited for ever for areas that had been expelled
+
+**State:** fixed, but for an area that came and went since the backup, which is listed with [L19](bug-l19-one-witness-of-the-first-version.md).
+
+**How it showed.** An independent tester of the operator's tools found it, with real processes. Two neighbours left by the runbook's steps, and the coordinator was then restored from a backup that was older than their last version.
+It answered nothing, and logged that `the areas' recollections contradict each other`, although all were honest. So it did when one end of a tie was restored and the other was expelled, as the runbook advises for an area that is gone.
+
+**Cause.** A version is given up as void if two areas cannot describe their parts of it, since they may be the ends of one tie. Only areas that had replied were counted, and an expelled area is not asked.
+
+**Fix.** A member that was passed over counts too. To expel an area is a person's decision, which is what L19 demands before a version is given up. A new store beside them still makes the restore wait, since its earlier disk may return.
+
+**Test.** `TestARestoreGoesOnWithoutTheExpelledEndsOfATie`, whose first two cases failed before the fix.
+
+**Cost.** Such a version becomes void at the coordinator, unless it was archived. The remaining areas keep their parts of it, and later versions are recovered. Before, the operators could also have admitted the areas again, if their disks still existed.
+
+**What is left.** An area that joined with a tie after the backup is no member of the version before. If it and its neighbour have both been expelled, the restore still waits, until it is given the archive or a newer backup.
+The coordinator hears just the same if both areas are still there and it has only lost their cards, and to go on would then lose the version. `TestARestoreGoesOnThoughBothEndsOfATieCameAndWentSinceTheBackup` shows the wait.
