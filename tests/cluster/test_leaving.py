@@ -1,5 +1,6 @@
 """Areas that leave a running cluster, by `tieline load` and by the runbook."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -55,3 +56,27 @@ def test_runs_commit_without_areas_that_have_left(tmp_path: Path) -> None:
         assert rig.schedule("--version", 1) == first
         own = tieline("schedule", "--dir", keys / COAST, "--version", 1, "--json").json()
         assert own["flows"] == {COAST: first["flows"][COAST]}
+
+
+def test_an_area_that_returns_is_given_what_the_study_has_changed_meanwhile(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    own = rig.study / f"areas/{BASIN}.json"
+
+    def load(*areas: str, demand: int, patched: bool) -> None:
+        write_study(rig, *areas)
+        write_json(rig.study / f"scenarios/cold/areas/{NORTH}.json", {"demand": 160})
+        if BASIN in areas:
+            write_json(own, json.loads(own.read_bytes()) | {"demand": demand})
+        if patched:
+            write_json(rig.study / f"scenarios/cold/areas/{BASIN}.json", {"demand": 300})
+        rig("load", "--json").json()
+
+    write_study(rig, NORTH, BASIN, COAST)
+    with rig.running():
+        load(NORTH, BASIN, COAST, demand=170, patched=True)
+        load(NORTH, COAST, demand=170, patched=False)
+        load(NORTH, BASIN, COAST, demand=200, patched=False)
+        for scenario in (None, "cold"):
+            rig.run(*(["--scenario", scenario] if scenario else [])).json()
+            rig.schedule("--out", result := rig.new_result())
+            rig.assert_valid(result, scenario)

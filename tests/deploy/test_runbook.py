@@ -161,7 +161,11 @@ def test_a_dead_replica_of_the_coordinator_is_replaced_with_no_help_from_the_are
         while (leader := service.leader(coordination)) != dead:
             coordination.restart_as_systemd_would(leader)
         with ControlRoom(endpoint) as room:
-            eventually(lambda: all(a.replica and not a.relayed_by for a in room.health().areas))
+            eventually(
+                lambda: all(
+                    a.HasField("last_heard") and not a.relayed_by for a in room.health().areas
+                )
+            )
     coordination.processes["dead"].kill()
     coordination.processes.pop("dead").wait()
     for area in (service.north, service.basin):  # They do so when it suits them.

@@ -170,3 +170,12 @@ def test_the_page_is_served_over_tls_if_its_url_says_so(room: Room) -> None:
     finally:
         write_json(node.config, plain)
         room.restart(node.name)
+
+
+def test_only_an_areas_own_operator_is_told_of_its_replicas(room: Room) -> None:
+    def areas(viewer: str | None) -> dict[str, dict[str, object]]:
+        return {area["name"]: area for area in read(room.links(viewer)[0], "GetHealth")["areas"]}
+
+    eventually(lambda: "replica" in areas(BASIN)[BASIN])
+    for other in (None, NORTH):
+        assert f"{BASIN}-gateway" not in json.dumps(areas(other)[BASIN])

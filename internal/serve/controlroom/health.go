@@ -36,7 +36,7 @@ func (g *Group) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.GetH
 		if area.Name == asker {
 			hearGateways(area, views)
 		} else {
-			area.Gateways = nil
+			area.Gateways, area.Replica = nil, ""
 		}
 	}
 	for i, member := range members {

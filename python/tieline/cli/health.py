@@ -188,7 +188,7 @@ def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Acce
     for area in seen.areas:
         state = _AREA_STATES.get(area.state, "unknown")
         if area.name not in access.areas:
-            health.add(area.replica or area.name, "gateway", area.name, state)
+            health.add(area.name, "gateway", area.name, state)
             if area.certificate_expiring:
                 health.warnings.append(f"a certificate of {area.name} expires within 30 days")
             if area.store_full:

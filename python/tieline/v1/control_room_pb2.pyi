@@ -418,7 +418,9 @@ class GetHealthResponse(_message.Message):
         name: _builtins.str
         state: Global___GetHealthResponse.Area.State.ValueType
         replica: _builtins.str
-        """The replica that was heard from last, and when. Neither is set if none was in this term."""
+        """The replica that was heard from last, and when. Neither is set if none was in this term.
+        Only the area's own operator is shown the replica.
+        """
         relayed_by: _builtins.str
         """The follower that relays for the area, while its own link to the leader is cut or slow."""
         certificate_expiring: _builtins.bool

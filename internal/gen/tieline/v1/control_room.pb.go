@@ -955,6 +955,7 @@ type GetHealthResponse_Area struct {
 	Name  string                       `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	State GetHealthResponse_Area_State `protobuf:"varint,2,opt,name=state,proto3,enum=tieline.v1.GetHealthResponse_Area_State" json:"state,omitempty"`
 	// The replica that was heard from last, and when. Neither is set if none was in this term.
+	// Only the area's own operator is shown the replica.
 	Replica   string                 `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
 	LastHeard *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
 	// The follower that relays for the area, while its own link to the leader is cut or slow.

@@ -125,7 +125,7 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
         loaded.patches |= _unrecorded_patches(cluster, loaded)
         # If this is interrupted, no digest may vouch for the mixture that it leaves.
         scenarios, known = dict.fromkeys(loaded.scenarios, ""), sorted({*ties} & {*loaded.ties})
-        digests = checked.area_digests()
+        digests = _of_others(loaded.areas, areas) | checked.area_digests()
         verdicts = _judge_unrecorded(cluster, loaded, checked.study.area_json)
         unchanged = dict(digests.items() & loaded.areas.items())
         changed = {a for a, digest in loaded.areas.items() if digest and a not in unchanged}
@@ -146,6 +146,11 @@ def load_checked(cluster: Cluster, checked: CheckedStudy) -> None:
         accept_study(cluster)
         replace(mixed, study=checked.digest, ties=ties, accepted=True, areas=digests).write(cluster)
     _tell_of_kept(cluster, {area: verdicts[area] for area in kept if area in verdicts})
+
+
+def _of_others(digests: dict[str, str], areas: Container[str]) -> dict[str, str]:
+    """An area that has left still holds what it was given, and may return."""
+    return {area: digest for area, digest in digests.items() if area not in areas}
 
 
 def _judge_unrecorded(
@@ -364,7 +369,8 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
         accepting.accept(cluster.access(), {name: checked.study.grid.message()})
         with Coordinator(cluster.endpoint()) as coordinator:
             coordinator.load_scenario(name, checked.study.grid_patch)
-        loaded.scenarios[name], loaded.patches[name] = checked.digest, digests
+        loaded.scenarios[name] = checked.digest
+        loaded.patches[name] = _of_others(earlier, patches) | digests
         loaded.write(cluster)
 
 
@@ -414,7 +420,8 @@ def _delete_scenario(cluster: Cluster, name: str) -> None:
         loaded.write(cluster)
         delete_scenario(cluster.access(), name)
         del loaded.scenarios[name]
-        loaded.patches.pop(name, None)
+        if left := _of_others(loaded.patches.pop(name, {}), cluster.members):
+            loaded.patches[name] = left
         loaded.write(cluster)
     log.warning("scenario %s is deleted, because the study no longer has it", name)
 
