@@ -44,6 +44,14 @@ def split_at_trips(file, network):
                 network["generator_bus"][twin] = network["generator_bus"][name]
 
 
+def forbid_switches(unit, periods):
+    """Egret rejects a limit below the minimum, which in pglib-uc forbids a start or a stop."""
+    for limit, state in (("startup", "down"), ("shutdown", "up")):
+        if unit[f"ramp_{limit}_limit"] < unit["power_output_minimum"]:
+            unit[f"ramp_{limit}_limit"] = unit["power_output_minimum"]
+            unit[f"time_{state}_minimum"] = unit[f"time_{state}_t0"] + periods
+
+
 def rising_startups(unit):
     """Egret wants lags that rise from the minimum down time, and costs that rise with them.
 
@@ -110,7 +118,9 @@ def plan(request, folder):
     started, file, bids = time.monotonic(), request["file"], request["bids"]
     network = file.get("network", ONE_BUS)
     split_at_trips(file, network)
-    for unit in file["thermal_generators"].values():
+    for name, unit in file["thermal_generators"].items():
+        if not name.endswith(TWIN):
+            forbid_switches(unit, len(file["demand"]))
         unit["startup"] = rising_startups(unit)
     (folder / "area.json").write_text(json.dumps(file))
     data = create_model_data_dict(folder / "area.json")

@@ -82,3 +82,16 @@ def test_start_up_categories_that_egret_would_reject(
     made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
     assert made.thermal["g"].on.any() == starts
     assert validate(area, made).valid
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+@pytest.mark.parametrize(("limit", "on"), [("startup", 0), ("shutdown", 1)])
+def test_a_unit_whose_minimum_is_beyond_its_limit_cannot_switch(limit: str, on: int) -> None:
+    state = {"unit_on_t0": on, "power_output_t0": 20 * on, "time_up_t0": on, "time_down_t0": 1 - on}
+    unit = unit_document(20, 100, 200 if on else 10) | state | {f"ramp_{limit}_limit": 10}
+    area = timed(0, demand=100, thermal_generators={"g": unit, "spare": unit_document(0, 100, 99)})
+    planner = OwnPlanner(replace(area, program=ExternalProgram(command=shlex.split(COMMAND))))
+    no_bids = np.zeros((*planner.terms.shape, 2))
+    made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
+    assert (made.thermal["g"].on == on).all()
+    assert validate(area, made).valid

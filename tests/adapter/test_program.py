@@ -5,11 +5,16 @@ import os
 import signal
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.tasks.responder import Responder
+from tieline.area.tasks.standing import standing_plan
 from tieline.area.worker.config import WorkerConfig
 from tieline.client import BadRequestError
 from tieline.external.messages import PlanRequest, schema
@@ -128,3 +133,15 @@ def test_only_the_workers_own_file_names_a_command(tmp_path: Path) -> None:
     (tmp_path / "engine").write_text("#!/bin/sh\nexit 5")
     (tmp_path / "engine").chmod(0o700)
     assert "exit status 5" in answer_of(WorkerConfig.read(path).solver).failure
+
+
+def test_a_check_that_crashes_on_the_last_versions_plan_only_keeps_that_plan_from_standing(
+    tmp_path: Path,
+) -> None:
+    """That plan was made for an earlier file, and may lack a unit that the check looks for."""
+    study = load_study(ENGINES, only=["quarry"])
+    valid = f"[ $1 = plan ] && {writes(IDLE)} || {writes({'violations': [], 'cost': 0})}"
+    base = Plan.from_json("quarry", 8, answer_of(shell(valid, tmp_path).as_solver()).plan_json)
+    inputs, targets_mw = AreaInputs.from_study(study, "quarry", 0, base), np.zeros((2, 8))
+    assert standing_plan(replace(inputs, program=shell(valid, tmp_path)), targets_mw)
+    assert standing_plan(replace(inputs, program=shell("exit 1", tmp_path)), targets_mw) is None

@@ -8,6 +8,7 @@ import numpy as np
 
 from tieline.adapter import Area, Dispatch, Request, Solution, Solver
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
+from tieline.adapter.model_file.lost_level import lost_level
 from tieline.adapter.model_file.misnumbered import misnumbered
 from tieline.adapter.model_file.reading import PERIOD, read_model
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
@@ -68,6 +69,8 @@ class ModelFileSolver(Solver):
             tie: self._open.get(file.exports.get(tie, ""), closed) for tie in area.ties
         }
         self._check_periods(numbers)
+        if self._known:
+            self._check_levels()
 
         matrix = self._named.matrix
         integers = {*matrix.integers.tolist()}
@@ -168,6 +171,24 @@ class ModelFileSolver(Solver):
             reason = "does not find the period of {}, {}".format(*found)
             raise FieldError(reason, "period_pattern")
 
+    def _check_levels(self) -> None:
+        named, past, start = self._named, self._area.past, self._area.from_period
+        count = len(named.variables) + 1
+        series, unplanned = np.zeros(count, np.int64), np.zeros(count, bool)
+        for number, (name, row) in enumerate(self._whole.items()):
+            series[row], unplanned[row] = number, name not in past
+        series, unplanned = series[:-1], unplanned[:-1]
+        is_known = unplanned | (self._periods >= start - self._known)
+        values = np.where(is_known, self._published, np.nan)
+        level = lost_level(named.matrix, series, self._periods, start, values, unplanned)
+        if level is not None:
+            raise FieldError(
+                f"carries {named.variables[level]} into the open periods, but no published plan "
+                "has followed that level, and the model says that it is not zero. Give the level "
+                "as a number in the first open period's constraint",
+                "model_file",
+            )
+
     @cached_property
     def _periods(self) -> Ints:
         """Each variable's period. One without is put in the last, so that it is never past."""
@@ -180,6 +201,16 @@ class ModelFileSolver(Solver):
     def _known(self) -> int:
         """How many of the model's past periods the published plans cover."""
         return min(self._area.from_period, max(map(len, self._area.past.values()), default=0))
+
+    @cached_property
+    def _published(self) -> Floats:
+        """Each variable's value in those periods, and zero for all others."""
+        start, values = self._area.from_period, np.zeros(len(self._named.variables) + 1)
+        for name, row in self._whole.items():
+            if self._known and name in self._area.past:
+                past = self._area.past[name][-self._known :]  # A series that is new has less.
+                values[row[start - len(past) : start]] = past
+        return values[:-1]
 
     @cached_property
     def _binding_past(self) -> dict[str, int]:
@@ -200,14 +231,10 @@ class ModelFileSolver(Solver):
     def _matrix(self) -> Matrix:
         """The past is fixed and costs nothing, and rows of the past alone no longer bind."""
         matrix, area, start = self._named.matrix, self._area, self._area.from_period
-        fixed, values = np.append(self._periods < start, False), np.zeros(len(matrix.costs) + 1)
+        fixed, values = np.append(self._periods < start, False), self._published.copy()
         unknown = EngineError(f"no published plan covers the model's first {start} periods")
         if start and not self._known:
             raise unknown
-        for name, row in self._whole.items():
-            if self._known and name in area.past:
-                past = area.past[name][-self._known :]  # A series that is new has less.
-                values[row[start - len(past) : start]] = past
         for name, variable in self._binding_past.items():
             if self._periods[variable] < start - self._known:
                 if name not in area.past:
@@ -215,7 +242,7 @@ class ModelFileSolver(Solver):
                 values[variable] = max(area.past[name], key=abs)  # It is 0 before it was carried.
         for tie in self._file.exports.keys() - {*area.ties}:  # the grid has lost this tie
             fixed[self._open[self._file.exports[tie]]] = True
-        fixed, values = fixed[:-1], values[:-1]
+        fixed = fixed[:-1]
         # Later periods cost nothing and trade freely, so they only show that their rows can be met.
         costs = np.where(fixed, 0, matrix.costs)
         for variables in self._named.numbered.values():

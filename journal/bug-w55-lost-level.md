@@ -1,0 +1,17 @@
+# W55: A model file's store came back empty
+
+**State:** fixed.
+
+**How it showed.** An independent tester of the clients and connectors found it, without any fault. A lake of 200 MWh was added to an LP model during the day, or left out for one run, or had its level renamed.
+The next intraday version made those 200 MWh from gas, and claimed a gap bound of 0. It is case (d) of [W9](bug-w9-pypsa-plans.md), which had been fixed for PyPSA alone.
+
+**Cause.** A plan has zeros for whatever its model lacked. The level was fixed at that zero, and the equation with its initial level was dropped, as one of the past.
+
+**Fix.** Such a run is refused as bad input, with the variable's name and the remedy (`adapter/model_file/lost_level.py`). The level cannot be worked out instead, since a model file does not say what a store did while it was missing.
+To reject every past that no plan has would also reject a unit that is added or repaired, for which zero is the truth. So the rule is for a continuous variable that an equation carries into the open periods, and whose own past equations contradict the zero.
+
+**Tests.** `tests/adapter/test_lost_levels.py`. Its first test failed in all three cases before the fix. The others show what is still accepted.
+
+**Cost.** An operator who changes a store during the day must state its level. So must one who revises the past inflow of a store that has been empty and idle ever since.
+
+**Limits.** The rule does not see a level that is carried by inequalities alone, or a commitment that is renamed. Both count as zero, as the documents now say.

@@ -1,0 +1,75 @@
+"""A model file whose stores change between the runs of a day."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+from tieline.area.engines.own.model import OwnModel
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
+from tieline.area.validator import validate
+from tieline.solvers.relaxation import prices_only
+from tieline.study import InputError, load_study
+
+from tests.cluster.rig import write_json
+
+HOURS = range(6)
+
+
+def lake(level: str = "lake", first: int = 0, mwh: int = 200) -> str:
+    """It has its initial level at the start of period `first`."""
+
+    return "".join(
+        f" s{t}: {level}_{t} + water_{t} "
+        + (f"= {mwh}\n" if t == first else f"- {level}_{t - 1} = 0\n")
+        for t in HOURS[first:]
+    )
+
+
+def run(folder: Path, rows: str, from_period: int = 0, base: Plan | None = None) -> Plan:
+    """Gas gets dearer through the day, so a lake's water is kept for the evening."""
+    supply = {t: f"gas_{t} + water_{t}" if f"water_{t}" in rows else f"gas_{t}" for t in HOURS}
+    balances = "".join(f" b{t}: {supply[t]} - link_{t} = 100\n" for t in HOURS)
+    costs = " + ".join(f"{50 + t} gas_{t}" for t in HOURS)
+    ties = {"link": {"from": "own", "to": "town", "limit_mw": 0}}
+    write_json(folder / "grid.json", {"periods": 6, "areas": ["own", "town"], "ties": ties})
+    file = {"solver": "model-file", "model_file": "own.lp", "typical_price": 50}
+    write_json(folder / "areas/own.json", file | {"exports": {"link": "link_{t}"}})
+    (folder / "areas/own.lp").write_text(f"Min\n {costs}\nst\n{balances}{rows}End")
+    inputs = AreaInputs.from_study(load_study(folder, only=["own"]), "own", from_period, base)
+    model = OwnModel(inputs)
+    terms = prices_only(np.zeros(model.terms.shape), 0)
+    made = model.plan(model.solve(terms, model.nothing_fixed(), integral=True))
+    plan = Plan.from_json("own", 6, made.to_json())
+    assert validate(inputs, plan).violations == ()
+    return plan
+
+
+@pytest.mark.parametrize(
+    ("earlier", "level"),
+    [([""], "lake"), ([lake(), ""], "lake"), ([lake()], "level")],
+    ids=["added", "back", "renamed"],
+)
+def test_a_store_that_no_plan_has_followed_is_not_taken_for_empty(
+    tmp_path: Path, earlier: list[str], level: str
+) -> None:
+    plan = None
+    for from_period, rows in enumerate(earlier):
+        plan = run(tmp_path, rows, from_period, plan)
+    with pytest.raises(InputError, match=rf"own\.json.*model_file.*{level}_2"):
+        run(tmp_path, lake(level), 3, plan)
+    for from_period in (3, 4, 5):  # This is the remedy that the error gives.
+        plan = run(tmp_path, lake(level, first=3), from_period, plan)
+        assert plan.series["water_{t}"].sum() == pytest.approx(200)
+
+
+def test_a_store_that_is_added_empty_or_has_run_dry_is_accepted(tmp_path: Path) -> None:
+    run(tmp_path, lake(mwh=0), 3, run(tmp_path, ""))
+    plan = run(tmp_path, dry := lake() + " flood: water_0 + water_1 = 200\n")
+    assert run(tmp_path, dry, 4, plan).series["lake_{t}"].tolist() == [100, 0, 0, 0, 0, 0]
+
+
+def test_a_unit_that_is_added_was_off_whatever_its_model_says_of_the_past(tmp_path: Path) -> None:
+    ramps = "".join(f" r{t}: water_{t} - water_{t - 1} <= 30\n" for t in HOURS[1:])
+    plan = run(tmp_path, f" r0: water_0 >= 50\n{ramps}", 3, run(tmp_path, ""))
+    assert plan.series["water_{t}"].tolist() == [0, 0, 0, 30, 60, 90]
