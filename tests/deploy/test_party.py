@@ -6,13 +6,16 @@ import stat
 from collections.abc import Callable
 from dataclasses import asdict, replace
 from datetime import timedelta
+from itertools import count
 from pathlib import Path
 from typing import NoReturn
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 from tieline.cli import parties
 from tieline.client import Access, BadRequestError, exchange
-from tieline.client.trust import Trust, compact
+from tieline.client.trust import Trust, compact, server_name
 from tieline.operations.party import authority, cards, enrolment
 from tieline.operations.party.cards import read_card, read_signatures
 from tieline.operations.party.party import Party
@@ -393,3 +396,23 @@ def test_a_renewal_keeps_the_links_to_an_operators_files(north: Party, tmp_path:
     (node / "monitor.token").symlink_to(tmp_path / "not mounted yet")
     north.enrol(node, "worker", "w")
     assert (node / "node.json").is_symlink() and (node / "monitor.token").is_symlink()
+
+
+def test_a_replicas_certificate_stays_small_enough_however_often_it_is_renewed(
+    north: Party, tmp_path: Path
+) -> None:
+    name, folders = "north-gateway-0", (tmp_path / str(number) for number in count())
+
+    def renew() -> bytes:
+        chain = north.sign(enrolment.request(next(folders)), "gateway", name).certificate
+        return x509.load_pem_x509_certificate(chain.encode()).public_bytes(Encoding.DER)
+
+    for _ in range(150):
+        renew()
+    with pytest.raises(BadRequestError, match="--superseded"):  # Its clients ask for the first.
+        renew()
+    north.revoke_superseded([name])
+    for _ in range(50):
+        renewed = renew()
+    assert len(renewed) < 7000  # A node takes a chain of 8,192 bytes.
+    assert server_name(0, north.trust.own.replicas[0].generation).encode() in renewed

@@ -57,6 +57,11 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 		}
 		return void(number), nil
 	}
+	// An earlier restore may have given the version up. The areas that had lost it then have it as void, and the others keep their parts.
+	gaveUp := func(area string) bool { return installed(t[area], number).GetVersion().GetVoid() }
+	if i := slices.IndexFunc(areas, func(area string) bool { return installed(t[area], number) != nil && !gaveUp(area) }); i >= 0 {
+		first = i
+	}
 	witness := areas[first]
 	claim := heading(installed(t[witness], number).Version)
 	var parts []*pb.Holding
@@ -117,6 +122,8 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	switch {
 	case err != nil:
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
+	case whole && slices.ContainsFunc(areas, gaveUp): // No restore would have given it up.
+		return Base{}, fmt.Errorf("%w: %s and %s differ on version %d", ErrContradiction, witness, areas[slices.IndexFunc(areas, gaveUp)], number)
 	case whole && !byVote(claim) && lone && (vouches || len(unaware) > 0): // Neither a seal nor a voucher has been asked for.
 		return Base{}, fmt.Errorf("%w: only %s knows of version %d, which does not repeat the last one", ErrContradiction, witness, number)
 	case whole:
@@ -163,6 +170,9 @@ func heading(version *pb.Version) *pb.Version {
 // it has one.
 func corroborate(memory *pb.Recollection, claim, known *pb.Version) (part *pb.Holding, agrees bool) {
 	if own := installed(memory, claim.Number); own != nil {
+		if own.Version.Void && byVote(claim) { // It has no more to say than if it had been restored.
+			return nil, true
+		}
 		return own, proto.Equal(heading(own.Version), claim)
 	}
 	voted, committed := memory.InstalledVersion+1 == claim.Number, byVote(claim)

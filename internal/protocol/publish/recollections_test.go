@@ -155,6 +155,27 @@ func TestARestoreGoesOnWithoutTheExpelledEndsOfATie(t *testing.T) {
 	}
 }
 
+// An earlier restore gave the version up, because the ends of one tie had been restored too.
+func TestAVersionThatOneRestoreMadeVoidIsVoidInTheNext(t *testing.T) {
+	givenUp := &pb.Recollection{InstalledVersion: 1, Installed: []*pb.Holding{{Version: void(1).Version}}}
+	areas, none := twoNewStores()
+	kept := areas["a"]
+	for _, areas := range []Recollections{{"a": kept, "c": givenUp, "d": givenUp}, {"a": givenUp, "b": givenUp, "c": kept}} {
+		if got, err := areas.version(1, none, areas.areas(), nil); err != nil || !got.Version.Void {
+			t.Errorf("got %v, %v", got.Version, err)
+		}
+	}
+
+	// Nobody's word alone makes a version void, or a void one real.
+	invented := proto.CloneOf(kept)
+	invented.Installed[0].Version.Key.Digest = Digest(invented.Installed[0].Version.Flows)
+	for _, areas := range []Recollections{{"a": kept, "b": kept, "c": givenUp}, {"a": invented, "c": givenUp, "d": givenUp}} {
+		if got, err := areas.version(1, none, areas.areas(), nil); !errors.Is(err, ErrContradiction) {
+			t.Errorf("got %v, %v", got.Version, err)
+		}
+	}
+}
+
 // The coordinator hears the same if both areas still have the tie, and it has only lost their cards.
 func TestARestoreGoesOnThoughBothEndsOfATieCameAndWentSinceTheBackup(t *testing.T) {
 	areas, none := twoNewStores()

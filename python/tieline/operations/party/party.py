@@ -29,6 +29,8 @@ CARD = "card.json"
 DAYS = 365
 _CLOCKS_APART = timedelta(days=1)
 _DEFAULT_PORT = 7400
+# A replica's certificate has a name for each, and a node takes no chain of over 8,192 bytes.
+_MOST_GENERATIONS = 150
 _ADDRESS = re.compile(r"(?P<host>[A-Za-z0-9_.-]+|\[[0-9A-Fa-f:]+\])(:(?P<port>[0-9]{1,5}))?")
 
 
@@ -146,8 +148,13 @@ class Party:
         for index, replica in enumerate(trust.own.replicas):
             if replica.name == name:
                 generation = max(generation, replica.generation)
+                if generation - replica.generation >= _MOST_GENERATIONS:
+                    raise BadRequestError(
+                        f"{self.register.folder}: {name} has {_MOST_GENERATIONS} certificates that "
+                        "are not revoked: run `tieline party revoke --superseded` first"
+                    )
                 hosts = [replica.api.rpartition(":")[0].strip("[]")]
-                hosts += (server_name(index, g + 1) for g in range(generation))
+                hosts += (server_name(index, g + 1) for g in range(generation)[-_MOST_GENERATIONS:])
         *older, issuer = self._authorities(trust.own)
         holder = authority.uri(trust.own.area, role, name)
         certificate = issuer.issue(self._unrevoked_key(request), holder, days, hosts)

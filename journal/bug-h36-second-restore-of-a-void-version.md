@@ -1,0 +1,15 @@
+# H36: A second restore waited for ever at a version that the first had made void
+
+**State:** fixed.
+
+**How it showed.** An independent tester of the operator's tools found it, with real processes. The coordinator and both ends of a tie were restored, which made a version void, as documented. The coordinator was later restored
+from the same backup again. It answered nothing, and logged that two honest areas `differ on version 2`.
+
+**Cause.** The restored areas had that version as void, and the others had kept their parts of it. A void version was taken to contradict the real one.
+
+**Fix.** An area that has a version as void counts as one that cannot describe its part, like a restored one. So it takes two of them, and flows that do not match their digest, to give the version up again.
+If the flows are whole, no restore can have given it up, and that stays a contradiction. A dishonest area thus gains nothing that it could not by saying that it was restored.
+
+**Test.** `TestAVersionThatOneRestoreMadeVoidIsVoidInTheNext`. Its first half failed before the fix, in either order of the areas.
+
+**Cost.** None.
