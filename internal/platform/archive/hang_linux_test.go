@@ -32,7 +32,7 @@ func TestTriesToCopyAPlanThatHangsLeaveTheOtherFilesReadable(t *testing.T) {
 	archiveVersions(t, k, s, [][2]uint64{{1, 0}, {1, 0}, {2, 0}, {2, 0}})
 	brief := &pb.Brief{Run: "next", BaseVersion: 4, RolledFromVersion: 1}
 	_, _ = s.Write(t.Context(), publish.Join(brief.Run))
-	prepared := publish.Area{Store: s}.Prepare(t.Context(), brief, &pb.Prepare{Key: &pb.PlanKey{Run: brief.Run, BaseVersion: 4}}, nil)
+	prepared := publish.Area{Store: s}.Prepare(t.Context(), 1, brief, &pb.Prepare{Key: &pb.PlanKey{Run: brief.Run, BaseVersion: 4}}, nil)
 	folder := Folder(k.node.Archive.Dir)
 	path := folder.path("plan/000000000001")
 	if err := errors.Join(prepared, os.Remove(path), syscall.Mkfifo(path, 0o600)); err != nil {

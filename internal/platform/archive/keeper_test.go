@@ -142,7 +142,7 @@ func TestAKeeperCopiesThePlanThatABriefNames(t *testing.T) {
 		}{{1, false, "plan 1,plan 2,"}, {3, true, "plan 1,plan 2,"}, {3, false, ",plan 2,plan 3"}} {
 			brief := &pb.Brief{Run: fmt.Sprint("next-", i), BaseVersion: 4, RolledFromVersion: step.named, WhatIf: step.whatIf}
 			_, _ = s.Write(t.Context(), publish.Join(brief.Run))
-			if err := area.Prepare(t.Context(), brief, &pb.Prepare{Key: &pb.PlanKey{Run: brief.Run, BaseVersion: 4}}, nil); err != nil {
+			if err := area.Prepare(t.Context(), 1, brief, &pb.Prepare{Key: &pb.PlanKey{Run: brief.Run, BaseVersion: 4}}, nil); err != nil {
 				t.Fatal(err)
 			}
 			ctx, stop := context.WithTimeout(t.Context(), interval)
@@ -179,7 +179,7 @@ func TestABriefThatNamesNoRealVersionGetsNoOtherVersionsPlan(t *testing.T) {
 		for _, named := range []uint64{1, 5, 1e12 + 1, 1<<64 - 1} {
 			brief := &pb.Brief{Run: fmt.Sprint("next-", named), BaseVersion: 4, RolledFromVersion: named}
 			_, _ = s.Write(t.Context(), publish.Join(brief.Run))
-			if err := area.Prepare(t.Context(), brief, &pb.Prepare{Key: &pb.PlanKey{Run: brief.Run, BaseVersion: 4}}, nil); err != nil {
+			if err := area.Prepare(t.Context(), 1, brief, &pb.Prepare{Key: &pb.PlanKey{Run: brief.Run, BaseVersion: 4}}, nil); err != nil {
 				t.Fatal(err)
 			}
 			ctx, stop := context.WithTimeout(t.Context(), 3*interval)

@@ -68,6 +68,11 @@ func lastVoteKey(run string) string { return Scratch(run) + "last-vote" }
 // candidateKey is preparedKey for a what-if, which can leave no doubt about the latest version.
 func candidateKey(key *pb.PlanKey) string { return Scratch(key.Run) + preparedKey(key) }
 
+// sequenceKey has the sequence of the order for which a key's plan was stored.
+func sequenceKey(key *pb.PlanKey) string {
+	return Scratch(key.GetRun()) + "sequence/" + preparedKey(key)
+}
+
 // Area is a participant's side: its prepared plans and its installed versions.
 type Area struct {
 	Store store.Store
@@ -82,9 +87,10 @@ type Area struct {
 	Doubt *Doubt
 }
 
-// Prepare stores a plan. Once it has returned nil, only the run's outcome or a new version can
-// remove the plan. The first plan under a key stays: any other would be for the same flows.
-func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte) error {
+// Prepare stores a plan. Once it has returned nil, only the run's outcome or a new version can remove the plan.
+// A run that negotiates again may come to the same flows, and so to the same key. The plan of the later order
+// then replaces the earlier one, whose proposal the coordinator has withdrawn.
+func (a Area) Prepare(ctx context.Context, sequence uint64, brief *pb.Brief, order *pb.Prepare, planGzip []byte) error {
 	key, base := preparedKey(order.Key), order.Key.BaseVersion
 	conditions := []store.Condition{Joined(brief.Run)}
 	if brief.WhatIf {
@@ -98,6 +104,7 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties, Seal: order.Seal, OriginKey: order.OriginKey}
 	vote := store.Entry{Key: lastVoteKey(brief.Run), Value: []byte(key)}
 	entries := []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief), vote}
+	entries = append(entries, store.Counter(sequenceKey(order.Key), sequence))
 	if !brief.WhatIf && brief.RolledFromVersion != 0 {
 		entries = append(entries, store.Counter(namedVersionKey, brief.RolledFromVersion))
 	}
@@ -106,8 +113,15 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 		return err
 	}
 	var joined bool
-	switch err := store.Read(ctx, a.Store, store.Has(key, &stored), store.Has(joinedPrefix+brief.Run, &joined)); {
-	case err != nil || stored:
+	var earlier uint64
+	switch err := store.Read(ctx, a.Store, store.Has(key, &stored), store.Has(joinedPrefix+brief.Run, &joined), store.Count(sequenceKey(order.Key), &earlier)); {
+	case err != nil || stored && earlier >= sequence:
+		return err
+	case stored:
+		replacing := store.Change{If: append(conditions, store.CounterAt(sequenceKey(order.Key), earlier)), Put: entries}
+		if stored, err = a.Store.Write(ctx, replacing); err == nil && !stored {
+			return errors.New("the prepared plan changed while it was being replaced")
+		}
 		return err
 	case joined:
 		return ErrBaseMoved

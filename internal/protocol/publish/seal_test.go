@@ -21,7 +21,7 @@ func TestAnAreaRecallsTheSealOfAnUndecidedPlan(t *testing.T) {
 	if _, err := area.Store.Write(t.Context(), Join(key.Run)); err != nil {
 		t.Fatal(err)
 	}
-	if err := area.Prepare(t.Context(), &pb.Brief{Run: key.Run}, &pb.Prepare{Key: key, Seal: seal}, nil); err != nil {
+	if err := area.Prepare(t.Context(), 1, &pb.Brief{Run: key.Run}, &pb.Prepare{Key: key, Seal: seal}, nil); err != nil {
 		t.Fatal(err)
 	}
 	memory, err := area.Recall(t.Context(), 0)
@@ -77,7 +77,7 @@ func TestAnAreaTakesOnlyTheSignedOriginOnOneReplicasWord(t *testing.T) {
 	signer, origin := SignerOf("term", key), &pb.Origin{DecidedUnixMs: 7}
 	order := &pb.Prepare{Key: key, OriginKey: OriginKeyOf(signer)}
 	_, err := area.Store.Write(t.Context(), Join(key.Run))
-	if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: key.Run}, order, nil)); err != nil {
+	if err = errors.Join(err, area.Prepare(t.Context(), 1, &pb.Brief{Run: key.Run}, order, nil)); err != nil {
 		t.Fatal(err)
 	}
 	if memory, err := area.Recall(t.Context(), 0); err != nil || !slices.Equal(memory.Prepared[0].OriginKey, order.OriginKey) {

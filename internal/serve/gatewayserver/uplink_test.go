@@ -112,7 +112,7 @@ func TestOneReplicasWordDropsNoPreparedPlan(t *testing.T) {
 	} {
 		area := publish.Area{Store: storetest.Memory{}, Poll: groupOf(t, c.replies).poll}
 		_, err := area.Store.Write(t.Context(), publish.Join("r"))
-		err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, &pb.Prepare{Key: &pb.PlanKey{Run: "r"}}, []byte("plan")))
+		err = errors.Join(err, area.Prepare(t.Context(), 1, &pb.Brief{Run: "r"}, &pb.Prepare{Key: &pb.PlanKey{Run: "r"}}, []byte("plan")))
 		_, applied := area.ApplyNews(t.Context(), over)
 		held, recalled := area.Recall(t.Context(), 0)
 		if err = errors.Join(err, applied, recalled); err != nil || len(held.Prepared) != c.kept {
@@ -126,7 +126,7 @@ func prepare(t *testing.T, area publish.Area) *pb.Version {
 	version := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "r"}, Flows: []*pb.Flow{{Tie: "t", Mw: []float64{5}}}, Secret: &pb.Token{Low: 7}}
 	order := &pb.Prepare{Key: version.Key, Flows: version.Flows, Seal: publish.SealOf(version.Secret)}
 	_, err := area.Store.Write(t.Context(), publish.Join("r"))
-	if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, order, []byte("plan"))); err != nil {
+	if err = errors.Join(err, area.Prepare(t.Context(), 1, &pb.Brief{Run: "r"}, order, []byte("plan"))); err != nil {
 		t.Fatal(err)
 	}
 	return version
@@ -353,7 +353,7 @@ func TestOneReplicasWordDropsNoPlanOfAWhatIf(t *testing.T) {
 		area := hearingFirst(groupOf(t, c.replies))
 		_, err := area.Store.Write(t.Context(), publish.Join("r"))
 		for _, key := range c.votes {
-			err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r", WhatIf: true}, &pb.Prepare{Key: key}, []byte{byte(key.Epoch)}))
+			err = errors.Join(err, area.Prepare(t.Context(), 1, &pb.Brief{Run: "r", WhatIf: true}, &pb.Prepare{Key: key}, []byte{byte(key.Epoch)}))
 		}
 		if _, applied := area.ApplyNews(t.Context(), c.replies[0]); err != nil || applied != nil {
 			t.Fatal(err, applied)

@@ -1,0 +1,15 @@
+# W56: A version could have an area's plan from a negotiation that the run had given up
+
+**State:** fixed.
+
+**How it showed.** An independent tester of the core found it, with real processes. An overtaken run proposed, and one area prepared a plan that shed 100 MW. That area's forecast was then lowered, and another area's vote had the run negotiate again.
+The tie was full both times. The version had the first plan, with its shedding, beside the prices and the gap bound of the second, while `tieline answered` said that nothing was shed.
+
+**Cause.** A prepared plan's key has the run, the epoch, the base version and the digest of the flows. The first plan under a key stayed, on the argument that any other would be for the same flows. But it need not be for the same files.
+
+**Fix.** The plan is stored with the sequence of its order, and a later order replaces it. A late copy of the earlier order changes nothing. The coordinator decides only once every area has voted on its latest proposal, so no plan is replaced after a decision.
+To count the proposals in the key would have been simpler, but a replica of an earlier release would then look for the plan under another name, and lose it during an upgrade.
+
+**Test.** `TestThePlanOfTheLatestProposalUnderAKeyIsKept`, which failed before the fix. Other tests that prepare a plan now pass a sequence, and are otherwise unchanged.
+
+**Cost.** One more small record for each prepared plan, until the run is over.
