@@ -47,7 +47,7 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 		if grid == nil {
 			return nil, machine.InputErrorf("grid.json: has not been loaded")
 		}
-		grid.Outages = slices.DeleteFunc(grid.Outages, func(o *pb.TieOutage) bool { return hasOutage(request.Remove, o) })
+		grid.Outages = slices.DeleteFunc(markedOutages(grid), func(o *pb.TieOutage) bool { return hasOutage(request.Remove, o) })
 		for _, outage := range request.Add {
 			if err := checkOutage(outage, grid, cmp.Or(start, grid.Start) != nil); err != nil {
 				return nil, machine.InputErrorf("the outage of tie %.200q: %w", outage.Tie, err)
@@ -62,6 +62,7 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 		if len(grid.Outages) > maxTieOutages {
 			return nil, machine.InputErrorf("outages: the ties can have at most %d", maxTieOutages)
 		}
+		setMarksApart(grid)
 		return grid, nil
 	})
 }
@@ -146,7 +147,7 @@ func (d Frontend) TieOutages(ctx context.Context) (*pb.ListTieOutagesResponse, e
 	}
 	latest, err := d.Ledger.Schedule(ctx, 0)
 	response := &pb.ListTieOutagesResponse{
-		Outages: grid.GetOutages(), Start: cmp.Or(latest.GetStart(), grid.GetStart()), PeriodMinutes: grid.GetPeriodMinutes(),
+		Outages: markedOutages(grid), Start: cmp.Or(latest.GetStart(), grid.GetStart()), PeriodMinutes: grid.GetPeriodMinutes(),
 		GridRevision: revision, Periods: grid.GetPeriods(),
 	}
 	for _, tie := range grid.GetTies() {
@@ -204,7 +205,7 @@ func withOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 			liftRamps(tie, out, from, flowBefore(tie, h, from, base))
 		}
 	}
-	grid.Outages = nil // The limits now say it all, and every version keeps its grid.
+	grid.Outages, grid.MarkedOutages = nil, nil // The limits now say it all, and every version keeps its grid.
 	return grid
 }
 

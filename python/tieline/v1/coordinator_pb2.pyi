@@ -41,6 +41,7 @@ class Grid(_message.Message):
     FORMER_AREAS_FIELD_NUMBER: _builtins.int
     ALIGNED_TO_DAY_FIELD_NUMBER: _builtins.int
     FORGOTTEN_OUTAGES_FIELD_NUMBER: _builtins.int
+    MARKED_OUTAGES_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     aligned_to_day: _builtins.bool
@@ -75,6 +76,10 @@ class Grid(_message.Message):
     def forgotten_outages(self) -> Global___TieOutage:
         """Kept with `outages`. It names no tie, and spans all the past outages that have been forgotten."""
 
+    @_builtins.property
+    def marked_outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]:
+        """Also kept with `outages`, in which `booked` is never set. These are the ones that have that mark."""
+
     def __init__(
         self,
         *,
@@ -89,10 +94,11 @@ class Grid(_message.Message):
         former_areas: _abc.Iterable[_builtins.str] | None = ...,
         aligned_to_day: _builtins.bool = ...,
         forgotten_outages: Global___TieOutage | None = ...,
+        marked_outages: _abc.Iterable[Global___TieOutage] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["forgotten_outages", b"forgotten_outages", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,0 +1,29 @@
+package coordinator
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+func TestAnOutageIsStoredAsAnEarlierReleaseWouldNameItToEndIt(t *testing.T) {
+	d, bare := loadedFrontend(t), &pb.TieOutage{Tie: "link"}
+	for _, booked := range []*bool{proto.Bool(false), proto.Bool(true), nil} {
+		outage := &pb.TieOutage{Tie: "link", Booked: booked}
+		change := &pb.ChangeTieOutagesRequest{Remove: []*pb.TieOutage{bare}, Add: []*pb.TieOutage{proto.CloneOf(outage)}}
+		if err := d.ChangeTieOutages(t.Context(), change); err != nil {
+			t.Fatal(err)
+		}
+		if err := d.LoadGrid(t.Context(), oneTie("link", 2)); err != nil {
+			t.Fatal(err)
+		}
+		if grid, err := d.Grid(t.Context()); err != nil || len(grid.Outages) != 1 || !proto.Equal(grid.Outages[0], bare) {
+			t.Errorf("it is stored as %v: %v", grid.GetOutages(), err)
+		}
+		if listed, err := d.TieOutages(t.Context()); err != nil || len(listed.Outages) != 1 || !proto.Equal(listed.Outages[0], outage) {
+			t.Errorf("%v is listed as %v: %v", outage, listed.GetOutages(), err)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# W57: After a roll-back, a tie's outage could not be ended
+
+**State:** fixed.
+
+**How it showed.** An independent tester of the operator's tools found it. This release recorded a tie's trip, and the nodes were rolled back to 5489f1a. `tieline outage --over` then exited 0 and removed nothing, so every later version kept the tie closed.
+
+**Cause.** [L6's fix](bug-l6-over-twice.md) stored the mark `booked` inside the outage. An earlier release removes only an outage that equals its client's in every field, and that client drops the mark.
+
+**Fix.** The grid keeps the marked outages in a list of their own, and the outages themselves as an earlier release would. Clients are given them with their marks, as before.
+
+**Test.** `TestAnOutageIsStoredAsAnEarlierReleaseWouldNameItToEndIt`, which failed before the fix.
+
+**Cost.** `Grid.marked_outages` is new. If an earlier release loads a grid, the marks are lost, and the outages' times decide what is booked.
