@@ -85,6 +85,8 @@ def add_network(elements, file, network):
         f"demand {bus}": {"bus": bus, "p_load": series(share * mw for mw in file["demand"])}
         for bus, share in network["load_share"].items()
     }
+    # Reactances may be in any unit. On this scale no flows within the limits reach Egret's angles.
+    scale = max(1e4, sum(x["reactance"] * min(x["limit_mw"]) for x in network["lines"].values()))
     for name, line in network["lines"].items():
         elements["branch"][name] = {
             "from_bus": line["from"],
@@ -92,7 +94,7 @@ def add_network(elements, file, network):
             "branch_type": "line",
             "angle_diff_min": -90,
             "angle_diff_max": 90,
-            "reactance": line["reactance"] / 1e4,  # which keeps the angles within Egret's limits
+            "reactance": line["reactance"] / scale,
             "rating_long_term": min(line["limit_mw"]),  # Egret takes one for all periods
         }
 

@@ -95,3 +95,19 @@ def test_a_unit_whose_minimum_is_beyond_its_limit_cannot_switch(limit: str, on: 
     made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
     assert (made.thermal["g"].on == on).all()
     assert validate(area, made).valid
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+def test_a_line_carries_its_limit_whatever_the_unit_of_its_reactance() -> None:
+    units = {"g": unit_document(0, 100, 10), "spare": unit_document(0, 100, 99)}
+    network = {
+        "load_share": {"hill": 0, "town": 1},
+        "lines": {"only": {"from": "hill", "to": "town", "reactance": 300, "limit_mw": 100}},
+        "generator_bus": {"g": "hill", "spare": "town"},
+        "tie_bus": {},
+    }
+    area = timed(0, demand=100, thermal_generators=units, network=network)
+    planner = OwnPlanner(replace(area, program=ExternalProgram(command=shlex.split(COMMAND))))
+    no_bids = np.zeros((*planner.terms.shape, 2))
+    made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
+    assert made.thermal["g"].output_mw == pytest.approx(100)

@@ -190,6 +190,10 @@ def test_the_text_of_a_private_error_stays_in_its_area(rig: Rig) -> None:
     done = rig.run("--scenario", "smuggled")
     done.assert_bad_input(f"{NORTH}.json", "SECRET-UNIT")
     assert "SECRET-UNIT" not in done.json(2)["reason"]
+    dispatcher = rig.folder / "credentials/coordination"
+    told = tieline("follow", done.json(2)["run"], "--dir", dispatcher, "--json")
+    told.assert_bad_input(NORTH)
+    assert "SECRET-UNIT" not in told.json(2)["error"]
     for path in rig.folder.glob("nodes/coordinator-*/node.log"):
         assert "SECRET-UNIT" not in path.read_text()
 

@@ -235,7 +235,7 @@ func flowBefore(tie *pb.Tie, h publish.Horizon, from int, base publish.Base) *fl
 }
 
 // liftRamps lets a tie trip. It ramps down for an outage in good order if it can, and otherwise its ramp
-// is lifted in the outage's first period. So is the ramp on its return, if its limits then force a flow.
+// is lifted in the outage's first period. If its limits force a flow on its return, the ramp is raised just enough for that.
 //
 // The loop follows the flows that the tie can reach, down and up. Each step may be longer by the rounding that a
 // valid plan may have, so a descent that is exactly on time never becomes a trip. The ends allow for the same.
@@ -250,9 +250,12 @@ func liftRamps(tie *pb.Tie, out []bool, from int, beforeMW *float64) {
 		stranded := downToMW-ramp > most || upToMW+ramp < least
 		// An outage that was recorded afterwards may cover a kept period in which the tie carried power.
 		returning := period > 0 && out[period-1] && max(downToMW, -upToMW) <= coupling.RoundingMW
-		if stranded && (out[period] || returning) {
+		if stranded && out[period] {
 			ramp = math.Ceil(min(furthestMW+publish.ToleranceMW+largestMW, largestNumber))
 			tie.RampMw[period] = ramp
+		} else if stranded && returning {
+			tie.RampMw[period] = max(least-upToMW, downToMW-most)
+			ramp = tie.RampMw[period] + coupling.RoundingMW
 		}
 		// A tie whose limits have been narrowed beyond its reach jumps to the nearer one.
 		downToMW, upToMW = min(max(downToMW-ramp, least), most), max(min(upToMW+ramp, most), least)

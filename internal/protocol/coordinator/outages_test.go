@@ -90,6 +90,16 @@ func TestATieRampsDownForAnOutageIfItCanAndOtherwiseTrips(t *testing.T) {
 	}
 }
 
+func TestATieThatMustCarryAFlowReturnsNoFasterThanThatTakes(t *testing.T) {
+	for _, limits := range [][2]float64{{500, -160}, {-160, 500}} {
+		grid := rampedGrid(hour(0), &pb.TieOutage{From: hour(0), Until: hour(2)})
+		grid.Ties[0].LimitMw[2], grid.Ties[0].ReverseLimitMw[2] = limits[0], limits[1]
+		if got := withOutages(grid, 0, versionCarrying(0)).Ties[0].RampMw; !slices.Equal(got, []float64{100, 100, 160, 100, 100, 100}) {
+			t.Errorf("with limits of %v its ramps are %v", limits, got)
+		}
+	}
+}
+
 func TestATieTripsFromItsInitialFlow(t *testing.T) {
 	grid, none := rampedGrid(nil, &pb.TieOutage{FromPeriod: 1, UntilPeriod: 3}), publish.Base{Version: &pb.Version{}}
 	for want, initial := range map[string]*float64{"-xx---": nil, "-Xx---": proto.Float64(201)} {

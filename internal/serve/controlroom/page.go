@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"tieline/internal/platform/connlimit"
 	"tieline/internal/platform/identity"
@@ -35,7 +36,9 @@ type Site struct {
 
 // PageOptions are those of a service that browsers call.
 func PageOptions() connect.HandlerOption {
-	return connect.WithHandlerOptions(rpc.Options(maxRequestBytes), Redacted(), connect.WithCompressMinBytes(1<<10))
+	// A page that is open during an upgrade may be of a later release than this replica.
+	lenient := rpc.WithJSON(protojson.UnmarshalOptions{DiscardUnknown: true})
+	return connect.WithHandlerOptions(rpc.Options(maxRequestBytes), lenient, Redacted(), connect.WithCompressMinBytes(1<<10))
 }
 
 // page serves browsers.

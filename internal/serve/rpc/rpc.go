@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"tieline/internal/host/machine"
@@ -72,7 +73,7 @@ func Options(maxRequestBytes int) connect.HandlerOption {
 	})
 	// Flows hardly compress, and gzip's tables would cost more than the bytes that they save.
 	const neverCompress = 1 << 30
-	return connect.WithHandlerOptions(
+	return connect.WithHandlerOptions(WithJSON(protojson.UnmarshalOptions{}),
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(neverCompress), connect.WithInterceptors(bound))
 }
 

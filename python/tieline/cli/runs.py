@@ -182,8 +182,9 @@ def _collect(access: Access, decided: Run, out: Path | None) -> tuple[Status, st
     """Fetches what only the areas know. Returns the exit status, and any error to go with it."""
     if decided.refusal in (Run.REFUSAL_BAD_INPUT, Run.REFUSAL_AREA_FAILED):
         texts = (f"{area}: {text}" for area, text in results.failures(access, decided).items())
-        is_input = decided.refusal == Run.REFUSAL_BAD_INPUT
-        return Status.BAD_INPUT if is_input else Status.REFUSED, "\n".join(texts)
+        if decided.refusal == Run.REFUSAL_BAD_INPUT:  # Only an area's own keys get the details.
+            return Status.BAD_INPUT, "\n".join(texts) or decided.reason
+        return Status.REFUSED, "\n".join(texts)
     if decided.outcome == Run.OUTCOME_REFUSED:
         return Status.REFUSED, ""
     try:

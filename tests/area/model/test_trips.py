@@ -127,3 +127,21 @@ def test_a_unit_that_is_lost_may_stop_from_its_minimum_however_slow_its_ramp() -
     area = timed(0, lost)
     assert not rules(area, version(area, plan([0] * PERIODS)))
     assert build_problem(area).units == ()
+
+
+def test_a_must_run_unit_goes_on_resting_between_outages_that_leave_it_no_time_to_run() -> None:
+    unit = RUNNING | {"must_run": 1, "time_up_minimum": 2, "time_down_minimum": 3}
+    units = {"g": unit_document(20, 100, 200, **unit), "spare": unit_document(0, 100, 10)}
+    outages = {"g": [{"from": 1, "until": 2}, {"from": 3, "until": 4}]}
+    area = timed(0, demand=100, thermal_generators=units, outages=outages)
+    (made,), _ = solve(area)
+    assert made.thermal["g"].on.tolist() == [1, 0, 0, 0, 1, 1]
+    assert validate(area, made).valid
+
+    first = np.arange(PERIODS) == 0
+    output_mw = made.thermal["g"].output_mw * first
+    late = {
+        "g": UnitPlan(first, output_mw, np.zeros(PERIODS)),
+        "spare": UnitPlan(np.ones(PERIODS, bool), 100 - output_mw, np.zeros(PERIODS)),
+    }
+    assert rules(area, replace(made, thermal=late)) == {"must_run"}

@@ -194,7 +194,8 @@ def _between_outages(generator: ThermalGenerator, state: _State, out: Bools) -> 
             runs[begins:] = can_start
         elif service.stop - begins >= generator.time_up_minimum:
             runs[begins : service.stop] = can_start and can_stop
-        stopped = service.stop
+        if runs[service].any():
+            stopped = service.stop
     return runs
 
 

@@ -150,7 +150,7 @@ def _excused_by_outages(unit: ThermalGenerator, out: Bools, start: int, ready: i
     lowest_mw = unit.power_output_minimum - TOLERANCE_MW
     for period in range(start, len(out)):
         if out[period]:
-            if period > start and not out[period - 1]:
+            if period > start and not excused[period - 1]:  # Otherwise it is resting already.
                 ready = period + unit.time_down_minimum
             ready = max(ready or 0, period + 1)
         elif ready is not None:
