@@ -29,6 +29,6 @@ The order is only for a store that has accepted nothing. One that was first give
 To accept each scenario's ties after its patch would not close it, because the ties of `grid.json` count for every run, and no request withdraws them.
 So a store that has accepted ties but has no file now gets its patches first and its file last. Until then a run is rejected as bad input, since the area has no file.
 The test is `test_an_interrupted_load_after_the_public_files_lets_no_scenario_run_without_its_patch`, which failed first. An operator's `load` now fetches the area's file once more.
-A store that already has both ties and a file, even if from `revise`, answers with the patches that it holds, before a `load` and during one. To a gateway, a scenario without a patch leaves its area unchanged.
+A store that already has both ties and a file, even if from `revise`, answers with the patches that it holds, before a `load` and during one. To a gateway, a scenario without a patch leaves its area unchanged. That is [B67](bug-b67-interrupted-load-of-a-used-store.md), which is open.
 
 A sixth reader read that last change, found no fault, and saw its test fail without it.

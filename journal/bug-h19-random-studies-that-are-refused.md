@@ -158,15 +158,28 @@ It also had 17 results that broke a ramp, one false bound and one crash, where c
 
 ## Two studies with quick areas alone
 
-Both came from 3,231 runs on fresh seeds at c44aef1c. In both the money scale is far below prices that matter. Neither is new, and the method was not changed: a later change of scale would also reach runs that now commit.
+Both came from 3,231 runs on fresh seeds at c44aef1c. In both the money scale is far below prices that matter. Neither is new, and the method was not changed at first: a later change of scale would also reach runs that now commit.
 
 **Seed 81046 of `mixed` is refused** after 3,600 rounds, as it is at 5489f1a. One area's power costs under 0.1 for a MWh, and its neighbours' costs from 3,400 upward. The money scale is the median of the first quotes, which is 0.067,
 and only a scale that nobody quoted is ever corrected when the flows meet. The last period's price has to climb from there to thousands. By round 590 it is 3,731, and the areas are about 0.5 MW apart. That is less than the 2 MW that counts as noise beside unlimited ties, so no weight is raised for being stuck,
 and the price gains 0.33 a round. The flows count as having met, the bounds then fail the test, and each failure halves the weights, so the climb becomes ever slower.
 With the cheap area's costs multiplied by 10,000, the study commits at the optimum after 53 rounds. Three changes of settings each left it pricing after 800 rounds: no softening, a noise of 0.05 MW, and a range of valuation of a million.
-`test_quick_areas_agree_although_one_is_far_cheaper_than_the_others` is expected to fail. The next thing to try is to let `adoptScale` correct a quoted scale too, once several tests have failed.
+[The next section](#a-stalled-run-takes-a-larger-scale) has the fix.
 
 **Seed 81049 of `medium` prices for thousands of rounds.** Every unit is free, so the scale stays at its placeholder of 1, while shedding costs 27 billion. The bounds keep failing the test, and the failures halve the weights down to their floor, where the flows wander by tenths of a MW.
 The first run commits after 1,811 rounds and the second after 167. The third was still pricing after 10,438 rounds and 522 s of its 900, and was not run to its deadline. At 5489f1a the first run was still pricing after 5,099 rounds.
 With the prices of shedding and of lacking reserve divided by ten million, the first run commits after 13 rounds. So those prices are the cause, perhaps through the solver's accuracy, which we did not measure.
-It has no test of its own, since at 2 s a call the first run commits after 193 rounds, and the third takes minutes to show.
+At 2 s a call the first run commits after 193 rounds. It is now [H34](bug-h34-free-units-and-dear-shedding.md), which has the cause and a test.
+
+## A stalled run takes a larger scale
+
+This mends seed 81046, which the last differential check found. After 300 rounds of pricing, if the flows meet with no area short and a price is over a thousand typical ones, pricing starts again with a hundredth of that price as its money scale.
+The stopping test must then be passed afresh. A run that ends pricing sooner is not touched.
+
+The study commits at the optimum after 443 rounds. Twelve copies with their demands moved by up to 0.1% all commit, after 394 to 715 rounds. One is 1.4% too dear, within its bound, and the rest are at the optimum.
+`test_quick_areas_agree_although_one_is_far_cheaper_than_the_others` is now an ordinary test, and `TestOnlyALongRunWhoseFlowsMeetAtAHugePriceHasStalled` shows each condition.
+
+**What is left.** At 2 s a call the study commits after 389 of its 450 rounds, but one of eight moved copies is refused. The last period's price was 3,803 to 4,090 in the twelve copies, and is 3,850 in the study.
+**What failed.** With a tenth of the price as the new scale, three of those eight copies were refused.
+
+**Cost.** A run that would have ended soon after round 300 prices again, with wider tolerances than it had.

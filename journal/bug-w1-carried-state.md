@@ -137,7 +137,7 @@ A single file that hangs for about nine minutes would thus make the replica's ot
 
 **A later reader** ran a keeper on the real clock, with a pipe in place of that plan's file. After 508 s all 64 turns were held, and another version's file could not be read.
 That breaks the promise that an archived version stays readable, though nothing is lost. `TestTriesToCopyAPlanThatHangsLeaveTheOtherFilesReadable` makes the tries at once, and failed.
-One path may now hold only 16 of the turns, and the test passes. To allow just one would block a file for good if its first read never returned. The cost is that this now happens after 16 such reads and not 64, and four files that hang still use up all the turns, as a whole folder does.
+One path may now hold only 16 of the turns, and the test passes. To allow just one would block a file for good if its first read never returned. The cost is that this now happens after 16 such reads and not 64, and four files that hung still used up all the turns, which is [H33](bug-h33-several-archived-files-that-hang.md).
 
 **A second reader of the turns** saw that test fail without the fix, and tried the new code with and without the race detector. No turn and no entry of a path was left over after 1,000 readers of one healthy file, who all succeeded,
 nor after 300 reads of six paths had hung for over 3 s and then returned. A read that panics ends the process, as it did by the earlier code.

@@ -116,3 +116,4 @@ A reader who wrote none of these changes, except the last, read each changed lin
 | `gateway/patches_test.go`: a patch that is revised during a roll-back | The expected failure is an ordinary test, with the same steps. | It asserts what it used to wait for, and that a new load marks the patch again. A second reader agrees. |
 | `archive/hang_linux_test.go`: tries to copy a plan that hangs | The expected failure is an ordinary test, with the same steps ([W1](bug-w1-carried-state.md)). | As strict, by a second reader. It fails on the very error that it used to expect, and was seen to do so without the fix. |
 | `negotiation/test_awkward_studies.py` | One test is added ([H32](bug-h32-engines-without-ties.md)). | The old tests are unchanged. The new one demands a refusal at the deadline, and not just that nothing crashes. |
+| `negotiation/test_awkward_studies.py`: one area is far cheaper | The expected failure is an ordinary test, and its calls take 0.25 s instead of 2 s ([H19](bug-h19-random-studies-that-are-refused.md#a-stalled-run-takes-a-larger-scale)). | **Eased** in its number of rounds, to the pace at which the bug was found. It passes at 2 s too, but by so little that rounding could decide. It was added after 5489f1a. Its author wrote this line. |

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -192,10 +193,22 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	); err != nil {
 		return err
 	}
-	for n, export := range slices.Concat(answer.GetExportsMw(), answer.GetRelaxedExportsMw()) {
-		end, t := a.Ends[n%size/periods], n%periods
-		tie, flow := m.coupling.Ties[end.Tie], end.Sign*export
-		if flow < tie.LowMW[t]-limitSlackMW || flow > tie.HighMW[t]+limitSlackMW {
+	return cmp.Or(m.checkLimits(a, answer.GetExportsMw()), m.checkLimits(a, answer.GetRelaxedExportsMw()))
+}
+
+// checkLimits lets a market flow pass its nominal limit by what the area's ties carry. Early in a run, an honest
+// area may pass far more than any real flow between ties that have no limit.
+func (m *market) checkLimits(a *area, exportsMW []float64) error {
+	periods, onTiesMW := m.coupling.Periods, make([]float64, m.coupling.Periods)
+	for n, export := range exportsMW {
+		end, t := a.Ends[n/periods], n%periods
+		tie, flow, slackMW := m.coupling.Ties[end.Tie], end.Sign*export, limitSlackMW
+		if tie.Market { // These rows follow those of the ties.
+			slackMW += onTiesMW[t]
+		} else {
+			onTiesMW[t] += math.Abs(flow)
+		}
+		if flow < tie.LowMW[t]-slackMW || flow > tie.HighMW[t]+slackMW {
 			return fmt.Errorf("exports_mw: beyond the limit of %s", tie.Name)
 		}
 	}

@@ -184,3 +184,17 @@ func TestALooseBoundEndsPricingAlthoughAnAreaOfOneBusQuotesNoPriceForItsMarketFl
 		}
 	}
 }
+
+func TestAMarketFlowMayBeAsHugeAsWhatTheTiesCarry(t *testing.T) {
+	b, a := twoNetworks(t)
+	m := b.Market
+	for _, tie := range m.coupling.RealTies() {
+		tie.LowMW[0], tie.HighMW[0] = -1e9, 1e9
+	}
+	for tieMW, accepted := range map[float64]bool{3e8: true, 100: false, 2e9: false} {
+		answer := &pb.Answer{Status: pb.Answer_STATUS_SOLVED, ExportsMw: []float64{tieMW, -tieMW, 5e7, -5e7}, Multipliers: make([]float64, 4)}
+		if err := m.check(a, priceTask(a), answer); (err == nil) != accepted {
+			t.Errorf("with %g MW on the ties: got %v", tieMW, err)
+		}
+	}
+}

@@ -55,6 +55,9 @@ func (p *pricing) step(b *branch) event {
 	case certificate.outgrowsTheScale(m):
 		b.run.rescale(b, m.TypicalPrice*outbiddingFactor)
 		return pending
+	case p.stalledOnItsScale(b):
+		b.run.rescale(b, m.largestPrice()/pricesAfterAStall)
+		return pending
 	case p.misled(b):
 		return misled
 	}

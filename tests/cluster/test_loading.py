@@ -500,6 +500,39 @@ def test_an_interrupted_load_after_the_public_files_lets_no_scenario_run_without
         assert rig.run("--scenario", "mild").status == 0
 
 
+class MixtureError(Exception):
+    """A test that expects a half-loaded study must not take another failure for it."""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=MixtureError,
+    reason="known issue B67: a gateway takes an area's file and its patches one at a time",
+)
+def test_an_interrupted_load_leaves_a_file_and_its_patch_both_old_or_both_new(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def load_one_file(gateway: Gateway, *arguments: Any, **options: Any) -> object:
+        monkeypatch.setattr(Gateway, "load_area", interrupt)
+        return load_area(gateway, *arguments, **options)
+
+    def interrupt(*_: object, **__: object) -> None:
+        raise InterruptedError
+
+    rig, load_area = Rig(tmp_path, 1, "--replicas", 1), Gateway.load_area
+    with rig.running():
+        file = json.loads((rig.study / AREA).read_bytes()) | {"reserves": 1}
+        write_json(rig.study / AREA, file)
+        write_json(rig.study / f"scenarios/mild/{AREA}", {"reserves": 0})
+        own = Access.open(rig.folder / "credentials/areas" / NORTH)
+        monkeypatch.setattr(Gateway, "load_area", load_one_file)
+        with pytest.raises(InterruptedError):
+            loading.load_own_part(own, rig.study)
+        with Gateway(own.endpoint(NORTH)) as north:
+            if (file_in_force(rig) == file) != ("mild" in north.scenarios().scenarios):
+                raise MixtureError
+
+
 def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> None:
     rig = Rig(tmp_path, 1, "--replicas", 1)
     grid, file = (json.loads((rig.study / name).read_bytes()) for name in ("grid.json", AREA))

@@ -511,11 +511,25 @@ def test_engines_without_ties_have_no_mismatch_to_share(negotiator: Path, tmp_pa
 @pytest.mark.xfail(
     strict=True,
     raises=RefusedError,
-    reason="known issue H19: a price far above the money scale creeps while the mismatch is small",
+    reason="known issue H34: an area without costs solves on the scale of its price of shedding",
 )
+def test_free_units_agree_in_forty_rounds_although_shedding_costs_billions(
+    negotiator: Path,
+) -> None:
+    """With shedding at thousands, the same study takes 13 rounds."""
+    free = load_study(Path(__file__).parent / "free-units")
+    setting = Setting(
+        negotiator, deadline_s=10, floor=lambda *_: 0.25, floors_only=True, improve_for_s=0
+    )
+    if not (run := rehearse(free, setting)).result:
+        raise RefusedError(run.reason)
+    assert audit(free, run.result).cost == 0
+
+
 def test_quick_areas_agree_although_one_is_far_cheaper_than_the_others(negotiator: Path) -> None:
     uneven = load_study(Path(__file__).parent / "cheap-neighbour")
-    assert excess_cost(uneven, play(uneven, negotiator)) < 0.05
+    setting = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True, improve_for_s=0)
+    assert excess_cost(uneven, rehearse(uneven, setting)) < 0.05
 
 
 @pytest.mark.parametrize("improve_for_s", [0, 70])

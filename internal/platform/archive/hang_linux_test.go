@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -57,4 +58,50 @@ func TestTriesToCopyAPlanThatHangsLeaveTheOtherFilesReadable(t *testing.T) {
 	if meanwhile != nil {
 		t.Error("the tries used up the turns to read the archive: ", meanwhile)
 	}
+}
+
+// readBesideHangs tries each of so many files that hang, and returns what a read of a sound file then gives.
+func readBesideHangs(t *testing.T, files, triesEach int) error {
+	folder := Folder(t.TempDir())
+	if err := folder.Put("plan/sound", "", []byte("a plan")); err != nil {
+		t.Fatal(err)
+	}
+	var paths []string
+	var tries sync.WaitGroup
+	for i := range files {
+		key := fmt.Sprint("plan/", i)
+		if paths = append(paths, folder.path(key)); syscall.Mkfifo(paths[i], 0o600) != nil {
+			t.Fatal("cannot make a pipe at ", paths[i])
+		}
+		for range triesEach {
+			tries.Go(func() { _, _ = folder.Get(key) })
+		}
+	}
+	tries.Wait()
+	_, meanwhile := folder.Get("plan/sound")
+
+	for _, path := range paths {
+		pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err := errors.Join(err, os.Remove(path), pipe.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := folder.Get("plan/sound"); err != nil {
+		t.Fatal("the sound file cannot be read even when nothing hangs: ", err)
+	}
+	return meanwhile
+}
+
+func TestAFewFilesThatHangLeaveTheOthersReadable(t *testing.T) {
+	if err := readBesideHangs(t, 8, turnsOfAPath); err != nil {
+		t.Error("the tries used up the turns to read the archive: ", err)
+	}
+}
+
+func TestAnyNumberOfFilesThatHangLeaveTheOthersReadable(t *testing.T) {
+	err := readBesideHangs(t, 4*cap(reading), 1)
+	if err == nil {
+		t.Fatal("known issue H33 is gone: make this an ordinary test")
+	}
+	t.Skip("known issue H33: each file that hangs holds a thread, and those are limited: ", err)
 }

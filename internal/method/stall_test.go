@@ -1,0 +1,25 @@
+package method
+
+import "testing"
+
+func TestOnlyALongRunWhoseFlowsMeetAtAHugePriceHasStalled(t *testing.T) {
+	for name, c := range map[string]struct {
+		rounds         int
+		price, offMW   float64
+		short, stalled bool
+	}{
+		"stalled":                 {rounds: stalledRounds, price: 1e5, stalled: true},
+		"early in the run":        {rounds: stalledRounds - 1, price: 1e5},
+		"an ordinary price":       {rounds: stalledRounds, price: 1e3},
+		"too high for the border": {rounds: stalledRounds, price: 1e12},
+		"flows apart":             {rounds: stalledRounds, price: 1e5, offMW: 50},
+		"an area is short":        {rounds: stalledRounds, price: 1e5, short: true},
+	} {
+		b, a := twoNetworks(t)
+		a.Terms.Multipliers, a.Shortfall = rows(-c.price, -c.price, 0, 0), []bool{c.short}
+		a.Latest.ExportsMW = rows(c.offMW, 0, 0, 0)
+		if stalled := (&pricing{Rounds: c.rounds}).stalledOnItsScale(b); stalled != c.stalled {
+			t.Errorf("%s: got %v", name, stalled)
+		}
+	}
+}
