@@ -234,6 +234,14 @@ def test_a_model_serves_more_than_two_horizons(step: int, tmp_path: Path) -> Non
         days.run(file | {"start": time(1)}, 13)
 
 
+def test_a_model_may_be_extended_by_a_horizon_at_a_time(tmp_path: Path) -> None:
+    days = Days(tmp_path)
+    for periods in (4, 8, 12, 16):
+        fuel = " + ".join(f"gas_{t}" for t in range(periods))
+        days.run(days.model_file(periods, f"fuel: {fuel} <= {90 * periods}"), periods - 4)
+        assert days.committed("gas_{t}").sum() == pytest.approx(90 * periods)
+
+
 @pytest.mark.usefixtures("named_engines")
 def test_no_proof_is_claimed_that_overlooks_a_solvers_dearest_plant(tmp_path: Path) -> None:
     """With its gas plant the valley can export this much, so a proven excess cannot be positive."""

@@ -22,6 +22,14 @@ func (l *Leader) pastOf(r *run) publish.Base {
 	return continued(r.backTo, l.latest)
 }
 
+// pastOfProposal returns the version whose kept periods a run's result has. A what-if does not follow one that overtakes it.
+func (l *Leader) pastOfProposal(r *run) publish.Base {
+	if r.Request.WhatIf && r.past.Version != nil {
+		return r.past
+	}
+	return l.pastOf(r)
+}
+
 // staysBehind reports whether the horizon has rolled past a what-if that is under way.
 func (l *Leader) staysBehind(r *run) bool {
 	return r.past.Version != nil && rolledPast(r.Run, r.submittedGrid, continued(r.backTo, l.latest))

@@ -185,7 +185,7 @@ func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 		return slices.ContainsFunc(r.grid.Ties, func(tie *pb.Tie) bool { return tie.Name == price.Tie && publish.IsHeld(tie, r.held) })
 	}
 	proposal.Basis.Prices = slices.DeleteFunc(proposal.Basis.Prices, isHeld)
-	for _, price := range l.pastOf(r).PricesIn(r.horizon()) {
+	for _, price := range l.pastOfProposal(r).PricesIn(r.horizon()) {
 		if isHeld(price) {
 			proposal.Basis.Prices = append(proposal.Basis.Prices, price)
 		}

@@ -19,6 +19,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 	r.progress.Stage, r.progress.WaitingFor = pb.Progress_STAGE_PUBLISH, nil
 	if r.phase == negotiating {
 		r.enter(preparing)
+		past := l.pastOfProposal(r)
 		key := &pb.PlanKey{
 			Run: r.Id, Epoch: l.Epoch, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number,
 			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), BackToVersion: r.Request.BackToVersion,
@@ -27,10 +28,10 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
 				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(agreement.WarmStart, l.inherited(r)),
-				Prices:        borderPrices(r.grid, agreement.Prices, l.pastOf(r).PricesIn(r.horizon())),
-				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, l.pastOf(r).PhysicalFlowsIn(r.horizon())),
-				Carried:       l.pastOf(r).CarriedInto(r.horizon()),
-				CarriedFlows:  l.pastOf(r).StartingFlows(r.grid.Ties, r.horizon(), 0),
+				Prices:        borderPrices(r.grid, agreement.Prices, past.PricesIn(r.horizon())),
+				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, past.PhysicalFlowsIn(r.horizon())),
+				Carried:       past.CarriedInto(r.horizon()),
+				CarriedFlows:  past.StartingFlows(r.grid.Ties, r.horizon(), 0),
 			},
 		}
 		stateGap(r.proposal, agreement)

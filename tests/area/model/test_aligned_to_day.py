@@ -48,6 +48,7 @@ def test_the_plan_says_how_to_check_it(study: Study, aligned: bool) -> None:
     units = {"gas": UnitPlan(mw > 0, mw, 0 * mw), "oil": UnitPlan.off(4)}
     text = Plan("a", {}, units, {}, start=EVENING, initial=inputs.initial).to_json()
     assert (b"aligned_to_day" in text) == aligned
+    assert b'"aligned_to_day' not in text  # A worker of an earlier release would reject the plan.
     assert audit(study, Result(1, {}, {"a": text}, start=EVENING)).valid
 
 

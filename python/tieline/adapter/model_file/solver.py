@@ -217,9 +217,10 @@ class ModelFileSolver(Solver):
         """The past variables in rows that still bind, by the names under which plans carry them.
 
         A run is given one horizon of its past, and a budget in a longer model reaches further back.
+        Any model with a `start` may be replaced by a longer one.
         """
         start, rows = self._area.from_period, abs(self._named.matrix.rows)
-        if not (start and (self._later_numbers or self._known < start)):
+        if not (start and (self._file.start or self._later_numbers or self._known < start)):
             return {}
         is_past = self._periods < start
         binding = is_past & (rows.T @ (rows @ ~is_past > 0) > 0)

@@ -42,6 +42,10 @@ class UnitState(Model):
     reserve_mw: Number
 
 
+# How a plan names `Initial.aligned_to_day`. Workers of earlier releases reject any other new field.
+_ALIGNED = "x-aligned_to_day"
+
+
 class Initial(Model):
     """How the area stands before period 0."""
 
@@ -99,8 +103,8 @@ class Plan:
             document["series"] = {name: row.tolist() for name, row in self.series.items()}
         if self.start and self.initial:
             initial = self.initial.model_dump()
-            if not self.initial.aligned_to_day:  # Earlier builds do not know the field.
-                del initial["aligned_to_day"]
+            if initial.pop("aligned_to_day"):
+                initial[_ALIGNED] = True
             document |= {"start": time_text(self.start), "initial": initial}
         return to_json(document)
 
@@ -109,6 +113,8 @@ class Plan:
         """Read an area's dispatch document, or raise InputError."""
 
         def validate(document: dict[str, Any]) -> Plan:
+            if isinstance(initial := document.get("initial"), dict) and _ALIGNED in initial:
+                document = document | {"initial": initial | {"aligned_to_day": initial[_ALIGNED]}}
             read = _Dispatch.from_document(document, periods=periods)
             thermal = {}
             for name, unit in read.thermal.items():
