@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/protocol/publish"
@@ -61,6 +63,23 @@ func (d Frontend) backTo(ctx context.Context, request *pb.SubmitRunRequest, late
 		return base, machine.InputErrorf("back_to_version: %q joined after version %d, which has no plan for them", joined, number)
 	}
 	return base, nil
+}
+
+// horizonTakenBack reports whether a publishing run merely took its horizon from a version, and the latest begins
+// earlier. To commit on that horizon would be a roll that nobody has asked for, and would undo the correction.
+func (d Frontend) horizonTakenBack(ctx context.Context, work *publish.Work, latest publish.Base) (bool, error) {
+	run := work.Run
+	switch shift, _ := latest.Shift(publish.HorizonOf(work.Grid, run.Start)); {
+	case shift <= 0 || run.Request.BackToVersion != 0:
+		return false, nil
+	case run.Slot == nil:
+		return run.Request.Start == nil, nil
+	case work.GridReadAfter == 0:
+		return false, nil
+	}
+	// A slot always names a start. It is the slot's own roll unless the version that it last followed had it too.
+	followed, err := d.Ledger.Schedule(ctx, work.GridReadAfter)
+	return proto.Equal(followed.GetStart(), run.Start), err
 }
 
 // errJoinedMeanwhile keeps a run that goes back from leaving out an area of the latest version.

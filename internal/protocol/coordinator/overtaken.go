@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -127,6 +128,8 @@ func (l *Leader) readGridAgain(r *run) {
 		return func() {
 			switch {
 			case r.phase == refusing || r.busy:
+			case errors.Is(err, errHorizonMoved):
+				r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
 			case errors.As(err, &machine.InputError{}):
 				r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())
 			case err != nil:
@@ -154,8 +157,7 @@ func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base
 		}
 		grid, revision, err := d.gridFor(ctx, work.Run.Request)
 		if err == nil {
-			work.Run = caughtUp(work.Run, grid, latest, now)
-			grid, err = overHorizonOf(work.Run, grid, latest, work.Grid.GetAlignedToDay())
+			work.Run, grid, err = d.catchUp(ctx, work, grid, latest, now)
 		}
 		if err == nil {
 			grid, err = d.fixShape(ctx, grid, revision, latest)
@@ -167,6 +169,24 @@ func (d Frontend) updateGrid(ctx context.Context, id string, latest publish.Base
 			return nil, err
 		}
 	}
+}
+
+// catchUp returns a run as it follows a version that has overtaken it, and the grid over its horizon.
+func (d Frontend) catchUp(ctx context.Context, work *publish.Work, grid *pb.Grid, latest publish.Base, now time.Time) (*pb.Run, *pb.Grid, error) {
+	takenBack, err := d.horizonTakenBack(ctx, work, latest)
+	if err != nil {
+		return nil, nil, err
+	}
+	run := caughtUp(work.Run, grid, latest, takenBack, now)
+	stays := proto.Equal(run.Start, work.Run.Start)
+	if takenBack && stays {
+		return nil, nil, fmt.Errorf("%w: version %d has taken it back to %s", errHorizonMoved,
+			latest.Version.Number, publish.StartOf(latest.Version.Key).AsTime().Format(time.RFC3339))
+	}
+	// Only a slot aligns a horizon to the day. Any other run finds that with the horizon.
+	alignedToDay := work.Grid.GetAlignedToDay() && (stays || run.Slot != nil)
+	grid, err = overHorizonOf(run, grid, continued(work.BackTo, latest), alignedToDay)
+	return run, grid, err
 }
 
 // overHorizonOf returns a grid as a run would get it if it were submitted now, for the same horizon.

@@ -79,15 +79,16 @@ func leavesItsPastOpen(run *pb.Run) bool {
 
 // caughtUp chooses the horizon and the past of such a run again, if a version that overtook it has outdated
 // them. A run that cannot follow that version in any way is returned as it is, to be refused.
-func caughtUp(run *pb.Run, grid *pb.Grid, latest publish.Base, now time.Time) *pb.Run {
+func caughtUp(run *pb.Run, grid *pb.Grid, latest publish.Base, takenBack bool, now time.Time) *pb.Run {
 	h := publish.HorizonOf(grid, run.Start)
 	shift, _ := latest.Shift(h)
 	askedForItsStart := run.Slot == nil && run.Request.Start != nil
-	if !leavesItsPastOpen(run) || shift < 0 && askedForItsStart || shift >= 0 && checkKeepsWhatHasBegun(run, h, latest, now) == nil {
+	leftBehind := shift < 0 || takenBack
+	if !leavesItsPastOpen(run) || leftBehind && askedForItsStart || !leftBehind && checkKeepsWhatHasBegun(run, h, latest, now) == nil {
 		return run
 	}
 	moved := proto.CloneOf(run)
-	if shift < 0 {
+	if leftBehind {
 		moved.Start = publish.StartOf(latest.Version.Key)
 	}
 	grid, err := overHorizonOf(moved, grid, latest, false)
@@ -110,7 +111,7 @@ func caughtUp(run *pb.Run, grid *pb.Grid, latest publish.Base, now time.Time) *p
 // run that is due by the end of its first open period does not give that period up, although it may have begun.
 func plansFrom(run *pb.Run, h publish.Horizon, now time.Time) time.Time {
 	opens := h.Start.Add(time.Duration(run.Request.FromPeriod) * h.Period)
-	if opens.Before(run.Submitted.AsTime()) || run.Deadline.AsTime().After(opens.Add(h.Period)) {
+	if opens.After(now) || opens.Before(run.Submitted.AsTime()) || run.Deadline.AsTime().After(opens.Add(h.Period)) {
 		return now
 	}
 	return opens

@@ -31,11 +31,13 @@ const (
 
 func isWhatIf(r *run) bool { return r.Request.WhatIf }
 
-// rolledPast reports whether a version begins later than a what-if. The what-if then stays with the version that
-// it was continuing, or with the latest when it was submitted, and has that as its base. It publishes nothing, so that undoes nothing.
+// rolledPast reports whether a version begins later than a what-if, or has gone back so far that it lacks the periods
+// which the what-if keeps. The what-if then stays with the version that it was continuing, or with the latest when it
+// was submitted, and has that as its base. It publishes nothing, so that undoes nothing.
 func rolledPast(run *pb.Run, grid *pb.Grid, version publish.Base) bool {
-	shift, _ := version.Shift(publish.HorizonOf(grid, run.Start))
-	return run.Request.WhatIf && shift < 0
+	h := publish.HorizonOf(grid, run.Start)
+	shift, _ := version.Shift(h)
+	return run.Request.WhatIf && shift != 0 && checkHorizon(h, int(run.Request.FromPeriod), version) != nil
 }
 
 // byTurn orders the agenda, and with it the what-ifs in every area's pool.
