@@ -131,7 +131,8 @@ func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 	if err := checkOutagesKnown(grid, horizon, from); err != nil {
 		return grid, err
 	}
-	if grid = withOutages(withStartingFlows(grid, base), from, base); from == 0 {
+	grid = withOutages(withStartingFlows(grid, base), from, base)
+	if grid.TiesBefore = nil; from == 0 { // They are no part of a version.
 		return grid, nil
 	}
 	grid, flows := proto.CloneOf(grid), base.FlowsIn(horizon)

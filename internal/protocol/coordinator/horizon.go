@@ -54,6 +54,11 @@ func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base, ali
 	for k, tie := range grid.Ties {
 		placed.Ties[k] = shifted(tie, shift, daily)
 	}
+	if grid.Start == nil && !daily {
+		// The series begin anew with each horizon, so the period before has the place that it had in the last one.
+		shift, _ = latest.Shift(publish.HorizonOf(grid, start))
+	}
+	placed.TiesBefore = tiesBefore(grid, placed, shift-1, daily)
 	return placed, nil
 }
 

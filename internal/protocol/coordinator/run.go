@@ -205,12 +205,19 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	if err == nil {
 		err = checkKeepsWhatHasBegun(r.Run, r.horizon(), past, l.timeOfDay())
 	}
-	if errors.Is(err, errHorizonMoved) && l.awaitsGrid(r) && leavesItsPastOpen(r.Run) {
-		// It catches up when its grid is read again, and until then this negotiation gives no order.
+	if err == nil && from == 0 {
+		flows := withoutFlowsOn(unknown, past.StartingFlows(grid.Ties, r.horizon(), 0))
+		err = checkFirstSteps(grid, r.submittedGrid.TiesBefore, flows, doubtMW(l.pastOf(r), r.horizon()))
+	}
+	if l.awaitsGrid(r) && (errors.Is(err, errHorizonMoved) && leavesItsPastOpen(r.Run) || errors.Is(err, errBeyondRamp)) {
+		// It may catch up when its grid is read again, and until then this negotiation gives no order.
 		r.negotiation, r.filesRevised = l.Method.New(method.Problem{Grid: r.submittedGrid}), true
 		return
 	} else if errors.Is(err, errHorizonMoved) {
 		r.refuse(pb.Run_REFUSAL_HORIZON_MOVED, err.Error())
+		return
+	} else if errors.Is(err, errBeyondRamp) {
+		r.refuse(pb.Run_REFUSAL_NO_AGREEMENT, err.Error())
 		return
 	} else if err != nil {
 		r.refuse(pb.Run_REFUSAL_BAD_INPUT, err.Error())

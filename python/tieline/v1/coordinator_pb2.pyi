@@ -42,6 +42,7 @@ class Grid(_message.Message):
     ALIGNED_TO_DAY_FIELD_NUMBER: _builtins.int
     FORGOTTEN_OUTAGES_FIELD_NUMBER: _builtins.int
     MARKED_OUTAGES_FIELD_NUMBER: _builtins.int
+    TIES_BEFORE_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     aligned_to_day: _builtins.bool
@@ -80,6 +81,12 @@ class Grid(_message.Message):
     def marked_outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]:
         """Also kept with `outages`, in which `booked` is never set. These are the ones that have that mark."""
 
+    @_builtins.property
+    def ties_before(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Tie]:
+        """Only in a run's own copy of the grid: the names of the ties with a ramp whose limits change as the
+        horizon begins, and their limits in the one period before it.
+        """
+
     def __init__(
         self,
         *,
@@ -95,10 +102,11 @@ class Grid(_message.Message):
         aligned_to_day: _builtins.bool = ...,
         forgotten_outages: Global___TieOutage | None = ...,
         marked_outages: _abc.Iterable[Global___TieOutage] | None = ...,
+        ties_before: _abc.Iterable[_border_pb2.Tie] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["forgotten_outages", b"forgotten_outages", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

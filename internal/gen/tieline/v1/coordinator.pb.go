@@ -348,6 +348,9 @@ type Grid struct {
 	ForgottenOutages *TieOutage `protobuf:"bytes,53,opt,name=forgotten_outages,json=forgottenOutages,proto3" json:"forgotten_outages,omitempty"`
 	// Also kept with `outages`, in which `booked` is never set. These are the ones that have that mark.
 	MarkedOutages []*TieOutage `protobuf:"bytes,54,rep,name=marked_outages,json=markedOutages,proto3" json:"marked_outages,omitempty"`
+	// Only in a run's own copy of the grid: the names of the ties with a ramp whose limits change as the
+	// horizon begins, and their limits in the one period before it.
+	TiesBefore    []*Tie `protobuf:"bytes,55,rep,name=ties_before,json=tiesBefore,proto3" json:"ties_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +465,13 @@ func (x *Grid) GetForgottenOutages() *TieOutage {
 func (x *Grid) GetMarkedOutages() []*TieOutage {
 	if x != nil {
 		return x.MarkedOutages
+	}
+	return nil
+}
+
+func (x *Grid) GetTiesBefore() []*Tie {
+	if x != nil {
+		return x.TiesBefore
 	}
 	return nil
 }
@@ -3610,7 +3620,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\x89\x04\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xbb\x04\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -3624,7 +3634,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\fformer_areas\x183 \x03(\tR\vformerAreas\x12$\n" +
 	"\x0ealigned_to_day\x184 \x01(\bR\falignedToDay\x12B\n" +
 	"\x11forgotten_outages\x185 \x01(\v2\x15.tieline.v1.TieOutageR\x10forgottenOutages\x12<\n" +
-	"\x0emarked_outages\x186 \x03(\v2\x15.tieline.v1.TieOutageR\rmarkedOutages\"\xeb\x01\n" +
+	"\x0emarked_outages\x186 \x03(\v2\x15.tieline.v1.TieOutageR\rmarkedOutages\x120\n" +
+	"\vties_before\x187 \x03(\v2\x0f.tieline.v1.TieR\n" +
+	"tiesBefore\"\xeb\x01\n" +
 	"\tTieOutage\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
@@ -4006,110 +4018,111 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	6,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
 	6,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
 	6,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
-	54, // 5: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	54, // 6: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
-	8,  // 7: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	53, // 8: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	55, // 9: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	54, // 10: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
-	0,  // 11: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	50, // 12: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	51, // 13: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	31, // 14: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	54, // 15: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	54, // 16: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	54, // 17: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	10, // 18: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,  // 19: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,  // 20: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	55, // 21: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	54, // 22: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
-	14, // 23: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	56, // 24: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	56, // 25: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	56, // 26: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	56, // 27: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	56, // 28: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
-	12, // 29: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
-	3,  // 30: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	54, // 31: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	54, // 32: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
-	4,  // 33: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
-	5,  // 34: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	57, // 35: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
-	5,  // 36: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
-	31, // 37: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
-	7,  // 38: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	57, // 39: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	57, // 40: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	6,  // 41: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	6,  // 42: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	57, // 43: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
-	6,  // 44: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	54, // 45: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	5,  // 46: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
-	57, // 47: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	56, // 48: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	54, // 49: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	12, // 50: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	11, // 51: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	56, // 52: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	11, // 53: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	11, // 54: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	51, // 55: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	11, // 56: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	11, // 57: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	9,  // 58: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	13, // 59: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	57, // 60: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	13, // 61: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	14, // 62: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	14, // 63: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	52, // 64: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	58, // 65: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	49, // 66: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	0,  // 67: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	15, // 68: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	17, // 69: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	19, // 70: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	21, // 71: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	23, // 72: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	25, // 73: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	27, // 74: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	29, // 75: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	31, // 76: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	33, // 77: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	35, // 78: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	37, // 79: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	39, // 80: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	41, // 81: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	43, // 82: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	45, // 83: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	59, // 84: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	47, // 85: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	16, // 86: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	18, // 87: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	20, // 88: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	22, // 89: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	24, // 90: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	26, // 91: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	28, // 92: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	30, // 93: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	32, // 94: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	34, // 95: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	36, // 96: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	38, // 97: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	40, // 98: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	42, // 99: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	44, // 100: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	46, // 101: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	60, // 102: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	48, // 103: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	86, // [86:104] is the sub-list for method output_type
-	68, // [68:86] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	53, // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
+	54, // 6: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	54, // 7: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	8,  // 8: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
+	53, // 9: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	55, // 10: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	54, // 11: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	0,  // 12: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
+	50, // 13: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	51, // 14: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	31, // 15: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	54, // 16: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	54, // 17: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	54, // 18: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	10, // 19: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,  // 20: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,  // 21: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	55, // 22: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	54, // 23: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	14, // 24: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	56, // 25: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	56, // 26: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	56, // 27: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	56, // 28: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	56, // 29: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	12, // 30: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
+	3,  // 31: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	54, // 32: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	54, // 33: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,  // 34: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,  // 35: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	57, // 36: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	5,  // 37: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
+	31, // 38: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
+	7,  // 39: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	57, // 40: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	57, // 41: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	6,  // 42: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	6,  // 43: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	57, // 44: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	6,  // 45: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	54, // 46: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	5,  // 47: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
+	57, // 48: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	56, // 49: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	54, // 50: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	12, // 51: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	11, // 52: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	56, // 53: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	11, // 54: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	11, // 55: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	51, // 56: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	11, // 57: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	11, // 58: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	9,  // 59: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	13, // 60: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	57, // 61: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	13, // 62: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	14, // 63: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	14, // 64: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	52, // 65: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	58, // 66: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	49, // 67: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	0,  // 68: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	15, // 69: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	17, // 70: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	19, // 71: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	21, // 72: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	23, // 73: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	25, // 74: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	27, // 75: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	29, // 76: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	31, // 77: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	33, // 78: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	35, // 79: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	37, // 80: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	39, // 81: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	41, // 82: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	43, // 83: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	45, // 84: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	59, // 85: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	47, // 86: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	16, // 87: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	18, // 88: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	20, // 89: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	22, // 90: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	24, // 91: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	26, // 92: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	28, // 93: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	30, // 94: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	32, // 95: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	34, // 96: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	36, // 97: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	38, // 98: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	40, // 99: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	42, // 100: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	44, // 101: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	46, // 102: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	60, // 103: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	48, // 104: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	87, // [87:105] is the sub-list for method output_type
+	69, // [69:87] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }

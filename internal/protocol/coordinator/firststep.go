@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
+	"tieline/internal/protocol/publish"
+)
+
+// A tie has tripped if today's limits exclude even its flow in the period before a run's first open one. In a run from
+// period 0 the ends and the method lack that period's limits, and go by those of period 0. So they would take any
+// narrowing that the ramp cannot follow for a trip, and the coordinator must tell the two apart.
+
+var errBeyondRamp = errors.New("a tie cannot ramp into its limits")
+
+// tiesBefore returns the limits in the period before a placed grid's horizon, which is that period of the grid's own
+// series. It leaves out a tie for which those of period 0 say the same, and one that was out and so may move as it must.
+func tiesBefore(grid, placed *pb.Grid, period int, repeats bool) (ties []*pb.Tie) {
+	earlier := publish.HorizonOf(placed, placed.Start)
+	earlier.Start = earlier.Start.Add(-earlier.Period)
+	wasOut := func(o *pb.TieOutage) bool {
+		first, end := periodsOf(o, earlier)
+		return first == 0 && end > 0
+	}
+	if span := grid.ForgottenOutages; span != nil && wasOut(span) {
+		return nil
+	}
+	for k, tie := range placed.Ties {
+		was := shifted(grid.Ties[k], period, repeats)
+		same := was.LimitMw[0] == tie.LimitMw[0] && was.ReverseLimitMw[0] == tie.ReverseLimitMw[0]
+		out := slices.ContainsFunc(grid.Outages, func(o *pb.TieOutage) bool { return o.Tie == tie.Name && wasOut(o) })
+		if hasRamp(tie) && !same && !out {
+			ties = append(ties, &pb.Tie{Name: tie.Name, LimitMw: was.LimitMw[:1], ReverseLimitMw: was.ReverseLimitMw[:1]})
+		}
+	}
+	return ties
+}
+
+// checkFirstSteps checks that each tie which has not tripped can ramp from its starting flow into the limits of period 0.
+// The grid has its outages applied, and the flows may be off by doubtMW.
+func checkFirstSteps(grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow, doubtMW float64) error {
+	for _, was := range before {
+		k := slices.IndexFunc(grid.Ties, func(tie *pb.Tie) bool { return tie.Name == was.Name })
+		flows := publish.FlowsOn([]*pb.Tie{was}, starting)
+		if k < 0 || len(flows) == 0 || !hasRamp(grid.Ties[k]) {
+			continue
+		}
+		tie, mw := grid.Ties[k], flows[0].Mw[0]
+		if stepMW := beyondFirstLimits(tie, mw); beyondFirstLimits(was, mw) <= doubtMW && stepMW > tie.RampMw[0]+doubtMW {
+			return fmt.Errorf("%w: %s would have to move by %.2f MW into period 0, and its ramp_mw is %g: "+
+				"raise that in grid.json, or record an outage if the tie has tripped", errBeyondRamp, tie.Name, stepMW, tie.RampMw[0])
+		}
+	}
+	return nil
+}
+
+func beyondFirstLimits(tie *pb.Tie, mw float64) float64 {
+	return max(mw-tie.LimitMw[0], -tie.ReverseLimitMw[0]-mw)
+}
+
+// doubtMW is how far a starting flow may be off: by rounding, or by more if only the ends' records stand in for it.
+func doubtMW(past publish.Base, h publish.Horizon) float64 {
+	if past.LacksFlowsBefore(h, 0) {
+		return publish.ToleranceMW + coupling.RoundingMW
+	}
+	return coupling.RoundingMW
+}

@@ -1,0 +1,26 @@
+# W51: A roll that kept no period broke a tie's ramp limit
+
+**State:** fixed.
+
+**How it showed.** An independent tester of the core found it, without any fault. A tie with a ramp limit of 50 MW carried 500 MW, and its limit was revised to 100 MW from 04:00.
+A run from period 4 was refused, as documented. A run with `--start` at 04:00 planned the same hours, and committed a step of 400 MW without a warning.
+
+**Cause.** A tie has tripped if today's limits exclude even its flow in the period before. From period 0, the ends and the method have no limits for that period, and went by those of period 0.
+So every narrowing that the ramp could not follow counted as a trip.
+
+**Fix.** The two rules differ only where no schedule exists, so the coordinator refuses that run as `no_agreement` before it negotiates, and names the tie (`coordinator/firststep.go`).
+A run's own copy of the grid keeps the limits before its horizon, so the check is made against whichever version the run comes to continue, also after a failover.
+Outages lift the ramp as before. Nothing new crosses the border, and the ends and the method are unchanged, so the fix also holds with earlier gateways and workers.
+
+A file without a `start` is laid anew on each horizon. For a run that rolls, the period before has the limits of its place in the horizon that is left.
+For later runs such a file says nothing of that period, so its first limits hold there, as do those of a file that starts with the horizon.
+
+**Tests.** `TestARollThatKeepsNoPeriodDoesNotBreakATiesRamp` and `TestAnOvertakenRollIsJudgedByTheRampInForce` fail without the check. `TestARollTakesANarrowingForATripOnlyIfItExcludesThePeriodBefore` has the cases that must and must not be refused.
+`TestARollIsNotRefusedForARampThatWasRaisedBeforeItWasOvertaken` fails if a run is judged by a grid that it has yet to read again.
+
+**Cost.**
+
+- `Grid.ties_before` is stored with an open run, but not with a version. An earlier release ignores it, and the runs that such a release has accepted are not checked until they are overtaken.
+- Such runs used to commit. They are now refused until a dispatcher raises `ramp_mw` or records an outage. That includes the timetable's runs, if the latest version ends just where the limits narrow.
+- If an earlier release has committed such a step, runs from period 0 on that horizon are refused in the same way, and what-ifs begin there by default. Runs that keep a period are not affected.
+- `tieline check` shares the ends' rule, and so does not find such a step in an earlier release's result.
