@@ -12,7 +12,7 @@ from tieline.operations.cluster import Cluster
 from tieline.operations.party.party import Party
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, tieline, write_json
-from tests.page.room import SERVICE, Room, ask, read
+from tests.page.room import COORDINATOR, SERVICE, Room, ask, read
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.xdist_group("page")
@@ -71,12 +71,19 @@ def test_power_flows_to_the_dearer_end_and_the_past_keeps_its_prices(room: Room)
 
 
 def test_a_run_keeps_its_convergence(room: Room) -> None:
-    progress = read(room.links()[0], "GetDetail", version=1)["run"]["progress"]
-    first, *_, last = progress["history"]
-    assert (first["round"], first["stage"], last["round"]) == (1, "STAGE_PRICE", progress["round"])
+    link = room.links()[0]
+    run = read(link, "GetDetail", version=1)["run"]
+    progress, trace = run["progress"], ask(link, COORDINATOR + "GetTrace", {"run": run["id"]})[1]
+    history, lines = progress["history"], trace["samples"]
+    assert (history[0], history[-1]) == (lines[0], lines[-1])
+    assert all(sample in lines for sample in history)
+    assert len(history) >= min(len(lines), 200)  # Only beyond that is it thinned.
+    # Each branch counts its own rounds, so the one that ends last need not have got furthest.
+    first, highest = lines[0], max(sample["round"] for sample in lines)
+    assert (first["round"], first["stage"], highest) == (1, "STAGE_PRICE", progress["round"])
     # The last round may belong to a search for a cheaper agreement, which was cut short.
-    assert max(sample.get("mismatchMw", 0) for sample in progress["history"]) > 0.5
-    confirmed = [s for s in progress["history"] if s["stage"] == "STAGE_CONFIRM"]
+    assert max(sample.get("mismatchMw", 0) for sample in history) > 0.5
+    confirmed = [s for s in lines if s["stage"] == "STAGE_CONFIRM"]
     assert min(s.get("mismatchMw", 0) for s in confirmed) <= 0.5
     assert progress.get("mismatchMw", 0) <= 0.5
 
