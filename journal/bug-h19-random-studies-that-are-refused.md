@@ -183,3 +183,8 @@ The study commits at the optimum after 443 rounds. Twelve copies with their dema
 **What failed.** With a tenth of the price as the new scale, three of those eight copies were refused.
 
 **Cost.** A run that would have ended soon after round 300 prices again, with wider tolerances than it had.
+
+**The differential check** ran with and without the change, with 15 s of processor time for a run, and mostly with no time for improving. On seeds 86000 to 86007 of up to seven kinds, all 118 runs took the same rounds, and none was refused.
+On seeds 86100 to 86121 of `mixed` and `unlimited`, half of the areas were made 10,000 to a million times cheaper. Both builds published 122 of those 125 runs, and left the same feasible one unfinished. One more seed showed [B68](bug-b68-huge-market-flows.md).
+No result was invalid, and there was no false bound or proof. Only one run is known to have taken the new scale (`mixed`, seed 86110): it commits at the optimum after 371 rounds, where it had taken 838. So the evidence on such runs is thin.
+Three runs that were too short to be touched differ in their rounds but not in their outcome, presumably because of where the limit of processor time fell.
