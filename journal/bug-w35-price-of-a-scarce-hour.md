@@ -1,6 +1,6 @@
 # W35: a scarce hour was published at a fraction of its price
 
-**State:** partly fixed. It is left in runs in which no area's cost contradicts the price, and the last section has one fix that is yet to be built.
+**State:** partly fixed. It is left in runs in which the areas' costs do not contradict the price. The last section has the last fix that we knew of, and what that leaves.
 
 **How it showed.** A second reader of [sparing](bug-w17-engines-stop-too-soon.md#sparing-in-place-of-relief) compared the published prices of 100 fresh scarce studies with the cost of the unit that
 sets them. Schedules at the optimum had prices of 2,510 for 5,000, 83 for 300, and 52 for 5,000. Sparing had made that more frequent, but it was there before.
@@ -24,7 +24,7 @@ what it left on, and published prices are those of the relaxation. A slow area's
 To correct after a surplus as well withheld five prices that were right. For holding the stopping test back, see [W41](bug-w41-prices-near-a-step.md).
 
 **Tests.** `test_a_price_that_a_slow_area_has_shown_to_be_too_low_is_not_published` and `test_a_price_that_an_engine_has_shown_to_be_too_low_is_not_published` fail without the fix.
-The expected failure is named in the last section.
+The expected failure is named [below](#the-relaxed-call-and-steady-costs).
 
 **Cost.** No round or call, and no schedule changes. Some prices beside slow areas and engines are unknown, and so is the income that rests on them.
 
@@ -118,7 +118,7 @@ None of these runs was refused. The first, wider form withheld no price in 36 sm
 
 **What is left.** `test_a_scarce_hour_that_a_slow_area_oversupplies_is_published_at_its_cost` has 481 for 1,000, and is expected to fail. The two earlier studies with 330 and 562 for 5,000 were not run again.
 With whole units and large steps, a price was wrong in 33 of 89 studies beside an engine, in 6 of 77 beside a slow area, and in none of 47 with quick areas alone. An engine has no relaxation to ask.
-The call at pricing's last targets, on which all areas must agree, would withhold that 481 and mend 4 of those 39. It withheld no right price in the emulation. It is yet to be built. It would be a new stage, and cost every slow area one more call.
+The call at pricing's last targets, on which all areas must agree, would withhold that 481 and mend 4 of those 39. It withheld no right price in the emulation. It has [since been built](#the-check-of-prices).
 
 ## A second reading of steady costs
 
@@ -139,3 +139,37 @@ In one scarce study the dear unit's cost was tripled to 300, and the inherited c
 The rule was not narrowed, since an unknown price is the lesser harm.
 
 **Tests.** The two tests above, and the new row of the test of kept flows, were seen to fail without the rule. `TestOnlyAnExportersSteadyCostInAZoneOutOfBalanceCastsDoubt` now tests each of its conditions, and negative costs. It too fails without it.
+
+## The check of prices
+
+The relaxed call at pricing's last targets is now built, in `pricecheck.go`. Those targets balance, so a zone's true price lies between its areas' relaxed costs there. If all of these are over a quarter
+from the published price on the same side, it is unknown, and runs that keep the flows inherit that doubt. The call is an ordinary `PriceTask` under stiff weights, so nothing of a new kind leaves an area.
+It comes after the last agreement, and the run ignores an answer that fails or is late. The quick areas are asked first, and the slow one only if they leave a price in doubt.
+
+The earlier studies had not been kept, so new ones were drawn to the same descriptions. Each had one area at 40 s a call and the others at 2 s, and was rehearsed with and without the check.
+None had a limit on improving from the user. One in five had the default time for it, and the others stopped at their first agreement or its relief. A price is wrong if it is over 25% from the range of an independent central linear programme.
+That programme's relaxation of awkward units need not be the areas' own, so the last row may overstate the bug. Another 17 studies reached a limit of processor time, and are left out.
+
+| Studies that had no part in choosing the rule | A wrong price, before and after | A price within 10% was withheld | Only one more round, of 2 s | A slow call too, 42 s in all |
+|---|---|---|---|---|
+| 100 scarce ones | 0, 0 | 0 | 61 | 2 |
+| 96 with whole units and large steps | 2, 1 | 0 | 64 | 19 |
+| 88 random ones of every sort | 26, 25 | 0 | 40 | 5 |
+
+So **the gain is small.** In all 284 the areas were sent the same tasks until the agreement, and the flows, plans and bounds were the same. One was refused, with and without the check.
+One of the two studies that were mended also lost prices that were 13 and 16% off. In one of the studies that the rule was chosen on, a full tie lost a price that was 7% off, because that of its end was wrong.
+An ordinary and a solar day of full size each took 2 s longer, and no price became unknown. The solar day's intraday run kept its flows, and made no check.
+On a real cluster, the leaders of the coordinator and of the slow area's gateway were both killed during the slow call. The run committed a valid schedule.
+
+**Tests.** `test_a_price_that_every_areas_relaxed_cost_contradicts_is_not_published` has 481 for 1,000 without the check. `pricecheck_test.go` covers the rule, checkpoints, and areas that fail or hang.
+
+**Cost.** The round and the call in the table, for which the agreement waits. An earlier build cannot read a checkpoint that was written during the check, and negotiates that run again.
+
+**What failed.** These were tried on 156 other studies, in which every area that has a relaxation was asked.
+
+- To let the other areas speak for an engine was tried on 41 studies with whole units, of which 13 had a wrong price. It withheld a wrong price in 2, and a right one in 4. To take the engine's last answer for its cost withheld none.
+- To ask for a quarter from only one area, and 10% from the others, caught no more, and withheld a right price in 2 studies. With 2% it caught one more, and withheld a right price in 18.
+- To let the check outlast `--improve-for` withholds the 481 of the expected failure, for one more slow call. But past that limit a run with an agreement calls nobody, and three tests in `relief_test.go` hold it to that.
+
+**What is left.** Most wrong prices beside a slow area, and all that the earlier rules miss beside an engine. Where the areas' costs lie on both sides of a price, only more pricing could tell whether it is right, and that takes slow calls which a run cannot spare.
+A run that is late or past `--improve-for` is not checked, so `test_a_scarce_hour_that_a_slow_area_oversupplies_is_published_at_its_cost`, which has no time for improving, is still expected to fail. We know of no other fix to try.

@@ -40,6 +40,8 @@ The runs take as long as before, with the same rounds and costs. The processor t
 
 The whole benchmark used 18% more processor time.
 
+With a slow area, [the check of prices](bug-w35-price-of-a-scarce-hour.md#the-check-of-prices) adds a round to most runs, and a slow call to about one small study in eleven.
+
 ## Sentences that promise less
 
 A reader who had written none of them compared the documents with those of 5489f1a. These say less than they did.

@@ -123,6 +123,8 @@ func (b *branch) withdrawOverdueCalls() {
 		} else if o, ok := b.Stage.(*outbidding); ok && r.Budget.spare() < 0 { // A solver may hang at such a price.
 			delete(b.Calls, i)
 			o.Failed = true
+		} else if b.Stage.name() == checkStage && open.Left != 0 && r.Budget.priceCheckIsOverdue(i, taken) {
+			delete(b.Calls, i)
 		}
 	}
 }

@@ -262,6 +262,25 @@ func (b *budget) affordsALastCall() bool {
 	return b.Left > b.slowestCall()+time.Duration(b.settings.SlowAreas.HeldRounds)*b.lastRound()
 }
 
+// priceCheckEnds is how long a run may take in all to check its prices. Improving may hold an agreement back for as long.
+func (b *budget) priceCheckEnds() time.Duration {
+	s := b.settings.Improve
+	if s.MostTime >= 0 {
+		return min(s.MostTime, b.part(s.MostShare))
+	}
+	return b.part(s.MostShare)
+}
+
+// affordsAPriceCheck reports whether a call to any area would end before that.
+func (b *budget) affordsAPriceCheck() bool {
+	return !slices.ContainsFunc(b.Paces, func(p pace) bool { return b.elapsed()+p.Last >= b.priceCheckEnds() })
+}
+
+// priceCheckIsOverdue reports whether that time is over, or a call has taken twice as long as the area's last.
+func (b *budget) priceCheckIsOverdue(area int, taken time.Duration) bool {
+	return b.elapsed() >= b.priceCheckEnds() || taken > 2*max(b.Paces[area].Last, b.settings.SlowAreas.BriefCall)
+}
+
 // mayImprove reports whether it may start to look for a better one.
 func (b *budget) mayImprove() bool {
 	return !b.improvedLongEnough() && b.affords(b.settings.Time.LaterRounds)

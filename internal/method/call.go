@@ -53,9 +53,15 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 	if answer.GetStatus() != pb.Answer_STATUS_STATE_LOST && !answer.GetNoSolverCall() {
 		r.Solves[a.Index]++
 		// A side branch's call may have waited for a worker, and an offer is as much work as dozens of other calls.
-		if b.isMain() && open.Task.task.GetOffer() == nil {
+		// The check of the prices must not change the pace that the next run inherits.
+		if b.isMain() && open.Task.task.GetOffer() == nil && b.Stage.name() != checkStage {
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
 		}
+	}
+	if b.Stage.name() == checkStage { // The run has its agreement, which no answer can take away.
+		b.Stage.learn(b, a, open.Task.task, answer)
+		r.advance()
+		return nil
 	}
 	if transit := open.Task.task.GetTransit(); transit != nil && answer.GetStatus() != pb.Answer_STATUS_STATE_LOST {
 		b.Market.learnTransit(a, transit, answer) // The run can do without it, so no failure counts.

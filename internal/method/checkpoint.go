@@ -16,7 +16,7 @@ import (
 const checkpointFormat = "tieline method 4\n"
 
 func init() {
-	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &sharpening{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &feasibilityCheck{}, &outbidding{}} {
+	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &sharpening{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &feasibilityCheck{}, &outbidding{}, &priceCheck{}} {
 		gob.Register(s)
 	}
 }

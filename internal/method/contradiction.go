@@ -1,6 +1,7 @@
 package method
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 // The same holds for an area that is called in every round, if pricing ended with all such areas waiting at a step in their costs,
 // or if the price climbed as far in sharpening.go without coming to rest.
 // A price is also unknown if it is far from a marginal cost that an exporter gave twice: in pricing's last answer, and with its units fixed.
+// And it is unknown if it fails the check in pricecheck.go.
 
 // contradictingShare is by how much of a price an area's marginal cost must exceed it.
 const contradictingShare = 0.25
@@ -31,33 +33,28 @@ var noCostShown = math.Inf(-1)
 func (r *Run) correctPrices(prices table.Table) (shownCosts table.Table) {
 	m, sharp := r.Equilibrium.Market, r.Equilibrium.Sharp
 	confirmedAfresh := r.Equilibrium.Converged && !r.Best.Held && r.Best.Areas != nil
-	if r.Coupling.Meshed() || !confirmedAfresh && (!r.Best.Held || r.Base.ShownCosts == nil) {
+	inherited := r.Best.Held && r.Base.ShownCosts != nil
+	if r.Coupling.Meshed() || !confirmedAfresh && !inherited && r.Equilibrium.RelaxedCosts == nil {
 		return nil
 	}
 	for t := range r.Coupling.Periods {
 		if sharp != nil && sharp.Periods[t] { // Pricing went on until nothing was lacking.
 			continue
 		}
-		var seen []*area
-		for _, first := range m.Areas {
-			if slices.Contains(seen, first) {
-				continue
-			}
-			zone, ties := m.freeZone(first, t)
-			if seen = append(seen, zone...); len(ties) == 0 {
-				continue
-			}
-			var cost float64
+		for zone, ties := range m.freeZones(t) {
+			cost := noCostShown
 			if confirmedAfresh {
 				climbed := sharp != nil && sharp.Reached != nil && r.contradicts(sharp.Reached[ties[0]][t], prices[ties[0]][t])
 				if cost = r.shownCost(zone, t, climbed); !r.contradicts(cost, prices[ties[0]][t]) {
 					cost = r.steadyCost(zone, t, prices)
 				}
-			} else {
+			} else if inherited {
 				cost = r.inheritedCost(zone, ties, t)
 			}
 			if !r.isFarFrom(cost, prices[ties[0]][t]) {
-				continue
+				if cost = r.unanimousCost(zone, t, prices); cost == noCostShown {
+					continue
+				}
 			}
 			if shownCosts == nil {
 				shownCosts = prices.Map(func(int, int) float64 { return noCostShown })
@@ -146,6 +143,22 @@ func (a *area) noteSteps(earlier point) {
 		movedMW := a.Latest.ExportsMW[:a.Ties].Net(t) - earlier.ExportsMW[:a.Ties].Net(t)
 		rise := (earlier.Multipliers[:a.Ties].Net(t) - a.Latest.Multipliers[:a.Ties].Net(t)) / float64(max(a.Ties, 1))
 		a.AtStep[t] = math.Abs(rise) > weight*(stepSlope*math.Abs(movedMW)+exactMW)
+	}
+}
+
+// freeZones yields each zone of a period that has a free tie.
+func (m *market) freeZones(t int) iter.Seq2[[]*area, []int] {
+	return func(yield func([]*area, []int) bool) {
+		var seen []*area
+		for _, first := range m.Areas {
+			if slices.Contains(seen, first) {
+				continue
+			}
+			zone, ties := m.freeZone(first, t)
+			if seen = append(seen, zone...); len(ties) > 0 && !yield(zone, ties) {
+				return
+			}
+		}
 	}
 }
 

@@ -23,6 +23,8 @@ type equilibrium struct {
 	Quoted map[int]table.Table
 	// Sharp is nil unless the prices have been worked out further for publication: see sharpening.go.
 	Sharp *sharpPrices
+	// RelaxedCosts is nil until these prices are checked. It then has the marginal costs of each area that has answered: see pricecheck.go.
+	RelaxedCosts []table.Table
 }
 
 func newEquilibrium(m *market, prices table.Table) *equilibrium {

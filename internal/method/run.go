@@ -109,6 +109,9 @@ func (r *Run) setClock(left time.Duration) {
 
 // advance lets each branch take its next step.
 func (r *Run) advance() {
+	if len(r.Branches) == 0 {
+		return
+	}
 	for i := 0; i < len(r.Branches); i++ { // A branch may start others.
 		b := r.Branches[i]
 		if r.mustEnd(b) {
@@ -118,16 +121,19 @@ func (r *Run) advance() {
 			startSideAttempts(b)
 		}
 	}
-	if len(r.Branches) > 0 && r.mustEnd(r.Branches[0]) { // One of those steps may have found an agreement.
+	if r.mustEnd(r.Branches[0]) { // One of those steps may have found an agreement.
 		endRun(r.Branches[0])
 	}
-	r.Branches = slices.DeleteFunc(r.Branches, func(b *branch) bool { return b.Stage == nil })
+	main := r.Branches[0]
+	if r.Branches = slices.DeleteFunc(r.Branches, func(b *branch) bool { return b.Stage == nil }); len(r.Branches) == 0 {
+		r.checkPrices(main)
+	}
 }
 
 // mustEnd reports whether the run has failed, or must make do with the agreement that it has. The base
 // version's flows do not count as one that it has found.
 func (r *Run) mustEnd(b *branch) bool {
-	return r.Failure != nil || b.Stage != nil && r.canPublish() &&
+	return r.Failure != nil || b.Stage != nil && b.Stage.name() != checkStage && r.canPublish() &&
 		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough() && !r.relieving())
 }
 

@@ -165,7 +165,7 @@ type ImproveSettings struct {
 	UntroubledRounds int
 	// A run that has an agreement publishes it once it has taken so long. If this is negative, it may take
 	// the UsualTime, or the UsualShare of its own if that is less. Where rounds are slow it gets UsualRounds
-	// after its first agreement, within MostShare of its time.
+	// after its first agreement, within MostShare of its time. The check of its prices ends within that share too.
 	MostTime, UsualTime   time.Duration
 	UsualRounds           int
 	UsualShare, MostShare float64

@@ -32,6 +32,7 @@ const (
 	feasibilityStage           // find out whether even the relaxations can agree exactly
 	outbiddingStage            // find out whether a solver that cannot ignore its costs would deliver at any price
 	sharpenStage               // take the prices that are to be published further than the stopping test needs
+	checkStage                 // see whether the areas' relaxed costs contradict those prices, once the others have ended the run
 )
 
 type event int
@@ -114,6 +115,8 @@ var transitions = []transition{
 
 	{feasibilityStage, finished, always, startMoreAttempts},
 
+	{checkStage, finished, always, endRun},
+
 	{anyStage, infeasible, restsOnAPrice, startOutbidding},
 	{anyStage, infeasible, always, endRun},
 	{anyStage, stateLost, needsSurvey, startSurveying},
@@ -163,6 +166,7 @@ var publicStages = map[stageName]pb.Progress_Stage{
 	feasibilityStage: pb.Progress_STAGE_FIX,
 	settleStage:      pb.Progress_STAGE_SETTLE,
 	confirmStage:     pb.Progress_STAGE_CONFIRM,
+	checkStage:       pb.Progress_STAGE_CONFIRM,
 }
 
 // publicStage returns to pricing only if the run has had to start over. So holding the base version's flows

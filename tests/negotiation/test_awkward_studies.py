@@ -302,6 +302,37 @@ def test_a_price_far_above_an_engines_steady_cost_is_not_published(
             assert not any(map(isnan, [*prices[:3], *prices[4:]]))
 
 
+def oversupplied(folder: Path) -> Study:
+    return scarce_among_three(
+        folder,
+        "ab bc",
+        1000,
+        a=[4526, 4656, 4060, 4241, 4390, 4694, 4415, 4145, 4284, 4420, 4342, 10000],
+        b=[6027, 6909, 6970, 6095, 6368, 7151, 6970, 7180, 6709, 6732, 6060, 10010],
+        c=[2856, 2809, 2965, 3144, 3122, 3118, 3059, 3156, 2893, 3067, 3122, 5000],
+    )
+
+
+def test_a_price_that_every_areas_relaxed_cost_contradicts_is_not_published(
+    negotiator: Path, tmp_path: Path
+) -> None:
+    """It stops improving at once, but not by a user's limit, which would rule out the check."""
+    scarce, run = oversupplied(tmp_path), None
+    for _ in range(2):
+        setting = Setting(
+            negotiator,
+            floor=lambda area, _: 40 if area == "a" else 2,
+            floors_only=True,
+            base=run,
+            without=("Improve.UsualTime=0", "Improve.UsualRounds=0", "Improve.SideAttempts=0"),
+        )
+        run = rehearse(scarce, setting)
+        assert run.prices
+        for *ordinary, last in run.prices.values():
+            assert isnan(last) or last == pytest.approx(1000, rel=0.1)
+            assert not any(map(isnan, ordinary))
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
@@ -310,15 +341,7 @@ def test_a_price_far_above_an_engines_steady_cost_is_not_published(
 def test_a_scarce_hour_that_a_slow_area_oversupplies_is_published_at_its_cost(
     negotiator: Path, tmp_path: Path
 ) -> None:
-    scarce = scarce_among_three(
-        tmp_path,
-        "ab bc",
-        1000,
-        a=[4526, 4656, 4060, 4241, 4390, 4694, 4415, 4145, 4284, 4420, 4342, 10000],
-        b=[6027, 6909, 6970, 6095, 6368, 7151, 6970, 7180, 6709, 6732, 6060, 10010],
-        c=[2856, 2809, 2965, 3144, 3122, 3118, 3059, 3156, 2893, 3067, 3122, 5000],
-    )
-    run = play(scarce, negotiator, slow="a")
+    run = play(oversupplied(tmp_path), negotiator, slow="a")
     if not run.prices:
         raise RefusedError(run.reason)
     price = run.prices["ab0"][11]
