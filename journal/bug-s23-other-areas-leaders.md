@@ -9,6 +9,6 @@ That showed them each of its failovers.
 
 **Fix.** Both are withheld. `tieline status` lists another area under the area's name, and the page no longer says who leads it.
 
-**Test.** `test_only_an_areas_own_operator_is_told_of_its_replicas`, which failed before the fix. One test of the runbook had waited for that field, as a dispatcher. It now waits for `last_heard`, which is set in the same statement.
+**Test.** `test_only_an_areas_own_operator_is_told_of_its_replicas`, which failed before the fix. One test of the runbook had waited for that field, as a dispatcher. It now waits for `last_heard`, which is set in the same statement. `test_an_operator_sees_the_health_and_exports_its_borders` had expected the neighbour's replica in `status`, and now expects the area.
 
 **Cost.** A dispatcher who wants to know which replica of an area leads must ask that area's operator.

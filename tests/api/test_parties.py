@@ -106,7 +106,7 @@ def test_an_operator_sees_the_health_and_exports_its_borders(north: Path, dispat
     states = {
         n["name"]: n["state"] for n in tieline("status", "--dir", north, "--json").json()["nodes"]
     }
-    leaders = ["coordinator-0", f"{NORTH}-gateway-0", f"{BASIN}-gateway-0"]
+    leaders = ["coordinator-0", f"{NORTH}-gateway-0", BASIN]  # Its replicas are its own business.
     assert states == dict.fromkeys(leaders, "leader") | {f"{NORTH}-worker-0": "ready"}
     assert (
         tieline("schedule", "--dir", north).json()

@@ -134,7 +134,8 @@ function areaView(area, known, terse) {
   const sound = isWeak(area) ? "weak" : "good";
   const level =
     known && area.state ? (isSound(area) && !area.storeFull ? sound : "bad") : "unknown";
-  const hint = level === "good" && area.replica ? `${area.name}: led by ${area.replica}` : area.name;
+  const hint =
+    level === "good" && area.replica ? `${area.name}: led by ${area.replica}` : area.name;
   return html`<li class="light ${level}" title=${hint}>${terse ? nothing : area.name}</li>`;
 }
 
