@@ -379,13 +379,74 @@ These were made by those who wrote or attacked the fixes. They are not part of t
 | 3115b814 | The short run, within `make test` | 12, overloaded | **Failed:** *available*, with no commit of a new run for two minutes from the start of the story `forgetful-majority`, and so *atomic* and *one outcome* for want of the read-back. The rest of the suite and a run of the race detector shared those cores, and the machine's load average reached 270. Three older runs committed in those two minutes, and the workers' jobs took four to five times as long as their solving. There was no witness, so overload is **not proven** to be the cause. It counts under P65. |
 | Before cee7b12d | A cluster of 5489f1a, upgraded while its archive hung | 3 | **Failed:** no leader could read the open runs. That was [a bug in a fix](bug-w1-carried-state.md#a-run-that-goes-back-through-an-upgrade), and the same case committed with cee7b12d's change. |
 
+## The eighth check
+
+An eighth reader, who wrote none of the code, repeated the check at 4c4ef3d7, one run at a time on six cores. The recorders' witness noted no wake-up or sync of over 0.5 s. Runs 91, 99 and 105 had only a log of the machine's load.
+The recorder's `--fixed` was written anew, with the stricter rule for trips. Two sets of clients are new, and like it are not in this repository.
+
+- **The wider load** adds clients to the recorder's faults. They try every role at every call, read as a curious operator, race for one file, send late copies and bad input, flood the metrics, export, press Ctrl-C, back up, log in and revoke.
+- **The scenes** follow the runbook beside readers and a dispatcher, and set up the faults behind seven known issues. A power cut, and another machine, were imitated by removing the replica's mark in memory, and a cut link by pauses.
+
+| | Command | Faults | Versions | Calls | Verdict |
+|---|---|---|---|---|---|
+| 91 | `make faults-restores` | 36 | 58 | 26,094 | All kept. |
+| 92 | The recorder, as run 6 | 156 | 35 | 11,216 | All kept. |
+| 93 | The scenes | 1 | 1 | 66 | **No verdict.** An error in their own code ended the first scene. |
+| 94 | The wider load | 143 | 76 | 8,367 | **Failed:** P86. Also P49 and P136, by its own mistake: it asked for caps above the largest that is allowed. |
+| 95 | The scenes | 57 | 72 | 6,723 | **Failed:** W13, B19 and B41. Also P70 and P103, by their own mistakes: a dead connection, and the wrong card's fingerprint. |
+| 96 | The scenes, with one replica | 21 | 12 | 851 | **Failed:** B15 and L4. The scene for W13a missed its case, since the spare area had heard of version 1. |
+| 97 | The recorder, as run 5 | 167 | 30 | 7,640 | All kept. |
+| 98 | The scenes, with times | 10 | 31 | 1,649 | **Failed:** P30 and P121. |
+| 99 | `make faults-hostile` | 29 | 77 | 26,172 | All kept. |
+| 100 | The recorder, as run 15 | 178 | 14 | 9,519 | **Failed.** P65: two what-ifs were late. All three workers ran at once for 20 s and 27 s of their 150, [as before](#one-worker-that-is-mostly-down). |
+| 101 | As run 96, with a scene for L19 | 26 | 16 | 1,879 | **Failed:** L19, B15 and L4. Also P65 and W13a, by that scene's mistake: it loaded files while an area was down, and committed nothing. |
+| 102 | As run 94, mended, with another seed | 143 | 43 | 6,574 | **Failed:** P86 and P249. |
+| 103 | The scene for W13a, mended | 9 | 1 | 80 | **Failed:** W13a. |
+| 104 | The two mended scenes of run 95 | 6 | 19 | 1,574 | **Failed:** B19. P70 was kept, and a replica was replaced. |
+| 105 | `faults run --hanging-disks --storm 0 --faults 1 --versions 1 --stories gateway-leader-from-coordinator,no-coordinator-reaches-all,lossy-leader,hung-leader-disk` | 10 | 80 | 19,198 | All kept. |
+
+Three bugs are new. None loses data or gives a wrong schedule. Each was shown again without load, by a script with a control.
+
+- **P86.** `GetHealth` tells every operator and dispatcher which replica of each area is connected, and so shows its failovers.
+- **P30 and P121.** A run that is refused as `bad_input` exits 2 and not 3. A dispatcher gets no `error`, and no message that names a file.
+- **P249.** Ctrl-C left `tieline run` waiting for gRPC to close a channel, until it was killed twelve minutes later. A second Ctrl-C did not end it. That recurred for 7 of 305 signals within 40 ms of gRPC's start, and none of 33 later ones.
+
+No other `make faults*` target was run, and nothing at full size. The known issues of the method, of scheduling and of earlier releases were not set up.
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
 
+### After the eighth check
+
+All these verdicts are of 4c4ef3d7, and each of the 251 promises is named once: 37 are broken, 75 kept, 30 kept in part, and 109 not checked. Bugs that other tests found at that commit are not counted here.
+
+| Verdict | Promises | Why |
+|---|---|---|
+| **Broken** | P86 | Runs 94 and 102: an operator is told another area's connected replica. |
+| **Broken** | P30 and P121 | Run 98: a refused run exits 2. |
+| **Broken** | P249 | Run 102: Ctrl-C left the command hanging. |
+| **Broken** | P6, P21, P150, P164 and P215 | W13 in run 95, and W13a in run 103. |
+| **Broken** | P65 | B19 in runs 95 and 104, and the late what-ifs of run 100. |
+| **Broken** | P79 | B41 in run 95. |
+| **Broken** | P97, P103 and P162 | L19 in run 101. B15 and L4 in runs 96 and 101. |
+| **Broken** by a known issue | P10, P11, P15, P23, P32, P35, P59, P73, P80, P81, P85, P99, P117, P157, P167, P176, P186, P197, P212, P219, P226, P232 and P240 | As in the next table. These runs did not meet those cases. |
+| **Kept** | P1 to P5, P7, P8, P12, P13, P16 to P20, P24, P26 to P28, P31, P33, P34, P38, P41, P66, P68, P69, P72, P75, P89, P95, P137, P147, P155, P156 and P218 | Runs 91, 99 and 105, and many again in the recorder's. These runs do not judge the 2 s of P66. |
+| **Kept** | P29, P36, P37, P45, P46, P51, P52, P57, P58, P71 and P163 | Runs 92, 97 and 100. |
+| **Kept** | P83, P169, P172 and P185 | Run 99. |
+| **Kept** | P160 | Run 105. |
+| **Kept** | P49, P50, P84, P90, P94, P116, P120, P136, P138 and P145 | Runs 94 and 102. A cap was changed only in run 102. |
+| **Kept** | P70, P78, P87, P96, P98, P100, P125, P129, P191, P210, P228 and P235 | Runs 95 and 104, mostly once each. Run 91 too for P96 and P98. |
+| **Kept** | P63 and P214 | Runs 98, 96 and 101. |
+| **Kept** in part | P9, P39, P44, P92, P102, P122, P139, P144 and P244 | Runs 94 and 102: P9 for units' names in others' logs and stores, P39 for `answered`, P44 for `diff` and `export`, P92 for rights, origins and revocation, P102 for the header, P122 for who, P139 for the length, P144 for the logs, and P244 for short traces. |
+| **Kept** in part | P47, P48, P55, P56, P77, P91, P101, P104, P105, P133, P134, P238 and P243 | Runs 95 and 104, for one or two clauses each: a hold without a worker, a tie and an area that come and go, a failing program, renewal, `init`, and a gateway's restore. |
+| **Kept** in part | P61, P112, P115, P177, P195 and P245 | Run 98, without a timetable: a roll without a forecast, an early deadline, a repeated `--over`, and `diff` across a roll. |
+| **Kept** in part | P108 and P213 | P108 for proofs, in run 91. P213 for the earlier disks, in run 101. |
+| **Not checked** | P14, P22, P25, P40, P42, P43, P53, P54, P60, P62, P64, P67, P74, P76, P82, P88, P93, P106, P107, P109 to P111, P113, P114, P118, P119, P123, P124, P126 to P128, P130 to P132, P135, P140 to P143, P146, P148, P149, P151 to P154, P158, P159, P161, P165, P166, P168, P170, P171, P173 to P175, P178 to P184, P187 to P190, P192 to P194, P196, P198 to P209, P211, P216, P217, P220 to P225, P227, P229 to P231, P233, P234, P236, P237, P239, P241, P242, P246 to P248, P250 and P251 | No run of this check judged them. The next table has those that earlier checks kept. |
+
 ### After the seventh check
 
-This is the final verdict, and names each of the 251 promises once: 33 are broken, 82 kept, 14 kept in part, and 122 not checked. The later tables are history.
+This names each of the 251 promises once: 33 are broken, 82 kept, 14 kept in part, and 122 not checked. The later tables are history.
 
 A promise is *broken* if [a known issue](../README.md#known-issues) contradicts it in any case, however rare, even though the runs above kept it in the cases that they met. That verdict comes from reading the known issues at the commit given.
 Where the list marks a promise as **Weaker** in the documents, a verdict of *kept* does not remove that shortfall.
