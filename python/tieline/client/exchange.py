@@ -10,6 +10,7 @@ from pathlib import Path
 import grpc
 
 from tieline.client import Access, BadRequestError, Endpoint
+from tieline.client.interrupts import interrupt_deferred
 from tieline.client.replicas import describe_failure
 from tieline.client.trust import FILE, Trust
 from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
@@ -31,10 +32,11 @@ def ask(
     wait_for_all: bool = True,
 ) -> Replies:
     """Asks every replica, not just one: a revoked one would not pass the news on."""
-    calls = {
-        name: TrustServiceStub(channel).ExchangeTrust.future(request, timeout=_PATIENCE_S)
-        for name, channel in channels.items()
-    }
+    with interrupt_deferred():
+        calls = {
+            name: TrustServiceStub(channel).ExchangeTrust.future(request, timeout=_PATIENCE_S)
+            for name, channel in channels.items()
+        }
     done: queue.SimpleQueue[str] = queue.SimpleQueue()
     for name, call in calls.items():
         call.add_done_callback(partial(lambda name, _: done.put(name), name))

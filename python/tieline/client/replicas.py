@@ -19,6 +19,7 @@ import grpc
 
 from tieline.client.endpoint import Endpoint
 from tieline.client.errors import BadRequestError, MismatchError, TurnedAwayError, UnavailableError
+from tieline.client.interrupts import interrupt_deferred
 from tieline.client.protocol import mismatch
 from tieline.common import changed
 
@@ -98,9 +99,9 @@ class Replicas(Generic[Stub]):
                 if replica := race.due():
                     if race.has_failed(replica):  # Our certificate may have been replaced.
                         self.refresh()
-                    with self._reconnecting:
+                    with self._reconnecting, interrupt_deferred():
                         attempt = method(self._stubs[replica]).future(request, timeout=ATTEMPT_S)
-                    race.enter(replica, attempt)
+                        race.enter(replica, attempt)
                 if won := race.wait(give_up):
                     self._preferred, response = won
                     self.answered_at = time.monotonic()
