@@ -11,3 +11,6 @@
 **Test.** `test_a_check_that_crashes_on_the_last_versions_plan_only_keeps_that_plan_from_standing`, which failed before the fix.
 
 **Cost.** If a check fails on that plan by accident, flows that could have been kept are negotiated again.
+
+**A second reader** had a real program's check hang, be killed, write nothing and write nonsense on the earlier plan. Each run committed. A check that always fails still had its run refused, with the
+program's error.

@@ -11,3 +11,7 @@
 **Test.** `test_a_unit_whose_minimum_is_beyond_its_limit_cannot_switch`. Both cases failed before the fix.
 
 **Cost.** None.
+
+**A second reader** compared the example with the built-in solver on real clusters, at 80f7596d. A raised minimum alone was planned alike. With an outage of that unit too, the example still crashed,
+since the twin that runs until the trip kept its start-up limit. It also kept a dear unit on for the whole horizon, although its last output was within its shut-down limit, so that it could have
+stopped at once.

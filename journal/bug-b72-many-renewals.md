@@ -11,3 +11,6 @@
 **Test.** `test_a_replicas_certificate_stays_small_enough_however_often_it_is_renewed`, which failed before the fix.
 
 **Cost.** A party must revoke a replica's old certificates at least once in 150 renewals. A Python client whose card is older than 150 renewals needs a new one.
+
+**A second reader** reran the finder's script, which now stops at the refusal of the 151st certificate, with status 4. With the revocation that the error asks for, three real replicas were each
+renewed 200 times, started at the limit and at the end, and committed a run. With a host name of 243 characters, during a rotation, the chain had 7,510 bytes after 300 renewals.

@@ -11,3 +11,5 @@
 **Test.** `test_the_text_of_a_private_error_stays_in_its_area` has three more lines, which failed before the fix.
 
 **Cost.** None.
+
+**A second reader** reran the finder's script. Each of its three runs with an unusable file exited 2, and named the area on standard error and in `error`. The script itself still asks for status 3.

@@ -11,3 +11,6 @@
 **Test.** `test_a_model_may_be_extended_by_a_horizon_at_a_time`, which failed before the fix.
 
 **Cost.** The intraday plans of such a model have a series under `history/` for each past variable that still binds.
+
+**A second reader** reran the finder's script on the fix, and it passed. A model with a budget and a lake was then extended over four horizons on a real cluster, with three intraday runs in each, out
+of order. All 16 runs committed, kept the budget and passed `tieline check`, and the first model passed `tieline conform`.

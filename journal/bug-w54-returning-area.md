@@ -12,3 +12,6 @@ and the next version was planned for the old demand, so that `tieline check` rej
 **Test.** `test_an_area_that_returns_is_given_what_the_study_has_changed_meanwhile`. It failed without the fix, and again with only the file's half of it.
 
 **Cost.** None.
+
+**A second reader** had an area leave a real cluster and return in seven ways: with a scenario deleted, or made again, meanwhile or afterwards, across `down` and `up`, after its operator's revision,
+and with its file removed for a while. Each time the run used the right file and patch. An interrupted load was not tried.

@@ -15,3 +15,7 @@ To reject every past that no plan has would also reject a unit that is added or 
 **Cost.** An operator who changes a store during the day must state its level. So must one who revises the past inflow of a store that has been empty and idle ever since.
 
 **Limits.** The rule does not see a level that is carried by inequalities alone, or a commitment that is renamed. Both count as zero, as the documents now say.
+
+**A second reader** tried other forms of a store on a real cluster, at 80f7596d, and broke the rule both ways. Three stores still came back empty, with a gap bound of 0: an added one whose initial
+level is a bound, an added one with separate opening and closing levels, and a returning one whose change stands in the power balance. Two valid models that 5489f1a plans were refused: a repaired unit
+whose ramp is an equation, as for ramping costs, and an empty battery that is added to the power balance while a past demand is revised.

@@ -11,3 +11,7 @@
 **Test.** `test_a_must_run_unit_goes_on_resting_between_outages_that_leave_it_no_time_to_run`, which failed before the fix. It also has the validator reject the old plan.
 
 **Cost.** None.
+
+**A second reader** compared the model and the validator with a judge of their own, on some 23,000 random cases of six periods, from period 0 and intraday, at 80f7596d. The disagreements that were
+looked into had one other cause, and 4,500 cases without it all agreed. A must-run unit whose minimum is above its start-up limit cannot return from an outage. Once that outage was past, the model
+left the unit off and the validator rejected that, so on a real cluster every intraday run was refused at its deadline.

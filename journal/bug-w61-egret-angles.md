@@ -11,3 +11,5 @@
 **Test.** `test_a_line_carries_its_limit_whatever_the_unit_of_its_reactance`, which failed before the fix.
 
 **Cost.** None.
+
+**A second reader** gave a real cluster a loop with reactances from 0.001 to 30, and limits of 40 MW and of a million. The example's dispatch was that of the built-in solver.

@@ -11,3 +11,5 @@
 **Test.** `TestAnOvertakenWhatIfKeepsThePricesOfTheVersionWhoseFlowsItKeeps`, which failed before the fix, with and without a held area.
 
 **Cost.** None.
+
+**A second reader** reran the finder's script on the fix, and it passed. Nothing else was tried.
