@@ -85,6 +85,8 @@ type Area struct {
 	Unconfirmed func()
 	// Doubt is set in a gateway of one replica.
 	Doubt *Doubt
+	// MayBeExpelled, if it is set, keeps a member from answering alone. Just after a start it may wait to find out.
+	MayBeExpelled func(context.Context) bool
 }
 
 // Prepare stores a plan. Once it has returned nil, only the run's outcome or a new version can remove the plan.

@@ -43,6 +43,9 @@ func (a Area) Latest(ctx context.Context) (uint64, error) {
 func (a Area) answersAlone(ctx context.Context) (s standing, alone bool, err error) {
 	doubted := a.Doubt.stands() // first, since it ends only after the writes that the read must see
 	s, err = a.standing(ctx)
+	if s.member && a.MayBeExpelled != nil && a.MayBeExpelled(ctx) {
+		return s, false, err
+	}
 	return s, s.member && len(s.prepared) == 0 && !doubted, err
 }
 

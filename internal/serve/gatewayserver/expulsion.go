@@ -11,10 +11,16 @@ import (
 // refusalInterval bounds how often a coordinator that keeps refusing makes the gateway read its store.
 const refusalInterval = 500 * time.Millisecond
 
-// noteRefusal takes the error with which a stream has ended. Package tls has no type for an alert that
+// isRefusal reports whether the other end did not accept our certificate. Package tls has no type for an alert that
 // it has received.
+func isRefusal(err error) bool {
+	_, alert, _ := strings.Cut(err.Error(), "remote error: tls: ")
+	return strings.Contains(alert, "certificate")
+}
+
+// noteRefusal takes the error with which a stream has ended.
 func (u *uplink) noteRefusal(err error) {
-	if _, alert, _ := strings.Cut(err.Error(), "remote error: tls: "); strings.Contains(alert, "certificate") {
+	if isRefusal(err) {
 		select {
 		case u.refused <- struct{}{}:
 		default:

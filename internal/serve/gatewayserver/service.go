@@ -79,6 +79,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 		area:       publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
 		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: archive.NewKeeper(r, node, log), log: log},
 	}
+	s.area.MayBeExpelled = coordinator.reception.mayBeExpelled
 	if len(node.Group()) == 1 {
 		s.area.Doubt = &publish.Doubt{}
 		s.leadership.doubt = s.area.Doubt

@@ -39,6 +39,7 @@ type coordinatorGroup struct {
 	node        *config.Node
 	credentials *identity.Credentials
 	links       *probe.Links[*pb.LeaderDistance]
+	reception   *reception
 	log         *slog.Logger
 	// mismatches has an error for each replica that turns this gateway away for its protocol.
 	mismatches sync.Map
@@ -47,7 +48,7 @@ type coordinatorGroup struct {
 }
 
 func dialCoordinator(node *config.Node, standing func(link string) placement.Standing, log *slog.Logger) *coordinatorGroup {
-	group := &coordinatorGroup{node: node, credentials: node.Credentials, log: log}
+	group := &coordinatorGroup{node: node, credentials: node.Credentials, reception: newReception(receptionWait), log: log}
 	group.links = probe.NewLinks[*pb.LeaderDistance](func(link string) placement.Standing {
 		s := standing(link)
 		index, _ := strconv.Atoi(link) // Every link is named by its index.
