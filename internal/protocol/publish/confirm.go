@@ -13,13 +13,16 @@ import (
 // backup. So it publishes nothing until a person has said that what it holds is current.
 const unconfirmedKey = "files-unconfirmed"
 
+// LoginPrefix has the logins to a group's page. A restore ends them all, since the backup cannot show which were logged out.
+const LoginPrefix = "login/"
+
 // reconciled is the change that ends a reconciliation. Its condition keeps a repeat that lands late
 // from undoing a confirmation.
 func reconciled() store.Change {
 	return store.Change{
 		If:     []store.Condition{store.Exists(store.RestoredKey)},
 		Put:    []store.Entry{{Key: unconfirmedKey}, once.NewEra()},
-		Delete: []store.Span{store.Key(store.RestoredKey), store.Key(store.UnreconciledKey)},
+		Delete: []store.Span{store.Key(store.RestoredKey), store.Key(store.UnreconciledKey), store.Under(LoginPrefix)},
 	}
 }
 

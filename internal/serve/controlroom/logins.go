@@ -21,6 +21,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/platform/connlimit"
 	"tieline/internal/platform/identity"
+	"tieline/internal/protocol/publish"
 	"tieline/internal/serve/rpc"
 )
 
@@ -114,7 +115,7 @@ func (l *logins) create(
 // locate gives the two parts of a login's key.
 func locate(login string) (prefix, name string) {
 	tag, _, _ := strings.Cut(login, ".")
-	return "login/" + digest(tag)[:16] + "/", digest(login)
+	return publish.LoginPrefix + digest(tag)[:16] + "/", digest(login)
 }
 
 func keyOf(login string) string {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,10 +14,12 @@ import (
 	"time"
 
 	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/identity/identitytest"
+	"tieline/internal/protocol/publish"
 )
 
 // flaky is a store that counts its reads, and fails them while it is down.
@@ -235,4 +238,23 @@ func TestALogOutEndsALoginEvenAtAReplicaThatDoubtsItsCertificate(t *testing.T) {
 	request.Header.Set("Authorization", "Bearer "+login)
 	p.guarded(p.logOut).ServeHTTP(httptest.NewRecorder(), request)
 	g.expect(login, 0, errNoLogin)
+}
+
+func TestARestoreUndoesNoLogout(t *testing.T) {
+	g := newGroup(t)
+	login := g.logIn(north, time.Hour)
+	backup := maps.Clone(g.Memory)
+	if err := g.one.end(t.Context(), login); err != nil {
+		t.Fatal(err)
+	}
+	g.Memory, backup[store.RestoredKey] = backup, store.Entry{Key: store.RestoredKey}
+	area := publish.Area{
+		Store:   g.Memory,
+		Inquire: func(context.Context, *pb.Inquiry) (*pb.Decisions, error) { return &pb.Decisions{}, nil },
+	}
+	if err := area.Follow(t.Context(), &pb.Agenda{}); err != nil {
+		t.Fatal(err)
+	}
+	g.expect(login, recheckInterval, errNoLogin)
+	g.expect(g.logIn(north, time.Hour), 0, nil)
 }
