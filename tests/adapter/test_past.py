@@ -12,6 +12,7 @@ from tieline.area.engines.own.model import OwnModel
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.tasks.answers import Tasks
+from tieline.area.tasks.standing import standing_plan
 from tieline.area.validator import validate
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
@@ -255,3 +256,20 @@ def test_no_proof_is_claimed_that_overlooks_a_solvers_dearest_plant(tmp_path: Pa
 
     assert claims(-1).excess_mw <= 0 or claims(-1).unproven
     assert not claims(0).unproven
+
+
+@pytest.mark.parametrize("kind", ["pypsa", "model-file"])
+def test_a_plan_does_not_stand_if_it_runs_a_unit_that_the_file_has_lost(
+    kind: str, tmp_path: Path
+) -> None:
+    """The load falls by that unit's output, so the rest of the plan is still in balance."""
+    days = Days(tmp_path)
+    if kind == "pypsa":
+        days.run(network(generators={"coal": COAL | {"p_nom": 30}}))
+        revised = network(loads={"load": {"p_set": 70}})
+    else:
+        days.run(days.model_file(4, "".join(f" s{t}: hydro_{t} = 30\n" for t in range(4))))
+        revised = days.model_file(4)
+    assert standing_plan(days.inputs(revised), np.zeros((1, 4))) is None
+    days.run(revised, from_period=2)
+    assert standing_plan(days.inputs(revised, from_period=2), np.zeros((1, 2)))

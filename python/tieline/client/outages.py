@@ -251,16 +251,36 @@ def _change_in_file(file: Document, unit: str, change: Change, periods: Periods)
     outages = [_by_time(outage, file, periods) for outage in recorded.get(unit, [])]
     own = [_by_time(outage, file, periods) for outage in stated.get(unit, []) if change.over]
     after = change.applied(unit, [*map(_as_stated, own), *outages], periods)
+    were_stated = stated.get(unit, [])
     if change.over:
         stated[unit] = []
     for outage in own:  # Each takes back one, since a recorded outage may have the same times.
         if _as_stated(outage) in after:
             after.remove(_as_stated(outage))
             stated[unit].append(outage)
-    recorded[unit] = after
+    others = recorded.get(unit, [])
+    if change.over:
+        stated[unit] = _undated_again(stated[unit], were_stated, file, periods)
+    else:  # One that is recorded again keeps the date that it is given.
+        new = unmarked(change.applied(unit, [], periods)[0])
+        others = [o for o in others if unmarked(_by_time(o, file, periods)) != new]
+    recorded[unit] = _undated_again(after, others, file, periods)
     _forget_oldest(recorded, periods)
     unit_outages.store(file, STATED, stated)
     unit_outages.store(file, RECORDED, recorded)
+
+
+def _undated_again(
+    kept: list[Outage], held: list[Outage], file: Document, periods: Periods
+) -> list[Outage]:
+    """An outage without a date repeats in every horizon, so it gets one only to be compared."""
+    restored = [*kept]
+    for outage in held:
+        is_undated = not (outage.get("counted_from") or file.get("start"))
+        dated = _by_time(outage, file, periods)
+        if is_undated and isinstance(outage["from"], int) and dated in restored:
+            restored[restored.index(dated)] = outage
+    return restored
 
 
 def _as_stated(outage: Outage) -> Outage:

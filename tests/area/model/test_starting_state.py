@@ -248,3 +248,19 @@ def test_an_output_just_above_a_limit_for_stopping_may_rise_by_its_whole_ramp(li
 
     (stated,) = PglibView(area).area().file["thermal_generators"].values()
     assert stated["power_output_t0"] + stated["ramp_up_limit"] == pytest.approx(60.0009, abs=1e-6)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="known issue W67: without times, a plan does not record how its units stood before it",
+)
+def test_an_intraday_run_without_times_starts_from_the_state_that_its_past_had() -> None:
+    """The past was planned under a scenario in which the unit had long been off."""
+    resting = {"time_down_minimum": 4}
+    scenario = inputs(resting | {"time_down_t0": 10})
+    initial = AreaInputs.over_horizon("a", scenario.file, scenario.brief).initial
+    base = replace(plan([0] * PERIODS), initial=initial)
+    today = inputs(RUNNING | resting, from_period=2, base=base)
+    (unit,) = build_problem(AreaInputs.over_horizon("a", today.file, today.brief, base)).units
+    assert not unit.must_be_off.any()

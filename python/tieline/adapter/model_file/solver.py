@@ -21,6 +21,8 @@ from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Model, Positive, Time
 from tieline.study.times import time_text
 
+_HISTORY = "history/"  # begins the name of a series that carries a past variable
+
 
 class ModelFile(Model):
     """The area's file, once `read_area_source` has packed the model into it."""
@@ -84,6 +86,10 @@ class ModelFileSolver(Solver):
 
     def violations(self, dispatch: Dispatch) -> Iterator[str]:
         matrix, values, named = self._matrix, self._values(dispatch), self._named
+        for name, series in dispatch.plan.items():  # It may have been made for an earlier model.
+            absent = self._open.get(name, ABSENT) == ABSENT
+            if not name.startswith(_HISTORY) and np.any(absent & (abs(series) > TOLERANCE_MW)):
+                yield f"{name} is not zero where the model has no such variable"
         off_bounds = np.maximum(matrix.lower - values, values - matrix.upper)
         for variable in np.flatnonzero(off_bounds > TOLERANCE_MW).tolist():
             yield f"{self._placed(variable)} is beyond its bound by {off_bounds[variable]:.4f}"
@@ -225,7 +231,7 @@ class ModelFileSolver(Solver):
         is_past = self._periods < start
         binding = is_past & (rows.T @ (rows @ ~is_past > 0) > 0)
         # The same name in a model that starts at another time is another variable.
-        folder = f"history/{time_text(self._file.start) if self._file.start else ''}"
+        folder = f"{_HISTORY}{time_text(self._file.start) if self._file.start else ''}"
         return {f"{folder}/{self._named.variables[v]}": v for v in np.flatnonzero(binding).tolist()}
 
     @cached_property

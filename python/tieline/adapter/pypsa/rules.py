@@ -10,6 +10,7 @@ import numpy as np
 
 from tieline.adapter import Area, Dispatch
 from tieline.adapter.pypsa.file import (
+    COMPONENTS,
     Generator,
     GlobalConstraint,
     NetworkFile,
@@ -62,6 +63,10 @@ class Rules:
         return float((self._hours * hourly + once).sum())
 
     def _excesses(self) -> Excesses:
+        for series, values in self._plan.items():  # The plan may have been made for another file.
+            kind, _, name = series.rpartition("/")[0].partition("/")
+            if kind in COMPONENTS and name not in getattr(self._file, kind):
+                yield f"{series}, which the network lacks, differs from zero", np.abs(values)
         for name, generator in self._file.generators.items():
             yield from self._generator(name, generator)
         for name, unit in self._file.storage_units.items():
