@@ -173,3 +173,10 @@ On a real cluster, the leaders of the coordinator and of the slow area's gateway
 
 **What is left.** Most wrong prices beside a slow area, and all that the earlier rules miss beside an engine. Where the areas' costs lie on both sides of a price, only more pricing could tell whether it is right, and that takes slow calls which a run cannot spare.
 A run that is late or past `--improve-for` is not checked, so `test_a_scarce_hour_that_a_slow_area_oversupplies_is_published_at_its_cost`, which has no time for improving, is still expected to fail. We know of no other fix to try.
+
+**A second reader** found no run that the check cost its schedule. On real clusters with one replica in each group, one study was disturbed during the slow call, once in each way: that area's worker was paused, or killed in a timetable's run
+and in one that allowed holding; every node was killed and restarted; the area's file was revised; another run overtook it. Each committed with the gap bound of an undisturbed run, at most 12 s later. A cancelled run was refused, and the next one committed.
+A coordinator of 5489f1a that took over negotiated again, and committed after 183 s instead of 104, or after 165 with a deadline of 200. Taking over just before the check, it needed 94. So a roll-back at that moment could cost a tighter run its deadline.
+In 156 rehearsals, half with model files and half with the `plain` solver, no solver failed under the stiff weights, and the flows, plans and bounds were the same with and without the check. Two were refused either way.
+Studies with a wrong price fell from 14 to 11, and no price within 10% was withheld. The changed test has its old data and demands, and a reading of the tests with slow areas or counts of calls found none that the check could make unsteady.
+Only an `--improve-for` that somebody has set ends the check: it can outlast the default time for improving. A lost state was not tried on a cluster.
