@@ -45,6 +45,7 @@ A second reader, who did not write `border.proto`, went through every field that
 | `Version.secret`, `origin_signature`, `Holding.seal`, `origin_key`, both fields of `Token` | Control: random numbers and signatures that the coordinator made. |
 | `Report.starting_flows`, `StartingFlows.flows` | Tie values, added with W1: the area's own flows in one period of an earlier plan. |
 | `StartingFlows.rolled`, `Version.voucher` | Control, added with W1 and L19: what the coordinator said in an earlier brief, and a code that it made. |
+| `Inquiry.with_ties`, `Version.ties` | Control and tie values, added with L30: a constant of the release, and the area's own ties as the coordinator sent them. |
 | All nine of `Tie` | Tie values: the public grid, as the coordinator sent it. |
 
 ## Cost

@@ -40,7 +40,31 @@ func (r *Replica) naming(stored []store.Entry) []store.Entry {
 	if len(stored) > 0 {
 		return nil
 	}
-	return []store.Entry{{Key: disk.IdentityKey, Value: []byte(partyOf(r.node) + afterParty + rand.Text())}}
+	identity := identityBeforeRestore(r.node, uint64(r.etcd.Load().server.Cluster().ID())) // The cluster's id is the generation.
+	if identity == nil {
+		identity = []byte(partyOf(r.node) + afterParty + rand.Text())
+	}
+	return []store.Entry{{Key: disk.IdentityKey, Value: identity}}
+}
+
+// identityBeforeRestore returns the noted identity if a generation began after the note was written, and otherwise nil. An earlier
+// release has then restored a backup, which Restore would have given that identity. Any older disk may be another group's.
+func identityBeforeRestore(node *config.Node, generation uint64) []byte {
+	noted := notedIdentity(node)
+	note, err := os.Stat(identityFile(node))
+	if err != nil || checkParty(node, noted) != nil || generation == 1 || int64(generation) < note.ModTime().UnixMilli() {
+		return nil
+	}
+	return noted
+}
+
+// awaitsNotedIdentity reports whether this replica would give a state the identity in its note, which must then stay.
+func awaitsNotedIdentity(node *config.Node, image disk.Image) bool {
+	if identityBeforeRestore(node, image.Log.Generation) == nil || checkAuthorities(node, image) != nil {
+		return false
+	}
+	stored, err := image.StoredIdentity()
+	return err == nil && stored == nil
 }
 
 // noteIdentity takes the identity and the landmarks from the state that this member holds, which may be blank.
@@ -94,7 +118,7 @@ func (r *Replica) reportedIdentity(log disk.Log) string {
 
 // A group of one has no other disk to compare its own with, and a larger one may be given another group's
 // disks all at once. So each replica notes its identity outside data_dir, as long as it can write there, and
-// until it is founded, restored or given another member's state.
+// until it is founded, restored or given another member's state: but see awaitsNotedIdentity.
 
 func identityFile(node *config.Node) string { return node.TLS.Trust + ".group" }
 

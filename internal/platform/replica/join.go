@@ -186,7 +186,7 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	r.files.Lock()
 	defer r.files.Unlock()
 	opened := r.watchOpening(database.Size())
-	if source != r.node.Name { // After a restore, the group may have a new identity.
+	if source != r.node.Name && !awaitsNotedIdentity(r.node, image) { // After a restore, the group may have a new identity.
 		_ = resetNote(r.node, checkAuthorities(r.node, image) != nil) // A note that stays is replaced, or else shows at the next start.
 	}
 	landmarks, _ := image.Landmarks() // Prepare has just read these records.

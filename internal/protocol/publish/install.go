@@ -56,7 +56,7 @@ func (a Area) SharesHistory(ctx context.Context) bool {
 
 // catchUp installs every version that was committed before the call, if the replies are true, and returns the last reply.
 func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
-	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: fitInquiry(s.joined), Leaving: s.leaving}
+	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: fitInquiry(s.joined), Leaving: s.leaving, WithTies: true}
 	if len(s.prepared) == 0 || s.restored { // Otherwise the next version may have a plan to claim.
 		inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_UNREADABLE
 	}
@@ -93,7 +93,7 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 		if installed == inquiry.InstalledVersion {
 			return nil, fmt.Errorf("the coordinator says that it has version %d, but has not given version %d", decisions.LatestVersion, installed+1)
 		}
-		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs, Archived: pb.Inquiry_ARCHIVED_SKIP_UNREADABLE}
+		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs, Archived: pb.Inquiry_ARCHIVED_SKIP_UNREADABLE, WithTies: true}
 		if slices.ContainsFunc(decisions.Versions, (*pb.Version).GetUnread) { // An archive that hangs takes seconds to fail.
 			inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_ALL
 		}
@@ -162,6 +162,9 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 		if plan, err = a.archivedPlan(ctx, version); err != nil {
 			return err
 		}
+	}
+	if plan != nil || !tiesFit(version) {
+		version = withoutTies(version)
 	}
 	change := store.Change{
 		If:     []store.Condition{store.CounterAt(installedKey, installed)},

@@ -143,7 +143,7 @@ func (a Area) isSafeToApply(ctx context.Context, version *pb.Version) (bool, err
 
 // bearsOut reports whether a later reply has all the versions of an earlier one.
 func bearsOut(later, earlier *pb.Decisions) bool {
-	same := func(a, b *pb.Version) bool { return proto.Equal(a, b) }
+	same := func(a, b *pb.Version) bool { return proto.Equal(withoutTies(a), withoutTies(b)) }
 	count := len(earlier.Versions)
 	return len(later.Versions) >= count && slices.EqualFunc(later.Versions[:count], earlier.Versions, same)
 }

@@ -89,10 +89,10 @@ func rebuiltRun(base Base) []store.Entry {
 	return entries
 }
 
-// sameVersion overlooks the origins and the secrets, which a restore may have lost.
+// sameVersion overlooks the origins and the secrets, which a restore may have lost, and the ties, which it may have added.
 func sameVersion(a, b *pb.Version) bool {
 	a, b = proto.CloneOf(a), proto.CloneOf(b)
 	a.Origin, b.Origin, a.Secret, b.Secret = nil, nil, nil, nil
 	a.OriginSignature, b.OriginSignature, a.Voucher, b.Voucher = nil, nil, nil, nil
-	return proto.Equal(a, b)
+	return proto.Equal(withoutTies(a), withoutTies(b))
 }

@@ -119,6 +119,11 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 			ErrContradiction, strings.Join(provers, " and "), holders[i], number)
 	}
 	base, whole, err := assemble(claim, parts, present)
+	if err == nil && !whole && !slices.ContainsFunc(areas, gaveUp) {
+		if described, proven := t.withSecondHandTies(base, parts, proof.Origin, known, id); proven {
+			base, whole = described, true
+		}
+	}
 	switch {
 	case err != nil:
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)

@@ -105,7 +105,10 @@ func (l Ledger) Decisions(ctx context.Context, area string, inquiry *pb.Inquiry)
 	decisions := &pb.Decisions{LatestVersion: agenda.LatestVersion, OpenRuns: agenda.OpenRuns}
 	room := versionBytesPerMessage
 	for _, base := range bases {
-		base.Version.Flows = FlowsOn(TiesOf(area, base.Basis.GetGrid()), base.Version.Flows)
+		ties := TiesOf(area, base.Basis.GetGrid())
+		if base.Version.Flows = FlowsOn(ties, base.Version.Flows); inquiry.WithTies {
+			base.Version.Ties = ties
+		}
 		base.Version.Absent = !base.Version.Void && !slices.Contains(base.Areas(), area)
 		decisions.Versions = append(decisions.Versions, base.Version)
 		if room -= proto.Size(base.Version); room <= 0 {

@@ -2,15 +2,19 @@
 
 import math
 from collections.abc import Mapping
+from contextlib import suppress
 from copy import deepcopy
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from pkgutil import resolve_name
 from typing import Any
 
+import numpy as np
+from numpy.typing import ArrayLike
 from pydantic import ValidationError
 
 from tieline.common.arrays import Floats
+from tieline.common.engine_error import EngineError
 from tieline.common.named_code import allow_solver, is_named
 from tieline.common.solver_interface import Area, Engine
 from tieline.common.time_limit import interrupted_if_hung, watched_while_loading
@@ -58,17 +62,45 @@ class OwnFile:
         if "outages" in self.document:
             raise FieldError("is for pglib-uc files: revise this file in its own terms", "outages")
         periods = brief.periods - brief.from_period if self._start else brief.periods
-        return self.open(
-            border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties), {}
-        )
+        trial = border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties)
+        return self._read_whole(trial) if self._start and not brief.run else self.open(trial, {})
+
+    def _read_whole(self, horizon: border_pb2.Brief) -> Engine:
+        """Outside a run, nobody knows which periods of a file with a `start` will be used.
+
+        Only the solver's calls of `series` tell how many it has.
+        """
+        lengths: list[int] = []
+
+        def read(periods: int) -> Engine:
+            brief = deepcopy(horizon)
+            brief.periods = periods
+            return self.open(brief, {}, lengths=lengths)
+
+        try:
+            engine = read(horizon.periods)
+        except (FieldError, ValidationError):
+            if lengths and max(lengths) < horizon.periods:
+                engine = read(min(lengths))
+                if len(set(lengths)) == 1:  # Otherwise one series has been cut short by mistake.
+                    return engine
+            raise
+        if lengths and min(lengths) > horizon.periods:
+            with suppress(EngineError):  # A solver need not read a year in the time for a day.
+                read(min(lengths))
+        return engine
 
     def open(
         self,
         brief: border_pb2.Brief,
         past: Mapping[str, Floats],
         program: ExternalProgram | None = None,
+        lengths: list[int] | None = None,
     ) -> Engine:
-        """Have the solver read the file for one run, or raise what `validated` expects."""
+        """Have the solver read the file for one run, or raise what `validated` expects.
+
+        The length of each series that it reads is added to `lengths`.
+        """
         period, start, first = brief.period_ms * MS, start_of(brief), brief.from_period
         if start and not self._start and (lead := periods_to_midnight(brief)):
             dated = OwnFile(self.document | {"start": time_text(start + lead * period)})
@@ -89,6 +121,8 @@ class OwnFile:
             start=start,
             closed_ties=closed_ties(brief),
         )
+        if lengths is not None:
+            area = _MeasuringArea(**vars(area), lengths=lengths)
         try:
             found = find_solver(self.solver)
             with interrupted_if_hung(_reading_limit_s(found)):
@@ -110,6 +144,16 @@ class OwnFile:
     @property
     def _start(self) -> datetime | None:
         return Start.model_validate(self.document).start
+
+
+@dataclass(frozen=True, kw_only=True)
+class _MeasuringArea(Area):
+    lengths: list[int]
+
+    def series(self, value: ArrayLike) -> Floats:
+        if (values := np.asarray(value, dtype=float)).ndim == 1 and len(values):
+            self.lengths.append(len(values))
+        return super().series(value)
 
 
 def _reading_limit_s(engine: type[Engine]) -> float:

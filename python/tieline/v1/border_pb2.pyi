@@ -1669,6 +1669,7 @@ class Inquiry(_message.Message):
     ARCHIVED_FIELD_NUMBER: _builtins.int
     FORGETFUL_FIELD_NUMBER: _builtins.int
     NEWCOMER_FIELD_NUMBER: _builtins.int
+    WITH_TIES_FIELD_NUMBER: _builtins.int
     installed_version: _builtins.int
     leaving: _builtins.bool
     """The area no longer answers reads alone, so it may be taken out of the grid."""
@@ -1677,6 +1678,8 @@ class Inquiry(_message.Message):
     """The area's store has been restored, is new, or may be an older copy. It asks whether it has agreed to leave."""
     newcomer: _builtins.bool
     """The store had no part in its last version, so it may be that of an area which has left and is about to return."""
+    with_ties: _builtins.bool
+    """The area wants `Version.ties`. An earlier release would take them for a difference between two replicas' replies."""
     @_builtins.property
     def runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
@@ -1688,10 +1691,11 @@ class Inquiry(_message.Message):
         archived: Global___Inquiry.Archived.ValueType = ...,
         forgetful: _builtins.bool = ...,
         newcomer: _builtins.bool = ...,
+        with_ties: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "forgetful", b"forgetful", "installed_version", b"installed_version", "leaving", b"leaving", "newcomer", b"newcomer", "runs", b"runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "forgetful", b"forgetful", "installed_version", b"installed_version", "leaving", b"leaving", "newcomer", b"newcomer", "runs", b"runs", "with_ties", b"with_ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1786,6 +1790,7 @@ class Version(_message.Message):
     SECRET_FIELD_NUMBER: _builtins.int
     ORIGIN_SIGNATURE_FIELD_NUMBER: _builtins.int
     VOUCHER_FIELD_NUMBER: _builtins.int
+    TIES_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     void: _builtins.bool
     """The number may have been used before the coordinator was restored. It has no content."""
@@ -1817,6 +1822,10 @@ class Version(_message.Message):
     def voucher(self) -> Global___Token:
         """Only the coordinator can check this. With it, one area can prove the version though all the others have new stores."""
 
+    @_builtins.property
+    def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
+        """The area's own ties, which it keeps here if it lacks the plan. They are one replica's word, so only the voucher proves them."""
+
     def __init__(
         self,
         *,
@@ -1831,10 +1840,11 @@ class Version(_message.Message):
         secret: Global___Token | None = ...,
         origin_signature: _abc.Iterable[_builtins.int] | None = ...,
         voucher: Global___Token | None = ...,
+        ties: _abc.Iterable[Global___Tie] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "origin", b"origin", "secret", b"secret", "voucher", b"voucher"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "origin_signature", b"origin_signature", "repeats", b"repeats", "secret", b"secret", "unread", b"unread", "void", b"void", "voucher", b"voucher"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "origin_signature", b"origin_signature", "repeats", b"repeats", "secret", b"secret", "ties", b"ties", "unread", b"unread", "void", b"void", "voucher", b"voucher"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

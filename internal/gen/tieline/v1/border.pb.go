@@ -3425,7 +3425,9 @@ type Inquiry struct {
 	// The area's store has been restored, is new, or may be an older copy. It asks whether it has agreed to leave.
 	Forgetful bool `protobuf:"varint,22,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
 	// The store had no part in its last version, so it may be that of an area which has left and is about to return.
-	Newcomer      bool `protobuf:"varint,23,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
+	Newcomer bool `protobuf:"varint,23,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
+	// The area wants `Version.ties`. An earlier release would take them for a difference between two replicas' replies.
+	WithTies      bool `protobuf:"varint,24,opt,name=with_ties,json=withTies,proto3" json:"with_ties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3498,6 +3500,13 @@ func (x *Inquiry) GetForgetful() bool {
 func (x *Inquiry) GetNewcomer() bool {
 	if x != nil {
 		return x.Newcomer
+	}
+	return false
+}
+
+func (x *Inquiry) GetWithTies() bool {
+	if x != nil {
+		return x.WithTies
 	}
 	return false
 }
@@ -3614,7 +3623,9 @@ type Version struct {
 	// In eight words. With it, one area can prove the origin too.
 	OriginSignature []uint64 `protobuf:"fixed64,24,rep,packed,name=origin_signature,json=originSignature,proto3" json:"origin_signature,omitempty"`
 	// Only the coordinator can check this. With it, one area can prove the version though all the others have new stores.
-	Voucher       *Token `protobuf:"bytes,25,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	Voucher *Token `protobuf:"bytes,25,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	// The area's own ties, which it keeps here if it lacks the plan. They are one replica's word, so only the voucher proves them.
+	Ties          []*Tie `protobuf:"bytes,26,rep,name=ties,proto3" json:"ties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3722,6 +3733,13 @@ func (x *Version) GetOriginSignature() []uint64 {
 func (x *Version) GetVoucher() *Token {
 	if x != nil {
 		return x.Voucher
+	}
+	return nil
+}
+
+func (x *Version) GetTies() []*Tie {
+	if x != nil {
+		return x.Ties
 	}
 	return nil
 }
@@ -4430,14 +4448,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
 	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\x12\x1f\n" +
 	"\vcard_serial\x18\x04 \x01(\x04R\n" +
-	"cardSerial\"\xb3\x02\n" +
+	"cardSerial\"\xd0\x02\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +
 	"\aleaving\x18\x03 \x01(\bR\aleaving\x128\n" +
 	"\barchived\x18\x15 \x01(\x0e2\x1c.tieline.v1.Inquiry.ArchivedR\barchived\x12\x1c\n" +
 	"\tforgetful\x18\x16 \x01(\bR\tforgetful\x12\x1a\n" +
-	"\bnewcomer\x18\x17 \x01(\bR\bnewcomer\"Y\n" +
+	"\bnewcomer\x18\x17 \x01(\bR\bnewcomer\x12\x1b\n" +
+	"\twith_ties\x18\x18 \x01(\bR\bwithTies\"Y\n" +
 	"\bArchived\x12\x18\n" +
 	"\x14ARCHIVED_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ARCHIVED_SKIP_UNREADABLE\x10\x01\x12\x15\n" +
@@ -4451,7 +4470,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\vunconfirmed\x18\x16 \x01(\bR\vunconfirmed\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xfd\x02\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xa2\x03\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
@@ -4463,7 +4482,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06origin\x18\x16 \x01(\v2\x12.tieline.v1.OriginR\x06origin\x12)\n" +
 	"\x06secret\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
 	"\x10origin_signature\x18\x18 \x03(\x06R\x0foriginSignature\x12+\n" +
-	"\avoucher\x18\x19 \x01(\v2\x11.tieline.v1.TokenR\avoucher\"\xbd\x02\n" +
+	"\avoucher\x18\x19 \x01(\v2\x11.tieline.v1.TokenR\avoucher\x12#\n" +
+	"\x04ties\x18\x1a \x03(\v2\x0f.tieline.v1.TieR\x04ties\"\xbd\x02\n" +
 	"\x06Origin\x12&\n" +
 	"\x0fkey_digest_high\x18\x01 \x01(\x06R\rkeyDigestHigh\x12$\n" +
 	"\x0ekey_digest_low\x18\x02 \x01(\x06R\fkeyDigestLow\x12\x1f\n" +
@@ -4629,26 +4649,27 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	43, // 51: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
 	34, // 52: tieline.v1.Version.secret:type_name -> tieline.v1.Token
 	34, // 53: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
-	46, // 54: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	46, // 55: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	42, // 56: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	42, // 57: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	7,  // 58: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	34, // 59: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
-	27, // 60: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	35, // 61: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	35, // 62: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	38, // 63: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	40, // 64: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	28, // 65: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	28, // 66: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	39, // 67: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	41, // 68: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	65, // [65:69] is the sub-list for method output_type
-	61, // [61:65] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	7,  // 54: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	46, // 55: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	46, // 56: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	42, // 57: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	42, // 58: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	7,  // 59: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	34, // 60: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
+	27, // 61: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	35, // 62: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	35, // 63: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	38, // 64: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	40, // 65: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	28, // 66: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	28, // 67: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	39, // 68: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	41, // 69: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	66, // [66:70] is the sub-list for method output_type
+	62, // [62:66] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }

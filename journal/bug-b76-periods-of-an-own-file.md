@@ -1,0 +1,16 @@
+# B76: An own solver's file with a `start` was checked on the wrong periods
+
+**State:** fixed.
+
+**How it showed.** An independent tester of the clients found it, with a PyPSA area and a horizon of 8 periods. `revise` rejected a forecast for the last 5. It stored one of 16 with a gap in the last, and the roll to the next day was then refused.
+
+**Cause.** Such a file was read for one horizon from its own beginning, whatever its length. A pglib-uc file states its length, and is checked on all of it.
+
+**Fix.** Outside a run, the check notes the length of each series that the solver asks `area.series` for, and reads the file again for as many periods as the shortest has. That holds for `load` too.
+A file may be shorter than the horizon only if all its series are equally long. A first attempt without that rule accepted one series that had been cut short, which `test_a_bad_file_names_its_field` caught.
+A run checks what it did before, so a gap in tomorrow that has already been stored does not stop today's runs.
+
+**Tests.** `tests/adapter/test_timed_own_file.py`, in which the cases of 5 periods and the gap in period 16 failed before the fix.
+
+**Cost.** Outside a run, a solver reads such a file twice, unless it has just one horizon. If it cannot read all the periods within its time limit, the check of the first horizon stands.
+A solver that does not use `area.series` is checked as before.

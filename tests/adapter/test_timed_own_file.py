@@ -1,0 +1,37 @@
+"""A file with a `start` is checked on all its periods, since any of them may be used."""
+
+import json
+
+import pytest
+from tieline.study import InputError
+from tieline.study.area_file import parse_area
+from tieline.v1.border_pb2 import Brief
+
+pytest.importorskip("pypsa", reason="`make test` installs it")
+
+
+def check(load_mw: list[float | None], run: str = "") -> None:
+    costs = [10] * min(len(load_mw), 20)
+    file = {
+        "solver": "pypsa",
+        "start": "2030-01-01T00:00Z",
+        "buses": {"bus": {}},
+        "loads": {"town": {"bus": "bus", "p_set": load_mw}},
+        "generators": {"gas": {"bus": "bus", "p_nom": 300, "marginal_cost": costs}},
+    }
+    parse_area("a", Brief(run=run, periods=8, period_ms=3_600_000), json.dumps(file).encode())
+
+
+@pytest.mark.parametrize("periods", [5, 8, 16, 24])
+def test_its_series_can_have_any_length(periods: int) -> None:
+    check([100] * periods)
+
+
+@pytest.mark.parametrize("periods", [5, 8, 16])
+def test_a_gap_in_its_last_period_is_found(periods: int) -> None:
+    with pytest.raises(InputError, match="p_set: must be a number in every period"):
+        check([*[100] * (periods - 1), None])
+
+
+def test_a_stored_gap_in_tomorrow_does_not_stop_todays_run() -> None:
+    check([*[100] * 15, None], run="today")
