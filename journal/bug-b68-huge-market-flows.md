@@ -13,3 +13,6 @@ Market flows have a nominal limit of 10 million MW, which only the coordinator k
 **Test.** `TestAMarketFlowMayBeAsHugeAsWhatTheTiesCarry`, which failed first.
 
 **Cost.** A faulty area can state larger market flows than before, by as much as its ties' limits add up to.
+
+**A second reader** found no fault by reading. An area's market flows do follow its ties in an answer, each tie is still held to its own limit, and the numbers and their count are checked first.
+No answer was rejected in 60 runs of `unlimited`, on seeds 87000 to 87019. Their costs were not made uneven, so they need not have reached the new slack. No faulty area was tried.

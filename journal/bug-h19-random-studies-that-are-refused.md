@@ -188,3 +188,7 @@ The study commits at the optimum after 443 rounds. Twelve copies with their dema
 On seeds 86100 to 86121 of `mixed` and `unlimited`, half of the areas were made 10,000 to a million times cheaper. Both builds published 122 of those 125 runs, and left the same feasible one unfinished. One more seed showed [B68](bug-b68-huge-market-flows.md).
 No result was invalid, and there was no false bound or proof. Only one run is known to have taken the new scale (`mixed`, seed 86110): it commits at the optimum after 371 rounds, where it had taken 838. So the evidence on such runs is thin.
 Three runs that were too short to be touched differ in their rounds but not in their outcome, presumably because of where the limit of processor time fell.
+
+**A second reader** found no fault in the larger scale. On seeds 87000 to 87019 of `mixed` and `unlimited`, 117 of 118 runs were published, with no invalid result, false bound or false proof. We did not count how many took the new scale.
+The other, seed 87004 of `mixed`, has free units and shedding at billions, as in [H34](bug-h34-free-units-and-dear-shedding.md), and was still pricing after 8,000 rounds with the change and without it.
+At 2 s a call, 16 copies of seed 81046 with their demands moved by no more than a part in a trillion all committed at the optimum, after 379 to 444 of their 450 rounds. An intraday run from the raised scale took one round.

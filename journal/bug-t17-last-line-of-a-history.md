@@ -14,6 +14,8 @@ the same first and last line, no other line than the trace's, and every line up 
 
 **Cost.** None.
 
+**A second reader** agrees that the old test was wrong, and finds the new one as strict. Its 200 lines are the coordinator's own limit, and up to that the history must have the whole trace. It passed twice on a busy machine.
+
 ## What else was tried, and found no fault
 
 | Suspicion | The trial |

@@ -24,3 +24,7 @@ Four related faults were found by reading:
 
 **Cost.** A slot that is overtaken while it rolls the horizon reads one more version. A day-ahead slot that had inherited the mistaken horizon plans the corrected one without rolling it,
 and leaves that to a later slot. Before there is any version, a run without `--start` now also follows another run that gives the first version an earlier start than `grid.json` has.
+
+**A second reader** found no fault. On real processes the original case now ends on the corrected horizon, for a run by hand and for a slot. Six more runs were open while a horizon was taken back by a day,
+and all three replicas of the coordinator were killed right after the correction. The two that had named no periods followed it with a warning, the two that had were refused as `horizon_moved`, and both what-ifs were evaluated.
+The new tests passed five times in a row.

@@ -24,3 +24,8 @@ For later runs such a file says nothing of that period, so its first limits hold
 - Such runs used to commit. They are now refused until a dispatcher raises `ramp_mw` or records an outage. That includes the timetable's runs, if the latest version ends just where the limits narrow.
 - If an earlier release has committed such a step, runs from period 0 on that horizon are refused in the same way, and what-ifs begin there by default. Runs that keep a period are not affected.
 - `tieline check` shares the ends' rule, and so does not find such a step in an earlier release's result.
+
+**A second reader** saw the original case refused, and found two faults in the fix as it was first made, each twice on real processes with a day of 48 s.
+First, it can stall a timetable without any revision. On a horizon of one day, a tie with a lower limit in the day's first period is planned too high in its last. The midnight slot used to commit one step beyond the ramp.
+With the fix it was refused, and so was every slot until the next day's last period, although that step was long past. A horizon of two days sees the narrowing in time, and was not affected.
+Second, a roll by hand from a horizon that is aligned with the day took the wrong entry of a file without a `start` for the period before, and still committed a step of 400 MW against a ramp of 50. Six random chains passed.
