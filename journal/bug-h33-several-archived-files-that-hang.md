@@ -15,3 +15,5 @@
 **What is left.** Each file that hangs holds a thread, and a replica with too many threads crashes, so there must be some limit. A larger one only moves it.
 `TestAnyNumberOfFilesThatHangLeaveTheOthersReadable` is expected to fail. It also shows that the sound file can be read again once the hanging reads return.
 To read in child processes that can be killed would remove the limit where the file system lets them die. That was not tried.
+
+**A second reader** read how the turns are taken and given back, and found no way to leak one, or for one path to hold two spare ones. The three tests of files that hang had the same outcome four times in a row on a busy machine. It was not tried on a real cluster.

@@ -15,3 +15,6 @@ It answered nothing, and logged that `the areas' recollections contradict each o
 
 **What is left.** An area that joined with a tie after the backup is no member of the version before. If it and its neighbour have both been expelled, the restore still waits, until it is given the archive or a newer backup.
 The coordinator hears just the same if both areas are still there and it has only lost their cards, and to go on would then lose the version. `TestARestoreGoesOnThoughBothEndsOfATieCameAndWentSinceTheBackup` shows the wait.
+
+**A second reader** found that this fix, as first made, could lose a version. Two areas joined after the backup, and a later version added a tie between them. The coordinator was restored with a trust file as old as the backup,
+so it did not ask them, took them for expelled, and made that version void. That happened twice in two tries on real processes. With the present trust file, or before the fix, the version was recovered.

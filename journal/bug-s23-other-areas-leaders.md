@@ -12,3 +12,6 @@ That showed them each of its failovers.
 **Test.** `test_only_an_areas_own_operator_is_told_of_its_replicas`, which failed before the fix. One test of the runbook had waited for that field, as a dispatcher. It now waits for `last_heard`, which is set in the same statement. `test_an_operator_sees_the_health_and_exports_its_borders` had expected the neighbour's replica in `status`, and now expects the area.
 
 **Cost.** A dispatcher who wants to know which replica of an area leads must ask that area's operator.
+
+**A second reader** killed an area's leading gateway in a cluster of three replicas, and then made eleven kinds of read at each replica of the coordinator, and ran `tieline status`. Neither a dispatcher nor another area's operator
+was given the name of any of that area's nodes, and its own operator was. The new test waits for its condition, and has no race that the reader could find.

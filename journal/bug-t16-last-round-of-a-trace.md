@@ -12,3 +12,5 @@ That takes a run whose time ends just as a side branch is ahead of the main one,
 **Test.** `TestTheTraceReachesTheLastRoundThoughASideBranchWasCutOffInIt`. Before the fix its run had 25 rounds, and its trace ended with round 24.
 
 **Cost.** A trace can end with lines of side branches that no area has answered.
+
+**A second reader** compared report and trace in 24 real runs of three areas, with from 0.06 to 3.7 s for improving, and they always agreed. None of those runs had a side branch, so the fix itself was only read, and nothing was found against it.

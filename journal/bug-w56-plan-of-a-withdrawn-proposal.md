@@ -13,3 +13,6 @@ To count the proposals in the key would have been simpler, but a replica of an e
 **Test.** `TestThePlanOfTheLatestProposalUnderAKeyIsKept`, which failed before the fix. Other tests that prepare a plan now pass a sequence, and are otherwise unchanged.
 
 **Cost.** One more small record for each prepared plan, until the run is over.
+
+**A second reader** ran the finder's case on real processes, and the version had the right plan. But a gateway that was backed up between the two proposals, and restored after the commit, installed the withdrawn plan,
+since both have one key. It then gave that as the version's, with 100 MW shed, twice in two tries. A backup from after the decision gave the right plan.

@@ -11,3 +11,6 @@
 **Test.** `TestAnOutageIsStoredAsAnEarlierReleaseWouldNameItToEndIt`, which failed before the fix.
 
 **Cost.** `Grid.marked_outages` is new. If an earlier release loads a grid, the marks are lost, and the outages' times decide what is booked.
+
+**A second reader** mixed the commands and nodes of this release and of 5489f1a. The earlier command ended a trip that this release had recorded, both before and after a roll-back. But when this release's command recorded it at an earlier coordinator,
+the mark was still stored inside the outage, and the earlier `--over` exited 0 and ended nothing, twice in two tries. Also, at an earlier coordinator this release's `--over` sees no mark, and asks for `--from` if the trip's period has yet to begin.

@@ -11,3 +11,6 @@
 **Test.** `TestAMisspeltFieldOfAJSONRequestIsBadInput`, which failed before the fix.
 
 **Cost.** A program that sends JSON with fields of its own must stop doing so.
+
+**A second reader** sent misspelt fields to a real coordinator and gateway: at the top and nested, with three spellings of the content type, and as gRPC-Web. An empty body, a repeated field and a value of the wrong type were tried too. None started a run or was accepted.
+The page's port does accept `SubmitRun` with `"whatif": true` as a publishing run, as said above.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **A second reader** reran the finder's script on the fix, and it passed. Nothing else was tried.
+
+**Another reader** also killed the coordinator's leader, in a group of three, between the overtaking version and the what-if's end. The what-if still had its own version's prices. That was one run, without a held area.

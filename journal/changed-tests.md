@@ -121,3 +121,8 @@ A reader who wrote none of these changes, except the last, read each changed lin
 | `deploy/test_runbook.py`: a replica of the coordinator is replaced | It waits for each area's `last_heard`, since a dispatcher is no longer told its `replica` ([S23](bug-s23-other-areas-leaders.md)). | As strict, by a second reader. One statement of the leader sets both fields, and a relay is still forbidden. |
 | `model/test_aligned_to_day.py`, `cluster/test_runs.py` | Each has more assertions ([W63](bug-w63-aligned-plan-after-a-roll-back.md), [B73](bug-b73-status-2-without-a-message.md)). | Stricter, by a second reader. No old line has changed. |
 | `deploy/test_party.py`, `cluster/test_leaving.py`, `model/test_trips.py`, and `test_egret.py`, `test_past.py` and `test_program.py` in `adapter/` | Imports, and new tests for W54, W58, W61, B70 to B72 and B74. | The old tests are unchanged. A second reader found nothing in the new ones that depends on chance or on a tight time limit. |
+| `archive/hang_linux_test.go`, `archive/keeper_test.go`, `replica/install_test.go`, `publish/doubt_test.go`, `publish/seal_test.go`, `gatewayserver/uplink_test.go` | Each call of `Prepare` passes the sequence 1 ([W56](bug-w56-plan-of-a-withdrawn-proposal.md)). | As strict, by a second reader. With equal sequences the first plan under a key stays, as before, and no assertion has changed. |
+| `page/test_reads.py`: a run keeps its convergence | The highest round and the confirming line are taken from the whole trace ([T17](bug-t17-last-line-of-a-history.md)). | As strict, by a second reader. It drops only the claim that the last line has the highest round, which was never promised, and it now ties the history to the trace. Thinning never leaves fewer than 200 lines, so that assertion is no race. |
+| `api/test_parties.py`: an operator sees the health | It expects the neighbour's name, not its replica's ([S23](bug-s23-other-areas-leaders.md)). | As strict, by a second reader. The comparison is still exact, and the old name broke a promise. |
+| `outage-erases-others.patch` | It follows the line that [W57](bug-w57-tie-outage-after-a-roll-back.md) changed. | The same bug, by a second reader. |
+| `negotiation/test_awkward_studies.py`: one area is far cheaper, read again | The change is described above. | A second reader agrees that it is **eased:** it has eight times as many rounds. Its limit of cost is the same. At the old pace of 2 s it passed in the reader's one try, but no test holds it to that pace. |
