@@ -14,3 +14,6 @@ That takes a run whose time ends just as a side branch is ahead of the main one,
 **Cost.** A trace can end with lines of side branches that no area has answered.
 
 **A second reader** compared report and trace in 24 real runs of three areas, with from 0.06 to 3.7 s for improving, and they always agreed. None of those runs had a side branch, so the fix itself was only read, and nothing was found against it.
+
+**On a real cluster** the test's what-if has 93 rounds or more. With one area's calls at a second it has 41 to 43, and side branches, which fits the run that failed. The missing line itself did not recur there, in some 80 runs of the old build at various paces.
+CI kept no logs, so the cause rests on that, and on the code: nothing else drops a round's line.

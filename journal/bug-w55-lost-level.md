@@ -1,6 +1,6 @@
 # W55: A model file's store came back empty
 
-**State:** fixed.
+**State:** partly fixed. The last paragraph has what is left.
 
 **How it showed.** An independent tester of the clients and connectors found it, without any fault. A lake of 200 MWh was added to an LP model during the day, or left out for one run, or had its level renamed.
 The next intraday version made those 200 MWh from gas, and claimed a gap bound of 0. It is case (d) of [W9](bug-w9-pypsa-plans.md), which had been fixed for PyPSA alone.
@@ -19,3 +19,9 @@ To reject every past that no plan has would also reject a unit that is added or 
 **A second reader** tried other forms of a store on a real cluster, at 80f7596d, and broke the rule both ways. Three stores still came back empty, with a gap bound of 0: an added one whose initial
 level is a bound, an added one with separate opening and closing levels, and a returning one whose change stands in the power balance. Two valid models that 5489f1a plans were refused: a repaired unit
 whose ramp is an equation, as for ramping costs, and an empty battery that is added to the power balance while a past demand is revised.
+
+**The rule was then widened.** For a new store, a past bound that excludes zero counts too, and so do the equations of an opening level that is linked to it. For one that comes back, so does the broken equation in which its level vanished.
+A balance of power that is only broken by a revised demand no longer counts. `test_however_the_model_gives_the_level` and `test_a_store_may_stand_in_the_balance_of_power` failed before, and nine of the reader's ten cases now pass.
+
+**What is left.** A unit whose ramp is an equation has the shape of a store, and a store that inequalities carry has that of a ramp. Zero is right for the one and wrong for the other, and a model file does not say which it is.
+So the first is refused, with a remedy, where 5489f1a planned it, and the second still counts as empty. To refuse both would refuse every repaired unit that has a ramp. The fix stays, since a silent wrong plan is the worse bug. Each case has an expected failure.

@@ -15,3 +15,5 @@
 **A second reader** compared the model and the validator with a judge of their own, on some 23,000 random cases of six periods, from period 0 and intraday, at 80f7596d. The disagreements that were
 looked into had one other cause, and 4,500 cases without it all agreed. A must-run unit whose minimum is above its start-up limit cannot return from an outage. Once that outage was past, the model
 left the unit off and the validator rejected that, so on a real cluster every intraday run was refused at its deadline.
+
+That last case is [B78](bug-b78-must-run-unit-that-cannot-start.md), which has since been fixed.

@@ -37,6 +37,7 @@ def split_at_trips(file, network):
         if trip := unit["trips_at"]:
             twin, later = name + TWIN, unit["fixed_on"][trip:]
             units[twin] = unit | {"name": twin, "time_up_minimum": 1}
+            units[twin]["ramp_startup_limit"] = unit["power_output_maximum"]  # It never starts.
             units[twin]["fixed_on"] = [1] * trip + [0] * len(later)
             unit |= {"unit_on_t0": 0, "power_output_t0": 0, "time_up_t0": 0, "time_down_t0": 1}
             unit["fixed_on"] = [0] * trip + later

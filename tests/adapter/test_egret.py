@@ -111,3 +111,27 @@ def test_a_line_carries_its_limit_whatever_the_unit_of_its_reactance() -> None:
     no_bids = np.zeros((*planner.terms.shape, 2))
     made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
     assert made.thermal["g"].output_mw == pytest.approx(100)
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+def test_a_unit_that_cannot_start_may_still_trip() -> None:
+    area = with_outage({"time_up_minimum": 20, "ramp_startup_limit": 10}, kept=1)
+    planner = OwnPlanner(replace(area, program=ExternalProgram(command=shlex.split(COMMAND))))
+    no_bids = np.zeros((*planner.terms.shape, 2))
+    made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
+    assert made.thermal["g"].output_mw == pytest.approx([100, 100, 100, 100, 0, 0])
+    assert validate(area, made).valid
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue B71: the example keeps such a unit on"
+)
+def test_a_unit_below_its_raised_minimum_may_stop_at_once() -> None:
+    state = {"unit_on_t0": 1, "power_output_t0": 10, "time_up_t0": 9, "time_down_t0": 0}
+    unit = unit_document(20, 100, 200) | state | {"ramp_shutdown_limit": 10}
+    area = timed(0, demand=100, thermal_generators={"g": unit, "spare": unit_document(0, 100, 99)})
+    planner = OwnPlanner(replace(area, program=ExternalProgram(command=shlex.split(COMMAND))))
+    no_bids = np.zeros((*planner.terms.shape, 2))
+    made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
+    assert not made.thermal["g"].on.any()

@@ -1,5 +1,6 @@
 """A model file whose stores change between the runs of a day."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -26,10 +27,12 @@ def lake(level: str = "lake", first: int = 0, mwh: int = 200) -> str:
     )
 
 
-def run(folder: Path, rows: str, from_period: int = 0, base: Plan | None = None) -> Plan:
+def run(
+    folder: Path, rows: str, from_period: int = 0, base: Plan | None = None, balances: str = ""
+) -> Plan:
     """Gas gets dearer through the day, so a lake's water is kept for the evening."""
     supply = {t: f"gas_{t} + water_{t}" if f"water_{t}" in rows else f"gas_{t}" for t in HOURS}
-    balances = "".join(f" b{t}: {supply[t]} - link_{t} = 100\n" for t in HOURS)
+    balances = balances or "".join(f" b{t}: {supply[t]} - link_{t} = 100\n" for t in HOURS)
     costs = " + ".join(f"{50 + t} gas_{t}" for t in HOURS)
     ties = {"link": {"from": "own", "to": "town", "limit_mw": 0}}
     write_json(folder / "grid.json", {"periods": 6, "areas": ["own", "town"], "ties": ties})
@@ -73,3 +76,52 @@ def test_a_unit_that_is_added_was_off_whatever_its_model_says_of_the_past(tmp_pa
     ramps = "".join(f" r{t}: water_{t} - water_{t - 1} <= 30\n" for t in HOURS[1:])
     plan = run(tmp_path, f" r0: water_0 >= 50\n{ramps}", 3, run(tmp_path, ""))
     assert plan.series["water_{t}"].tolist() == [0, 0, 0, 30, 60, 90]
+
+
+BY_BOUND = "".join(f" s{t}: lake_{t + 1} - lake_{t} + water_{t} = 0\n" for t in HOURS)
+BY_BOUND += "Bounds\n lake_0 = 200\n"
+BY_TWO_LEVELS = " o0: open_0 = 200\n" + "".join(
+    f" c{t}: close_{t} - open_{t} + water_{t} = 0\n"
+    + f" o{t}: open_{t} - close_{t - 1} = 0\n" * (t > 0)
+    for t in HOURS
+)
+
+
+@pytest.mark.parametrize("comes_back", [False, True])
+@pytest.mark.parametrize("rows", [BY_BOUND, BY_TWO_LEVELS], ids=["a bound", "two levels"])
+def test_however_the_model_gives_the_level(tmp_path: Path, rows: str, comes_back: bool) -> None:
+    earlier = run(tmp_path, "", 1, run(tmp_path, rows)) if comes_back else run(tmp_path, "")
+    with pytest.raises(InputError, match="no published plan"):
+        run(tmp_path, rows, 3, earlier)
+    assert run(tmp_path, rows, 3, run(tmp_path, rows)).series["water_{t}"].sum() > 199
+
+
+def test_a_store_may_stand_in_the_balance_of_power(tmp_path: Path) -> None:
+    def balances(mwh: int, second_mw: int = 100) -> str:
+        demand = [100 - mwh, second_mw, 100, 100, 100, 100]
+        change = [f"- lake_{t}" + f" + lake_{t - 1}" * (t > 0) for t in HOURS]
+        return "".join(f" b{t}: gas_{t} {change[t]} - link_{t} = {demand[t]}\n" for t in HOURS)
+
+    without = run(tmp_path, "", 1, run(tmp_path, "", balances=balances(200)))
+    with pytest.raises(InputError, match="lake_2"):
+        run(tmp_path, "", 3, without, balances(200))
+    run(tmp_path, "", 3, run(tmp_path, ""), balances(0, second_mw=101))  # Only demand is revised.
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="known issue W55: such a ramp looks like a store"
+)
+def test_a_unit_whose_ramp_is_an_equation_may_come_back(tmp_path: Path) -> None:
+    ramps = " r0: water_0 = 60\n" + "".join(
+        f" r{t}: water_{t} - water_{t - 1} - up_{t} + down_{t} = 0\n" for t in HOURS[1:]
+    )
+    run(tmp_path, ramps, 3, run(tmp_path, "", 1, run(tmp_path, ramps)))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue W55: such a store looks like a ramp"
+)
+def test_a_store_that_inequalities_carry_is_not_taken_for_empty(tmp_path: Path) -> None:
+    with suppress(InputError):
+        plan = run(tmp_path, lake().replace("=", "<="), 3, run(tmp_path, ""))
+        assert plan.series["water_{t}"].sum() == pytest.approx(200)

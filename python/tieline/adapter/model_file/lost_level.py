@@ -4,44 +4,98 @@ A plan has zeros for whatever its model lacked. That is the truth for a unit's o
 but a store that is added, comes back or is renamed would be taken for empty.
 """
 
+from dataclasses import dataclass
+from functools import cached_property
+
 import numpy as np
+from scipy.sparse import csr_array
 
 from tieline.adapter.matrix import Matrix
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Bools, Floats, Ints
 
 
-def lost_level(
-    matrix: Matrix, series: Ints, periods: Ints, start: int, values: Floats, unplanned: Bools
-) -> int | None:
-    """A past variable that counts as zero, although its own balances say that it is not.
+@dataclass(frozen=True)
+class Past:
+    """A model's periods before `start`. The arrays are by variable."""
 
-    A level is a continuous variable that an equation carries into the open periods. Its balances
-    are the equations of the past that have no other series than that one has. The arrays are by
-    variable: `values` is NaN where the past is not known, and `unplanned` marks what no plan has.
-    """
-    rows, is_past = matrix.rows, periods < start
-    is_equation, is_open = matrix.row_lower == matrix.row_upper, abs(rows) @ ~is_past > 0
-    is_zero = is_past & (values == 0)
-    is_zero[matrix.integers] = False
-    is_broken = np.abs(rows @ np.where(is_past, values, 0) - matrix.row_lower) > TOLERANCE_MW
+    matrix: Matrix
+    start: int
+    series: Ints
+    periods: Ints
+    values: Floats  # NaN where the past is not known
+    unplanned: Bools  # No plan has the variable's series.
+    is_export: Bools
 
-    def variables(row: int) -> Ints:
-        return np.asarray(rows.indices[rows.indptr[row] : rows.indptr[row + 1]], np.int64)
+    def lost_level(self) -> int | None:
+        """A level that counts as zero, although the model's own past says that it is not.
 
-    balances: dict[int, list[Ints]] = {}
-    for row in np.flatnonzero(is_equation & ~is_open & is_broken).tolist():
-        own = variables(row)
-        latest = own[periods[own] == periods[own].max(initial=0)]
-        for variable in latest[is_zero[latest]]:
-            # Otherwise it was planned, and only the model's past has been revised since.
-            if unplanned[variable] or not values[latest].any():
-                balances.setdefault(series[variable], []).append(own)
-    for row in np.flatnonzero(is_equation & is_open).tolist() if balances else ():
-        own = variables(row)
-        for level in own[is_zero[own]]:
-            for balance in balances.get(series[level], ()):
-                since = (series == series[level]) & is_past & (periods >= periods[balance].max())
-                if {*series[balance]} <= {*series[own]} and not np.nan_to_num(values[since]).any():
+        A level is a continuous variable that an equation carries into the open periods.
+        """
+        matrix, judged = self.matrix, set[int]()
+        is_level = self._is_past & (self.values == 0)
+        is_level &= self._sizes.T @ (self._is_equation & self._is_open) > 0
+        is_level[matrix.integers] = False
+        for level in np.flatnonzero(is_level).tolist():
+            if (number := int(self.series[level])) not in judged:
+                judged.add(number)
+                own = self._is_past & (self.series == number)
+                if self._began_filled(own) if self.unplanned[level] else self._vanished(own):
                     return int(level)
-    return None
+        return None
+
+    def _began_filled(self, own: Bools) -> bool:
+        """For a store that is new, or has a new name."""
+        only_new = self._is_equation & ~self._is_open & (self._sizes @ ~self.unplanned == 0)
+        store, size = own, 0
+        while size < (size := int(store.sum())):  # It may have an opening and a closing level.
+            linked = self._sizes.T @ (only_new & (self._sizes @ store > 0)) > 0
+            store = store | self._is_past & np.isin(self.series, self.series[linked])
+        excluded = (self.matrix.lower > TOLERANCE_MW) | (self.matrix.upper < -TOLERANCE_MW)
+        if excluded[store].any():
+            return True
+        # A balance of power may only have had its demand revised, unless it has the initial level.
+        return any(
+            own[row].sum() == 1 or not self.is_export[row].any() for row in self._broken(store)
+        )
+
+    def _vanished(self, own: Bools) -> bool:
+        """For a store that was planned, and may since have been left out."""
+        filled = own & (np.nan_to_num(self.values) != 0)
+        last = self.periods[filled].max(initial=-1)
+        for row in self._broken(own & (self.periods >= last)):
+            latest = row[self.periods[row] == self.periods[row].max()]
+            # If anything else is broken, the store ran dry and its past has only been revised.
+            if self.periods[latest[0]] > last and (
+                filled[row].any() or not self.values[latest].any()
+            ):
+                return True
+        return False
+
+    def _broken(self, variables: Bools) -> list[Ints]:
+        """The variables of each broken equation of the past that has any of these."""
+        return [row for row in self._broken_rows if variables[row].any()]
+
+    @cached_property
+    def _sizes(self) -> csr_array:
+        return abs(self.matrix.rows)
+
+    @cached_property
+    def _is_past(self) -> Bools:
+        return self.periods < self.start
+
+    @cached_property
+    def _is_equation(self) -> Bools:
+        return np.asarray(self.matrix.row_lower == self.matrix.row_upper)
+
+    @cached_property
+    def _is_open(self) -> Bools:
+        return np.asarray(self._sizes @ ~self._is_past > 0)
+
+    @cached_property
+    def _broken_rows(self) -> list[Ints]:
+        rows = self.matrix.rows
+        off = rows @ np.where(self._is_past, self.values, 0) - self.matrix.row_lower
+        broken = self._is_equation & ~self._is_open & (np.abs(off) > TOLERANCE_MW)
+        ends = zip(rows.indptr[:-1][broken], rows.indptr[1:][broken], strict=True)
+        return [np.asarray(rows.indices[first:end], np.int64) for first, end in ends]

@@ -8,7 +8,7 @@ import numpy as np
 
 from tieline.adapter import Area, Dispatch, Request, Solution, Solver
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
-from tieline.adapter.model_file.lost_level import lost_level
+from tieline.adapter.model_file.lost_level import Past
 from tieline.adapter.model_file.misnumbered import misnumbered
 from tieline.adapter.model_file.reading import PERIOD, read_model
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
@@ -186,8 +186,10 @@ class ModelFileSolver(Solver):
         series, unplanned = series[:-1], unplanned[:-1]
         is_known = unplanned | (self._periods >= start - self._known)
         values = np.where(is_known, self._published, np.nan)
-        level = lost_level(named.matrix, series, self._periods, start, values, unplanned)
-        if level is not None:
+        exports = [self._whole[name] for name in self._file.exports.values()]
+        is_export = np.isin(np.arange(len(series)), exports)
+        before = Past(named.matrix, start, series, self._periods, values, unplanned, is_export)
+        if (level := before.lost_level()) is not None:
             raise FieldError(
                 f"carries {named.variables[level]} into the open periods, but no published plan "
                 "has followed that level, and the model says that it is not zero. Give the level "

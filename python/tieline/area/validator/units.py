@@ -132,6 +132,9 @@ def _check_commitment(
 
     # The past left it no choice. An earlier build may have recorded a rest as 0 periods old.
     excused = resting & (earlier_began < start + ~was_on[:, [start]]) & follows_on
+    lowest_mw = fleet.column(lambda g: g.power_output_minimum) - TOLERANCE_MW
+    cannot_start = fleet.column(lambda g: g.ramp_startup_limit) < lowest_mw
+    excused |= cannot_start & ~was_on[:, [start]] & follows_on
     for row in np.flatnonzero(fleet.out.any(axis=1)):
         # The first period in which its rest from before the run lets it start, or None if it runs.
         ready = None
