@@ -1,6 +1,6 @@
 # H35: A restore waited for ever for areas that had been expelled
 
-**State:** fixed, but for an area that came and went since the backup, which is listed with [L19](bug-l19-one-witness-of-the-first-version.md).
+**State:** fixed for the areas of the first run. The wait for any others is listed with [L19](bug-l19-one-witness-of-the-first-version.md).
 
 **How it showed.** An independent tester of the operator's tools found it, with real processes. Two neighbours left by the runbook's steps, and the coordinator was then restored from a backup that was older than their last version.
 It answered nothing, and logged that `the areas' recollections contradict each other`, although all were honest. So it did when one end of a tie was restored and the other was expelled, as the runbook advises for an area that is gone.
@@ -18,3 +18,6 @@ The coordinator hears just the same if both areas are still there and it has onl
 
 **A second reader** found that this fix, as first made, could lose a version. Two areas joined after the backup, and a later version added a tie between them. The coordinator was restored with a trust file as old as the backup,
 so it did not ask them, took them for expelled, and made that version void. That happened twice in two tries on real processes. With the present trust file, or before the fix, the version was recovered.
+
+**That loss is mended.** Only a founder, which is an area of the first run, now counts as expelled, since every backup's trust has known of it. For any other the restore waits, as it did before this fix.
+`TestAreasThatJoinedSinceTheBackupAreNotTakenForExpelled` failed first, and the reader's script now recovers the version. To count the other members of the backup's version too would take a record of them, since a recovery appends its versions over several terms.

@@ -16,3 +16,6 @@ If the flows are whole, no restore can have given it up, and that stays a contra
 
 **A second reader** found a wait that this fix, as first made, had left. One end of a tie was restored and the other expelled, which made a version void ([H35](bug-h35-restore-after-areas-left.md)). The expelled area was admitted again with its disk.
 In a second restore from the same backup the flows were whole, so the honest areas were said to differ, twice in two tries on real processes. If the area stayed expelled, the restore went on.
+
+**A version that is whole again is now recovered** if its voucher shows that the coordinator committed it, which no area can forge. The areas that have it as void keep it so.
+`TestAVoidVersionThatIsWholeAgainIsRecoveredByItsVoucher` failed first, and the reader's script now passes.

@@ -29,3 +29,8 @@ For later runs such a file says nothing of that period, so its first limits hold
 First, it can stall a timetable without any revision. On a horizon of one day, a tie with a lower limit in the day's first period is planned too high in its last. The midnight slot used to commit one step beyond the ramp.
 With the fix it was refused, and so was every slot until the next day's last period, although that step was long past. A horizon of two days sees the narrowing in time, and was not affected.
 Second, a roll by hand from a horizon that is aligned with the day took the wrong entry of a file without a `start` for the period before, and still committed a step of 400 MW against a ramp of 50. Six random chains passed.
+
+**Both faults are mended.** A slot that closes once its horizon has begun is no longer refused, since no later run could avoid the step either. It takes the tie for tripped, as before the fix, and warns of that.
+A later run on that horizon may make the same step again, which also removes the third cost above. The period before a roll from an aligned horizon has its place in the day.
+`TestAStepThatCanNoLongerBeAvoidedDoesNotStopTheRuns` and `TestThePeriodBeforeARollFromAnAlignedHorizonHasItsPlaceInTheDay` failed first, and both of the reader's scripts now pass.
+So a timetable can still commit such a step, with a warning. No fix is possible there: the flow before it is in the past, and the limit after it is in force.

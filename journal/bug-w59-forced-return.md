@@ -14,3 +14,5 @@
 
 **A second reader** tried a least flow with a fraction, intraday runs from the period of the return and the next, and two outages, on real processes. Each return was as small as it could be.
 The fix as first made has a cost, though: if the least flow then rises faster than the ramp, from 60 to 300 MW with a ramp of 50, the run is refused, where it used to commit. With a least flow of 0 on its return it was refused before too.
+
+**That is mended.** The step on a tie's return now also allows for the flows that it must carry later. `TestATieReturnsFastEnoughForTheFlowThatItMustCarryLater` failed first, and the reader's case commits.

@@ -116,7 +116,7 @@ A reader who wrote none of these changes, except the last, read each changed lin
 | `gateway/patches_test.go`: a patch that is revised during a roll-back | The expected failure is an ordinary test, with the same steps. | It asserts what it used to wait for, and that a new load marks the patch again. A second reader agrees. |
 | `archive/hang_linux_test.go`: tries to copy a plan that hangs | The expected failure is an ordinary test, with the same steps ([W1](bug-w1-carried-state.md)). | As strict, by a second reader. It fails on the very error that it used to expect, and was seen to do so without the fix. |
 | `negotiation/test_awkward_studies.py` | One test is added ([H32](bug-h32-engines-without-ties.md)). | The old tests are unchanged. The new one demands a refusal at the deadline, and not just that nothing crashes. |
-| `negotiation/test_awkward_studies.py`: one area is far cheaper | The expected failure is an ordinary test, and its calls take 0.25 s instead of 2 s ([H19](bug-h19-random-studies-that-are-refused.md#a-stalled-run-takes-a-larger-scale)). | **Eased** in its number of rounds, to the pace at which the bug was found. It passes at 2 s too, but by so little that rounding could decide. It was added after 5489f1a. A second reader agrees that it is eased, from 450 rounds to 3,600, and would restore the calls of 2 s: that test has no clock in it, took 389 rounds each time, and passed with 16 changes the size of rounding, if with as few as 6 rounds to spare. |
+| `negotiation/test_awkward_studies.py`: one area is far cheaper | The expected failure is an ordinary test, and its calls take 0.25 s instead of 2 s ([H19](bug-h19-random-studies-that-are-refused.md#a-stalled-run-takes-a-larger-scale)). | **Eased** in its number of rounds, to the pace at which the bug was found. It passes at 2 s too, but by so little that rounding could decide. It was added after 5489f1a. A second reader agrees that it is eased, from 450 rounds to 3,600, and would restore the calls of 2 s: that test has no clock in it, took 389 rounds each time, and passed with 16 changes the size of rounding, if with as few as 6 rounds to spare. **The calls of 2 s have since been restored,** so it is as strict as the expected failure was. |
 | `page/test_reads.py`: a run's convergence | The highest round and the confirming line come from the whole trace, with which the history is compared ([T17](bug-t17-last-line-of-a-history.md)). | As strict, by a second reader. It drops only the false demand that the last line has the highest round. |
 | `deploy/test_runbook.py`: a replica of the coordinator is replaced | It waits for each area's `last_heard`, since a dispatcher is no longer told its `replica` ([S23](bug-s23-other-areas-leaders.md)). | As strict, by a second reader. One statement of the leader sets both fields, and a relay is still forbidden. |
 | `model/test_aligned_to_day.py`, `cluster/test_runs.py` | Each has more assertions ([W63](bug-w63-aligned-plan-after-a-roll-back.md), [B73](bug-b73-status-2-without-a-message.md)). | Stricter, by a second reader. No old line has changed. |

@@ -551,8 +551,7 @@ def test_free_units_agree_in_forty_rounds_although_shedding_costs_billions(
 
 def test_quick_areas_agree_although_one_is_far_cheaper_than_the_others(negotiator: Path) -> None:
     uneven = load_study(Path(__file__).parent / "cheap-neighbour")
-    setting = Setting(negotiator, floor=lambda *_: 0.25, floors_only=True, improve_for_s=0)
-    assert excess_cost(uneven, rehearse(uneven, setting)) < 0.05
+    assert excess_cost(uneven, play(uneven, negotiator)) < 0.05
 
 
 @pytest.mark.parametrize("improve_for_s", [0, 70])

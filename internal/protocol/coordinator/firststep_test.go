@@ -60,3 +60,42 @@ func TestARollTakesANarrowingForATripOnlyIfItExcludesThePeriodBefore(t *testing.
 		}
 	}
 }
+
+func TestAStepThatCanNoLongerBeAvoidedDoesNotStopTheRuns(t *testing.T) {
+	grid := rampedGrid(hour(3))
+	grid.Ties[0].LimitMw[0] = 100
+	before, starting := []*pb.Tie{{LimitMw: []float64{500}, ReverseLimitMw: []float64{500}}}, []*pb.Flow{{Mw: []float64{500}}}
+	rolledAt := func(mw float64) publish.Base {
+		base := versionCarrying(mw)
+		base.Version.Key.StartUnixMs = hour(3).AsTime().UnixMilli()
+		return base
+	}
+	for name, c := range map[string]struct {
+		slot             *pb.Slot
+		past             publish.Base
+		refused, warning bool
+	}{
+		"by hand":                        {past: versionCarrying(500), refused: true},
+		"a slot before the horizon":      {slot: &pb.Slot{Closes: hour(2)}, past: versionCarrying(500), refused: true},
+		"the last slot before it":        {slot: &pb.Slot{Closes: hour(3)}, past: versionCarrying(500), warning: true},
+		"a slot within it":               {slot: &pb.Slot{Closes: hour(5)}, past: versionCarrying(500), warning: true},
+		"after a version with that step": {past: rolledAt(100)},
+		"after one with a smaller step":  {past: rolledAt(200), refused: true},
+	} {
+		run := &pb.Run{Start: grid.Start, Slot: c.slot}
+		err := judgeFirstSteps(run, grid, before, starting, c.past, coupling.RoundingMW)
+		if errors.Is(err, errBeyondRamp) != c.refused || len(run.Warnings) > 0 != c.warning {
+			t.Errorf("%s: got %v, and the warnings %q", name, err, run.Warnings)
+		}
+	}
+}
+
+func TestThePeriodBeforeARollFromAnAlignedHorizonHasItsPlaceInTheDay(t *testing.T) {
+	grid, base := rampedGrid(nil), versionCarrying(500)
+	grid.PeriodMinutes, grid.Ties[0].LimitMw[0] = 240, 100
+	base.Version.Key.StartUnixMs, base.Basis.Grid.PeriodMinutes, base.Basis.Grid.AlignedToDay = hour(20).AsTime().UnixMilli(), 240, true
+	placed, err := place(grid, &pb.SubmitRunRequest{Start: hour(24)}, base, false)
+	if before := placed.GetTiesBefore(); err != nil || len(before) != 1 || before[0].LimitMw[0] != 500 {
+		t.Errorf("got %v, %v", before, err)
+	}
+}

@@ -54,7 +54,9 @@ func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base, ali
 	for k, tie := range grid.Ties {
 		placed.Ties[k] = shifted(tie, shift, daily)
 	}
-	if grid.Start == nil && !daily {
+	if grid.Start == nil && !daily && latest.Basis.GetGrid().GetAlignedToDay() {
+		shift, daily = publish.HorizonOf(grid, &timestamppb.Timestamp{}).PeriodAt(start.AsTime()), true // as in the horizon that is left
+	} else if grid.Start == nil && !daily {
 		// The series begin anew with each horizon, so the period before has the place that it had in the last one.
 		shift, _ = latest.Shift(publish.HorizonOf(grid, start))
 	}

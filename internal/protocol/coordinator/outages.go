@@ -254,10 +254,21 @@ func liftRamps(tie *pb.Tie, out []bool, from int, beforeMW *float64) {
 			ramp = math.Ceil(min(furthestMW+publish.ToleranceMW+largestMW, largestNumber))
 			tie.RampMw[period] = ramp
 		} else if stranded && returning {
-			tie.RampMw[period] = max(least-upToMW, downToMW-most)
+			tie.RampMw[period] = returningMW(tie, out, period, downToMW, upToMW)
 			ramp = tie.RampMw[period] + coupling.RoundingMW
 		}
 		// A tie whose limits have been narrowed beyond its reach jumps to the nearer one.
 		downToMW, upToMW = min(max(downToMW-ramp, least), most), max(min(upToMW+ramp, most), least)
 	}
+}
+
+// returningMW is the least step from which a tie that returns can ramp into its limits until its next outage.
+func returningMW(tie *pb.Tie, out []bool, returns int, downToMW, upToMW float64) (stepMW float64) {
+	for period := returns; period < len(out) && !out[period]; period++ {
+		if period > returns {
+			downToMW, upToMW = downToMW-tie.RampMw[period], upToMW+tie.RampMw[period]
+		}
+		stepMW = max(stepMW, -tie.ReverseLimitMw[period]-upToMW, downToMW-tie.LimitMw[period])
+	}
+	return stepMW
 }

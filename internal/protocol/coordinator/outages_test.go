@@ -100,6 +100,14 @@ func TestATieThatMustCarryAFlowReturnsNoFasterThanThatTakes(t *testing.T) {
 	}
 }
 
+func TestATieReturnsFastEnoughForTheFlowThatItMustCarryLater(t *testing.T) {
+	grid := rampedGrid(hour(0), &pb.TieOutage{From: hour(0), Until: hour(2)})
+	grid.Ties[0].ReverseLimitMw = []float64{-160, -160, -160, -160, -450, -450}
+	if got := withOutages(grid, 0, versionCarrying(0)).Ties[0].RampMw[2]; got != 250 {
+		t.Errorf("its ramp on its return is %v", got)
+	}
+}
+
 func TestATieTripsFromItsInitialFlow(t *testing.T) {
 	grid, none := rampedGrid(nil, &pb.TieOutage{FromPeriod: 1, UntilPeriod: 3}), publish.Base{Version: &pb.Version{}}
 	for want, initial := range map[string]*float64{"-xx---": nil, "-Xx---": proto.Float64(201)} {

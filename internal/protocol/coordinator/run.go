@@ -207,7 +207,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	}
 	if err == nil && from == 0 {
 		flows := withoutFlowsOn(unknown, past.StartingFlows(grid.Ties, r.horizon(), 0))
-		err = checkFirstSteps(grid, r.submittedGrid.TiesBefore, flows, doubtMW(l.pastOf(r), r.horizon()))
+		err = judgeFirstSteps(r.Run, grid, r.submittedGrid.TiesBefore, flows, past, doubtMW(l.pastOf(r), r.horizon()))
 	}
 	if l.awaitsGrid(r) && (errors.Is(err, errHorizonMoved) && leavesItsPastOpen(r.Run) || errors.Is(err, errBeyondRamp)) {
 		// It may catch up when its grid is read again, and until then this negotiation gives no order.

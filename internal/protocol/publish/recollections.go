@@ -127,7 +127,7 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	switch {
 	case err != nil:
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
-	case whole && slices.ContainsFunc(areas, gaveUp): // No restore would have given it up.
+	case whole && slices.ContainsFunc(areas, gaveUp) && !id.committed(installed(t[witness], number).Version): // It may be invented.
 		return Base{}, fmt.Errorf("%w: %s and %s differ on version %d", ErrContradiction, witness, areas[slices.IndexFunc(areas, gaveUp)], number)
 	case whole && !byVote(claim) && lone && (vouches || len(unaware) > 0): // Neither a seal nor a voucher has been asked for.
 		return Base{}, fmt.Errorf("%w: only %s knows of version %d, which does not repeat the last one", ErrContradiction, witness, number)
@@ -147,6 +147,12 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest", ErrContradiction, number)
 	}
 	return void(number), nil // Both ends of a tie have lost their disks too, or have been expelled.
+}
+
+// accountedFor leaves out the members that were not asked, unless they are founders. Every backup's trust has known of those,
+// so only a person can have expelled them. Any other may merely have been admitted since the backup, and still have its part.
+func (t Recollections) accountedFor(members, founders []string) []string {
+	return slices.DeleteFunc(slices.Clone(members), func(area string) bool { return t[area] == nil && !slices.Contains(founders, area) })
 }
 
 // passedOver counts the members that were not asked. That takes a person's decision to expel them, so their parts are gone for good.

@@ -155,6 +155,37 @@ func TestARestoreGoesOnWithoutTheExpelledEndsOfATie(t *testing.T) {
 	}
 }
 
+// The trust that came with the backup has never heard of c and d, which may have all their parts.
+func TestAreasThatJoinedSinceTheBackupAreNotTakenForExpelled(t *testing.T) {
+	areas, none := twoNewStores()
+	delete(areas, "c")
+	delete(areas, "d")
+	members := []string{"a", "b", "c", "d"}
+	if got, err := areas.version(1, none, areas.accountedFor(members, members[:2]), nil); !errors.Is(err, ErrContradiction) {
+		t.Errorf("got %v, %v", got.Version, err)
+	}
+	if got, err := areas.version(1, none, areas.accountedFor(members, members), nil); err != nil || !got.Version.Void {
+		t.Errorf("if they are founders: got %v, %v", got.Version, err)
+	}
+}
+
+// It was given up while the area with the missing part was expelled, and that area has since been admitted again.
+func TestAVoidVersionThatIsWholeAgainIsRecoveredByItsVoucher(t *testing.T) {
+	ties, flows, id := []*pb.Tie{{Name: "bc", FromArea: "b", ToArea: "c"}}, []*pb.Flow{{Tie: "bc", Mw: []float64{7}}}, Identity("random")
+	first := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest(flows)}, Flows: flows}
+	first.Voucher = id.vouch(first, ties)
+	areas := Recollections{
+		"b": {InstalledVersion: 1, Installed: []*pb.Holding{{Version: void(1).Version}}},
+		"c": {InstalledVersion: 1, Installed: []*pb.Holding{{Version: first, Ties: ties}}},
+	}
+	if got, err := areas.version(1, Base{Version: &pb.Version{}}, areas.areas(), id); err != nil || !proto.Equal(got.Version, first) {
+		t.Errorf("got %v, %v", got.Version, err)
+	}
+	if got, err := areas.version(1, Base{Version: &pb.Version{}}, areas.areas(), Identity("other")); !errors.Is(err, ErrContradiction) {
+		t.Errorf("with a false voucher: got %v, %v", got.Version, err)
+	}
+}
+
 // An earlier restore gave the version up, because the ends of one tie had been restored too.
 func TestAVersionThatOneRestoreMadeVoidIsVoidInTheNext(t *testing.T) {
 	givenUp := &pb.Recollection{InstalledVersion: 1, Installed: []*pb.Holding{{Version: void(1).Version}}}
@@ -184,7 +215,7 @@ func TestARestoreGoesOnThoughBothEndsOfATieCameAndWentSinceTheBackup(t *testing.
 	if _, err := areas.version(1, none, areas.areas(), nil); !errors.Is(err, ErrContradiction) {
 		t.Fatalf("known issue L19 is gone: %v", err)
 	}
-	t.Skip("known issue L19: a restore waits if a tie's end joined with a version that is newer than the backup, and has left again")
+	t.Skip("known issue L19: a restore waits if both ends of a tie have been expelled, and one was not in the first run")
 }
 
 // This release committed version 1. During a roll-back an earlier one, which gives no vouchers, committed version 2.

@@ -155,7 +155,7 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	if err != nil {
 		return err
 	}
-	base, err := areas.version(number, known, membersAfter(known, founders), l.Identity)
+	base, err := areas.version(number, known, areas.accountedFor(membersAfter(known, founders), founders), l.Identity)
 	if err != nil {
 		return err
 	}
