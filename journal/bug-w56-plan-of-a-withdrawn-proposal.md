@@ -16,3 +16,10 @@ To count the proposals in the key would have been simpler, but a replica of an e
 
 **A second reader** ran the finder's case on real processes, and the version had the right plan. But a gateway that was backed up between the two proposals, and restored after the commit, installed the withdrawn plan,
 since both have one key. It then gave that as the version's, with 100 MW shed, twice in two tries. A backup from after the decision gave the right plan.
+
+**Second fix.** Each proposal now has a key of its own. The leader counts its proposals for a run in the high bits of the key's epoch, which every release puts in the plan's name and none reads otherwise. So the names keep their form,
+and a gateway of an earlier release is mended too. A restored gateway has nothing under the version's key, and treats the plan as lost. The replacement by sequence stays, for a coordinator of an earlier release, under which the second reader's case remains.
+Two other ways were weighed and not tried. A seal for each proposal would have changed both installing and recovery. Ending the term would have let one area's vote interrupt every run.
+
+`TestAGatewayRestoredWithAWithdrawnPlanDoesNotInstallIt` failed before it. In the second reader's case the restored gateway now says that the plan is not found, and a backup from after the decision still gives the right plan.
+The cost is that an area keeps the plan of each withdrawn proposal until the run is over, as it already did if the flows differed.

@@ -14,6 +14,11 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
+// proposalStride gives each proposal a key of its own, even for the same flows, so that an area which is restored with
+// the plan of a withdrawn one cannot take that for the version's. The count is put in the key's epoch, far above any
+// true one, because an earlier release would leave a new field out of the name under which it looks for the plan.
+const proposalStride = 1 << 40
+
 // propose asks each area that has not yet done so to prepare its plan for the agreement.
 func (l *Leader) propose(r *run, agreement *method.Agreement) {
 	r.progress.Stage, r.progress.WaitingFor = pb.Progress_STAGE_PUBLISH, nil
@@ -21,9 +26,10 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		r.enter(preparing)
 		past := l.pastOfProposal(r)
 		key := &pb.PlanKey{
-			Run: r.Id, Epoch: l.Epoch, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number,
+			Run: r.Id, Epoch: l.Epoch + r.proposals*proposalStride, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number,
 			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), BackToVersion: r.Request.BackToVersion,
 		}
+		r.proposals++
 		r.proposal = &records.Proposal{
 			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{

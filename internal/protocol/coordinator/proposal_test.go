@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store/storetest"
 	"tieline/internal/method"
 	"tieline/internal/protocol/publish"
 )
@@ -23,6 +25,38 @@ func TestAnOvertakenWhatIfKeepsThePricesOfTheVersionWhoseFlowsItKeeps(t *testing
 		l.propose(r, &method.Agreement{Prices: map[string]method.TiePrices{"link": {Middle: []float64{10}}}})
 		if got := r.proposal.Basis.Prices[0].PerMwh; !slices.Equal(got, []float64{30, want}) {
 			t.Errorf("with %v held its prices are %v", held, got)
+		}
+	}
+}
+
+// An area's backup may have the plan of a withdrawn proposal, which only its key can tell from the version's.
+func TestAGatewayRestoredWithAWithdrawnPlanDoesNotInstallIt(t *testing.T) {
+	grid := &pb.Grid{Periods: 1, PeriodMinutes: 60}
+	r := newRun(&pb.Run{Id: "run", Request: &pb.SubmitRunRequest{}, Progress: &pb.Progress{}})
+	r.phase, r.grid, r.submittedGrid = negotiating, grid, grid
+	l := &Leader{Term: Term{Epoch: 1}, latest: publish.Base{Version: &pb.Version{}}}
+	var proposals []*records.Proposal
+	for range 3 {
+		r.withdraw()
+		l.propose(r, &method.Agreement{})
+		proposals = append(proposals, r.proposal)
+	}
+	version := &pb.Version{Number: 1, Key: r.proposal.Key, Secret: r.proposal.Secret}
+	for i, lastInBackup := range proposals {
+		area, order := publish.Area{Store: storetest.Memory{}}, &pb.Prepare{Key: lastInBackup.Key}
+		_, err := area.Store.Write(t.Context(), publish.Join(r.Id))
+		if err = errors.Join(err, area.Prepare(t.Context(), 1, &pb.Brief{Run: r.Id}, order, []byte("plan"))); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := area.Apply(t.Context(), &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{version}}); err != nil {
+			t.Fatal(err)
+		}
+		want := publish.ErrNotFound
+		if lastInBackup == r.proposal {
+			want = nil
+		}
+		if _, plan, err := area.Plan(t.Context(), 1); !errors.Is(err, want) {
+			t.Errorf("with the plan of proposal %d it gives %q: %v", i, plan, err)
 		}
 	}
 }

@@ -74,6 +74,8 @@ type run struct {
 	// proposal and prepared count only while the run is preparing or publishing.
 	proposal *records.Proposal
 	prepared map[string]bool
+	// proposals counts those that this leader has made for the run.
+	proposals uint64
 	// refusal and refusedIn count only while it is refusing.
 	refusal   publish.Refusal
 	refusedIn phase

@@ -90,8 +90,8 @@ type Area struct {
 }
 
 // Prepare stores a plan. Once it has returned nil, only the run's outcome or a new version can remove the plan.
-// A run that negotiates again may come to the same flows, and so to the same key. The plan of the later order
-// then replaces the earlier one, whose proposal the coordinator has withdrawn.
+// A coordinator of an earlier release proposes under the same key if a run comes to the same flows again. The plan
+// of the later order then replaces the earlier one, whose proposal has been withdrawn.
 func (a Area) Prepare(ctx context.Context, sequence uint64, brief *pb.Brief, order *pb.Prepare, planGzip []byte) error {
 	key, base := preparedKey(order.Key), order.Key.BaseVersion
 	conditions := []store.Condition{Joined(brief.Run)}

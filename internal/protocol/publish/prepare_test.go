@@ -10,7 +10,7 @@ import (
 	"tieline/internal/host/store/storetest"
 )
 
-// A run that negotiates again may agree on the same flows, and so propose under the same key.
+// A run that negotiates again may agree on the same flows, which an earlier release proposes under the same key.
 func TestThePlanOfTheLatestProposalUnderAKeyIsKept(t *testing.T) {
 	key := &pb.PlanKey{Run: "run", Epoch: 1}
 	for _, whatIf := range []bool{false, true} {

@@ -17,8 +17,7 @@ import (
 // area's word that it committed. So each Prepare has the digest of a secret, its seal, and only the version has the secret.
 // This needs no key that a backup could lack.
 
-// SecretOf derives a proposal's secret from that of its leader's term. A proposal that is withdrawn and made again has
-// the same one, as it must, since an area keeps the first plan that it stored under a key.
+// SecretOf derives a proposal's secret from that of its leader's term.
 func SecretOf(termSecret string, key *pb.PlanKey) *pb.Token {
 	return token("secret %q %q", termSecret, preparedKey(key))
 }

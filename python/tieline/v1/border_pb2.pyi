@@ -1043,7 +1043,7 @@ Global___Answer: _TypeAlias = Answer  # noqa: Y015
 
 @_typing.final
 class PlanKey(_message.Message):
-    """PlanKey names the plans that the areas prepare for one set of agreed flows."""
+    """PlanKey names the plans that the areas prepare for one proposal."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -1057,6 +1057,7 @@ class PlanKey(_message.Message):
     BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     epoch: _builtins.int
+    """The leader's epoch, plus 2^40 for each proposal that it has made for the run before. It only tells keys apart."""
     digest: _builtins.int
     """A digest of the agreed flows on all ties."""
     base_version: _builtins.int

@@ -2254,11 +2254,12 @@ func (x *Answer) GetResidualChange() float64 {
 	return 0
 }
 
-// PlanKey names the plans that the areas prepare for one set of agreed flows.
+// PlanKey names the plans that the areas prepare for one proposal.
 type PlanKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The leader's epoch, plus 2^40 for each proposal that it has made for the run before. It only tells keys apart.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// A digest of the agreed flows on all ties.
 	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The version that the plans would follow.
