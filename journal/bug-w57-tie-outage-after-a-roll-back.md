@@ -14,3 +14,7 @@
 
 **A second reader** mixed the commands and nodes of this release and of 5489f1a. The earlier command ended a trip that this release had recorded, both before and after a roll-back. But when this release's command recorded it at an earlier coordinator,
 the mark was still stored inside the outage, and the earlier `--over` exited 0 and ended nothing, twice in two tries. Also, at an earlier coordinator this release's `--over` sees no mark, and asks for `--from` if the trip's period has yet to begin.
+
+**Second fix.** The Python client sends the marks in `ChangeTieOutagesRequest.marked`, which is new and which an earlier coordinator ignores. `booked` inside `add` is still taken, from the page and from other programs.
+`test_a_ties_mark_is_sent_where_an_earlier_coordinator_ignores_it` and `TestAnAddedOutageTakesTheMarkThatTheRequestGivesApart` failed before it, and in the second reader's case the earlier `--over` now ends the trip.
+The cost is that an earlier coordinator keeps no mark, so there this release's `--over` needs `--from` for a trip whose period has yet to begin.

@@ -12,14 +12,19 @@ import (
 // markedOutages returns a grid's outages as clients see them.
 func markedOutages(grid *pb.Grid) (outages []*pb.TieOutage) {
 	for _, outage := range grid.GetOutages() {
-		for _, marked := range grid.MarkedOutages {
-			if hasOutage([]*pb.TieOutage{marked}, outage) {
-				outage = marked
-			}
-		}
-		outages = append(outages, outage)
+		outages = append(outages, withMark(outage, grid.MarkedOutages))
 	}
 	return outages
+}
+
+// withMark returns an outage's copy among the marked ones, or else the outage itself.
+func withMark(outage *pb.TieOutage, marked []*pb.TieOutage) *pb.TieOutage {
+	for _, other := range marked {
+		if hasOutage([]*pb.TieOutage{other}, outage) {
+			return other
+		}
+	}
+	return outage
 }
 
 // setMarksApart is the reverse of markedOutages.

@@ -27,3 +27,17 @@ func TestAnOutageIsStoredAsAnEarlierReleaseWouldNameItToEndIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddedOutageTakesTheMarkThatTheRequestGivesApart(t *testing.T) {
+	d := loadedFrontend(t)
+	trip, other := &pb.TieOutage{Tie: "link", Booked: proto.Bool(false)}, &pb.TieOutage{Tie: "link", FromPeriod: 1}
+	notAdded := &pb.TieOutage{Tie: "link", FromPeriod: 2, Booked: proto.Bool(true)}
+	change := &pb.ChangeTieOutagesRequest{Add: []*pb.TieOutage{{Tie: "link"}, other}, Marked: []*pb.TieOutage{notAdded, trip}}
+	if err := d.ChangeTieOutages(t.Context(), change); err != nil {
+		t.Fatal(err)
+	}
+	listed, err := d.TieOutages(t.Context())
+	if err != nil || len(listed.Outages) != 2 || !proto.Equal(listed.Outages[0], trip) || !proto.Equal(listed.Outages[1], other) {
+		t.Errorf("they are listed as %v: %v", listed.GetOutages(), err)
+	}
+}

@@ -35,7 +35,7 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 	if err != nil {
 		return err
 	}
-	if len(request.Add) > maxTieOutages || len(request.Remove) > maxTieOutages {
+	if max(len(request.Add), len(request.Remove), len(request.Marked)) > maxTieOutages {
 		return machine.InputErrorf("outages: at most %d can be changed at once", maxTieOutages)
 	}
 	now, err := d.Clock(ctx)
@@ -53,7 +53,7 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 				return nil, machine.InputErrorf("the outage of tie %.200q: %w", outage.Tie, err)
 			}
 			if !hasOutage(grid.Outages, outage) {
-				grid.Outages = append(grid.Outages, outage)
+				grid.Outages = append(grid.Outages, withMark(outage, request.Marked))
 			}
 		}
 		forgetOldest(grid, func(o *pb.TieOutage) bool {

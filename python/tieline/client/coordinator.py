@@ -77,6 +77,10 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
     ) -> None:
         """With the `mark` of a listing, it fails if these ties' outages have been changed since."""
         request = pb.ChangeTieOutagesRequest(add=add, remove=remove, ticket=self._ticket(mark))
+        for outage in request.add:
+            if outage.HasField("booked"):  # An earlier release could store it, and not remove it.
+                request.marked.append(outage)
+                outage.ClearField("booked")
         self.change(lambda stub: stub.ChangeTieOutages, request, self._patience_s)
 
     def submit(

@@ -1026,6 +1026,7 @@ class ChangeTieOutagesRequest(_message.Message):
     REMOVE_FIELD_NUMBER: _builtins.int
     ADD_FIELD_NUMBER: _builtins.int
     GRID_REVISION_FIELD_NUMBER: _builtins.int
+    MARKED_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
     grid_revision: _builtins.int
     """If set, a call that would change anything fails unless the grid still has this revision."""
@@ -1036,6 +1037,12 @@ class ChangeTieOutagesRequest(_message.Message):
     @_builtins.property
     def add(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]: ...
     @_builtins.property
+    def marked(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]:
+        """Copies of outages in `add`, with `booked` set. A coordinator of an earlier release ignores these, whereas a
+        mark in `add` itself would keep that release's command from ending the outage.
+        """
+
+    @_builtins.property
     def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
@@ -1043,11 +1050,12 @@ class ChangeTieOutagesRequest(_message.Message):
         remove: _abc.Iterable[Global___TieOutage] | None = ...,
         add: _abc.Iterable[Global___TieOutage] | None = ...,
         grid_revision: _builtins.int | None = ...,
+        marked: _abc.Iterable[Global___TieOutage] | None = ...,
         ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision", "grid_revision", b"grid_revision", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision", "add", b"add", "grid_revision", b"grid_revision", "remove", b"remove", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision", "add", b"add", "grid_revision", b"grid_revision", "marked", b"marked", "remove", b"remove", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__grid_revision: _TypeAlias = _typing.Literal["grid_revision"]  # noqa: Y015
     _WhichOneofArgType__grid_revision: _TypeAlias = _typing.Literal["_grid_revision", b"_grid_revision"]  # noqa: Y015

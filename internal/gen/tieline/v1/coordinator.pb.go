@@ -1922,8 +1922,11 @@ type ChangeTieOutagesRequest struct {
 	Remove []*TieOutage `protobuf:"bytes,1,rep,name=remove,proto3" json:"remove,omitempty"`
 	Add    []*TieOutage `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
 	// If set, a call that would change anything fails unless the grid still has this revision.
-	GridRevision  *uint64 `protobuf:"varint,3,opt,name=grid_revision,json=gridRevision,proto3,oneof" json:"grid_revision,omitempty"`
-	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	GridRevision *uint64 `protobuf:"varint,3,opt,name=grid_revision,json=gridRevision,proto3,oneof" json:"grid_revision,omitempty"`
+	// Copies of outages in `add`, with `booked` set. A coordinator of an earlier release ignores these, whereas a
+	// mark in `add` itself would keep that release's command from ending the outage.
+	Marked        []*TieOutage `protobuf:"bytes,4,rep,name=marked,proto3" json:"marked,omitempty"`
+	Ticket        *Ticket      `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1977,6 +1980,13 @@ func (x *ChangeTieOutagesRequest) GetGridRevision() uint64 {
 		return *x.GridRevision
 	}
 	return 0
+}
+
+func (x *ChangeTieOutagesRequest) GetMarked() []*TieOutage {
+	if x != nil {
+		return x.Marked
+	}
+	return nil
 }
 
 func (x *ChangeTieOutagesRequest) GetTicket() *Ticket {
@@ -3804,11 +3814,12 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\boutdated\x18\x02 \x03(\tR\boutdated\x12\x18\n" +
 	"\arevised\x18= \x03(\tR\arevised\x12\"\n" +
 	"\funattributed\x18> \x03(\tR\funattributed\x12\x12\n" +
-	"\x04mark\x18< \x01(\tR\x04mark\"\xd9\x01\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\"\x88\x02\n" +
 	"\x17ChangeTieOutagesRequest\x12-\n" +
 	"\x06remove\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\x06remove\x12'\n" +
 	"\x03add\x18\x02 \x03(\v2\x15.tieline.v1.TieOutageR\x03add\x12(\n" +
-	"\rgrid_revision\x18\x03 \x01(\x04H\x00R\fgridRevision\x88\x01\x01\x12*\n" +
+	"\rgrid_revision\x18\x03 \x01(\x04H\x00R\fgridRevision\x88\x01\x01\x12-\n" +
+	"\x06marked\x18\x04 \x03(\v2\x15.tieline.v1.TieOutageR\x06marked\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticketB\x10\n" +
 	"\x0e_grid_revision\"\x1a\n" +
 	"\x18ChangeTieOutagesResponse\"=\n" +
@@ -4057,72 +4068,73 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	57, // 41: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
 	6,  // 42: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
 	6,  // 43: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	57, // 44: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
-	6,  // 45: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	54, // 46: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	5,  // 47: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
-	57, // 48: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	56, // 49: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	54, // 50: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	12, // 51: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	11, // 52: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	56, // 53: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	11, // 54: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	11, // 55: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	51, // 56: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	11, // 57: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	11, // 58: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	9,  // 59: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	13, // 60: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	57, // 61: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	13, // 62: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	14, // 63: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	14, // 64: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	52, // 65: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	58, // 66: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	49, // 67: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	0,  // 68: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	15, // 69: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	17, // 70: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	19, // 71: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	21, // 72: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	23, // 73: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	25, // 74: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	27, // 75: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	29, // 76: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	31, // 77: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	33, // 78: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	35, // 79: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	37, // 80: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	39, // 81: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	41, // 82: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	43, // 83: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	45, // 84: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	59, // 85: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	47, // 86: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	16, // 87: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	18, // 88: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	20, // 89: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	22, // 90: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	24, // 91: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	26, // 92: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	28, // 93: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	30, // 94: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	32, // 95: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	34, // 96: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	36, // 97: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	38, // 98: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	40, // 99: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	42, // 100: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	44, // 101: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	46, // 102: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	60, // 103: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	48, // 104: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	87, // [87:105] is the sub-list for method output_type
-	69, // [69:87] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	6,  // 44: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
+	57, // 45: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	6,  // 46: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	54, // 47: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	5,  // 48: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
+	57, // 49: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	56, // 50: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	54, // 51: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	12, // 52: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	11, // 53: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	56, // 54: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	11, // 55: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	11, // 56: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	51, // 57: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	11, // 58: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	11, // 59: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	9,  // 60: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	13, // 61: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	57, // 62: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	13, // 63: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	14, // 64: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	14, // 65: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	52, // 66: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	58, // 67: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	49, // 68: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	0,  // 69: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	15, // 70: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	17, // 71: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	19, // 72: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	21, // 73: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	23, // 74: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	25, // 75: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	27, // 76: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	29, // 77: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	31, // 78: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	33, // 79: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	35, // 80: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	37, // 81: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	39, // 82: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	41, // 83: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	43, // 84: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	45, // 85: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	59, // 86: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	47, // 87: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	16, // 88: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	18, // 89: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	20, // 90: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	22, // 91: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	24, // 92: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	26, // 93: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	28, // 94: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	30, // 95: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	32, // 96: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	34, // 97: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	36, // 98: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	38, // 99: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	40, // 100: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	42, // 101: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	44, // 102: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	46, // 103: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	60, // 104: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	48, // 105: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	88, // [88:106] is the sub-list for method output_type
+	70, // [70:88] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
