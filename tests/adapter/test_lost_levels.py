@@ -125,3 +125,16 @@ def test_a_store_that_inequalities_carry_is_not_taken_for_empty(tmp_path: Path) 
     with suppress(InputError):
         plan = run(tmp_path, lake().replace("=", "<="), 3, run(tmp_path, ""))
         assert plan.series["water_{t}"].sum() == pytest.approx(200)
+
+
+def test_the_inflow_may_be_revised_for_the_period_in_which_a_store_ran_dry(tmp_path: Path) -> None:
+    plan = run(tmp_path, dry := lake() + " flood: water_0 + water_1 = 200\n")
+    run(tmp_path, dry.replace("- lake_0 = 0", "- lake_0 = -1"), 4, plan)
+
+
+def test_a_unit_with_a_minimum_may_be_added_with_a_count_of_its_fuel(tmp_path: Path) -> None:
+    counts = "".join(
+        f" c{t}: burnt_{t} - water_{t}{f' - burnt_{t - 1}' * (t > 0)} = 0\n" for t in HOURS
+    )
+    bounds = "".join(f" water_{t} >= 20\n" for t in HOURS)
+    run(tmp_path, f"{counts}Bounds\n{bounds}", 3, run(tmp_path, ""))

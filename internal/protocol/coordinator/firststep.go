@@ -62,23 +62,32 @@ func checkFirstSteps(grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow, doubt
 
 // judgeFirstSteps refuses only a step that can still be avoided.
 func judgeFirstSteps(run *pb.Run, grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow, past publish.Base, doubtMW float64) error {
-	h := publish.HorizonOf(grid, grid.Start)
-	if shift, leadsIn := past.Shift(h); leadsIn && shift == 0 && len(before) > 0 { // A step that has been committed may be made again.
-		grid = proto.CloneOf(grid)
-		for _, tie := range grid.Ties {
-			from, to := publish.FlowsOn([]*pb.Tie{tie}, starting), publish.FlowsOn([]*pb.Tie{tie}, past.Version.GetFlows())
-			if hasRamp(tie) && len(from) > 0 && len(to) > 0 && len(to[0].Mw) > 0 {
-				tie.RampMw[0] = max(tie.RampMw[0], math.Abs(to[0].Mw[0]-from[0].Mw[0]))
-			}
-		}
-	}
 	err := checkFirstSteps(grid, before, starting, doubtMW)
-	// No later slot could avoid the step either, so to refuse would leave the whole horizon without a schedule.
-	if err != nil && run.Slot != nil && !run.Slot.Closes.AsTime().Before(h.Start) {
-		warn(run, "the run takes a tie for tripped, since its horizon has begun: %v", err)
+	if err == nil {
 		return nil
 	}
-	return err
+	// No later slot could avoid the step either, so to refuse would leave the whole horizon without a schedule.
+	hasBegun := run.Slot != nil && !run.Slot.Closes.AsTime().Before(grid.Start.AsTime())
+	if !hasBegun && checkFirstSteps(withCommittedSteps(grid, starting, past), before, starting, doubtMW) != nil {
+		return err
+	}
+	warn(run, "the run takes a tie for tripped, since its first step can no longer be avoided: %v", err)
+	return nil
+}
+
+// withCommittedSteps lets each tie make again the first step that a version on the same horizon has made into today's limits.
+func withCommittedSteps(grid *pb.Grid, starting []*pb.Flow, past publish.Base) *pb.Grid {
+	if shift, leadsIn := past.Shift(publish.HorizonOf(grid, grid.Start)); !leadsIn || shift != 0 {
+		return grid
+	}
+	grid = proto.CloneOf(grid)
+	for _, tie := range grid.Ties {
+		from, to := publish.FlowsOn([]*pb.Tie{tie}, starting), publish.FlowsOn([]*pb.Tie{tie}, past.Version.GetFlows())
+		if hasRamp(tie) && len(from) > 0 && len(to) > 0 && len(to[0].Mw) > 0 && beyondFirstLimits(tie, to[0].Mw[0]) <= coupling.RoundingMW {
+			tie.RampMw[0] = max(tie.RampMw[0], math.Abs(to[0].Mw[0]-from[0].Mw[0]))
+		}
+	}
+	return grid
 }
 
 func beyondFirstLimits(tie *pb.Tie, mw float64) float64 {

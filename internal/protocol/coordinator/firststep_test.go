@@ -75,12 +75,13 @@ func TestAStepThatCanNoLongerBeAvoidedDoesNotStopTheRuns(t *testing.T) {
 		past             publish.Base
 		refused, warning bool
 	}{
-		"by hand":                        {past: versionCarrying(500), refused: true},
-		"a slot before the horizon":      {slot: &pb.Slot{Closes: hour(2)}, past: versionCarrying(500), refused: true},
-		"the last slot before it":        {slot: &pb.Slot{Closes: hour(3)}, past: versionCarrying(500), warning: true},
-		"a slot within it":               {slot: &pb.Slot{Closes: hour(5)}, past: versionCarrying(500), warning: true},
-		"after a version with that step": {past: rolledAt(100)},
-		"after one with a smaller step":  {past: rolledAt(200), refused: true},
+		"by hand":                          {past: versionCarrying(500), refused: true},
+		"a slot before the horizon":        {slot: &pb.Slot{Closes: hour(2)}, past: versionCarrying(500), refused: true},
+		"the last slot before it":          {slot: &pb.Slot{Closes: hour(3)}, past: versionCarrying(500), warning: true},
+		"a slot within it":                 {slot: &pb.Slot{Closes: hour(5)}, past: versionCarrying(500), warning: true},
+		"after a version with that step":   {past: rolledAt(100), warning: true},
+		"after one with the opposite step": {past: rolledAt(900), refused: true},
+		"after one with a smaller step":    {past: rolledAt(200), refused: true},
 	} {
 		run := &pb.Run{Start: grid.Start, Slot: c.slot}
 		err := judgeFirstSteps(run, grid, before, starting, c.past, coupling.RoundingMW)

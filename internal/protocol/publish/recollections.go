@@ -97,7 +97,8 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	vouches := id.committed(known.Version)
 	unknownToAll := len(unaware) == len(areas)-1
 	needsVoucher := byVote(claim) && lone && (vouches || unknownToAll && (len(members) == 0 || known.Version.Key == nil))
-	if needsVoucher && (!id.committed(installed(t[witness], number).Version) || number != claim.Key.BaseVersion+1) {
+	vouched := id.committed(installed(t[witness], number).Version) && number == claim.Key.GetBaseVersion()+1
+	if needsVoucher && !vouched {
 		remedy := "If it is true, and another area has a new store, back that store up and restore it"
 		if vouches {
 			remedy = "If it is true, and dates from an upgrade or a roll-back, let the earlier release finish the restore"
@@ -127,7 +128,7 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	switch {
 	case err != nil:
 		return Base{}, fmt.Errorf("%w: version %d: %w", ErrContradiction, number, err)
-	case whole && slices.ContainsFunc(areas, gaveUp) && !id.committed(installed(t[witness], number).Version): // It may be invented.
+	case whole && slices.ContainsFunc(areas, gaveUp) && !vouched: // It may be invented.
 		return Base{}, fmt.Errorf("%w: %s and %s differ on version %d", ErrContradiction, witness, areas[slices.IndexFunc(areas, gaveUp)], number)
 	case whole && !byVote(claim) && lone && (vouches || len(unaware) > 0): // Neither a seal nor a voucher has been asked for.
 		return Base{}, fmt.Errorf("%w: only %s knows of version %d, which does not repeat the last one", ErrContradiction, witness, number)
@@ -145,6 +146,11 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 			ErrContradiction, number, strings.Join(unaware, " and "))
 	case unsure+t.passedOver(members) < 2:
 		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest", ErrContradiction, number)
+	}
+	for i, area := range holders {
+		if _, whole, _ := assemble(claim, slices.Delete(slices.Clone(parts), i, i+1), nil); whole {
+			return Base{}, fmt.Errorf("%w: %s has flows that are no part of version %d", ErrContradiction, area, number)
+		}
 	}
 	return void(number), nil // Both ends of a tie have lost their disks too, or have been expelled.
 }

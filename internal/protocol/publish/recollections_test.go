@@ -184,6 +184,25 @@ func TestAVoidVersionThatIsWholeAgainIsRecoveredByItsVoucher(t *testing.T) {
 	if got, err := areas.version(1, Base{Version: &pb.Version{}}, areas.areas(), Identity("other")); !errors.Is(err, ErrContradiction) {
 		t.Errorf("with a false voucher: got %v, %v", got.Version, err)
 	}
+	first.Key.BaseVersion = 4 // A voucher does not cover the number.
+	first.Voucher = id.vouch(first, ties)
+	if got, err := areas.version(1, Base{Version: &pb.Version{}}, areas.areas(), id); !errors.Is(err, ErrContradiction) {
+		t.Errorf("with a later version's voucher: got %v, %v", got.Version, err)
+	}
+}
+
+func TestAnInventedFlowDoesNotVoidAVersionThatAnotherAreaHasWhole(t *testing.T) {
+	ties, flows := []*pb.Tie{{Name: "ab", FromArea: "a", ToArea: "b"}}, []*pb.Flow{{Tie: "ab", Mw: []float64{7}}}
+	first := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest(flows)}, Flows: flows}
+	honest := &pb.Recollection{InstalledVersion: 1, Installed: []*pb.Holding{{Version: first, Ties: ties}}}
+	rogue := proto.CloneOf(honest)
+	rogue.Installed[0].Version.Flows = append(rogue.Installed[0].Version.Flows, &pb.Flow{Tie: "invented", Mw: []float64{1}})
+	for _, areas := range []Recollections{{"a": honest, "b": rogue}, {"a": honest, "b": rogue, "c": {Restored: true}}} {
+		got, err := areas.version(1, Base{Version: &pb.Version{}}, []string{"a", "b", "c"}, nil)
+		if !errors.Is(err, ErrContradiction) || !strings.Contains(err.Error(), "b has") {
+			t.Errorf("got %v, %v", got.Version, err)
+		}
+	}
 }
 
 // An earlier restore gave the version up, because the ends of one tie had been restored too.

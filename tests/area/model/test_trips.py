@@ -147,8 +147,11 @@ def test_a_must_run_unit_goes_on_resting_between_outages_that_leave_it_no_time_t
     assert rules(area, replace(made, thermal=late)) == {"must_run"}
 
 
-def test_a_must_run_unit_that_cannot_start_stays_off_once_its_outage_is_past() -> None:
-    unit = RUNNING | {"must_run": 1, "ramp_startup_limit": 10}
+@pytest.mark.parametrize("limit_mw", [10, 19.997])
+def test_a_must_run_unit_that_cannot_start_stays_off_once_its_outage_is_past(
+    limit_mw: float,
+) -> None:
+    unit = RUNNING | {"must_run": 1, "ramp_startup_limit": limit_mw}
     units = {"g": unit_document(20, 100, 10, **unit), "spare": unit_document(0, 100, 99)}
     file = {"demand": 100, "thermal_generators": units, "outages": {"g": {"from": 1, "until": 2}}}
     (first,), _ = solve(before := timed(0, None, None, 0, None, **file))

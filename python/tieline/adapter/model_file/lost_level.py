@@ -51,8 +51,10 @@ class Past:
         while size < (size := int(store.sum())):  # It may have an opening and a closing level.
             linked = self._sizes.T @ (only_new & (self._sizes @ store > 0)) > 0
             store = store | self._is_past & np.isin(self.series, self.series[linked])
-        excluded = (self.matrix.lower > TOLERANCE_MW) | (self.matrix.upper < -TOLERANCE_MW)
-        if excluded[store].any():
+        lower, upper = self.matrix.lower, self.matrix.upper
+        excluded = (lower > TOLERANCE_MW) | (upper < -TOLERANCE_MW)
+        # Any other bound on a linked series may be the minimum of a unit, which was simply off.
+        if (excluded & (own | store & (lower == upper))).any():
             return True
         # A balance of power may only have had its demand revised, unless it has the initial level.
         return any(
@@ -67,7 +69,7 @@ class Past:
             latest = row[self.periods[row] == self.periods[row].max()]
             # If anything else is broken, the store ran dry and its past has only been revised.
             if self.periods[latest[0]] > last and (
-                filled[row].any() or not self.values[latest].any()
+                not self.values[latest].any() or (filled[row].any() and self.is_export[row].any())
             ):
                 return True
         return False

@@ -9,9 +9,13 @@ from numpy.typing import NDArray
 
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import IDLE_MW, Plan
-from tieline.area.validator.findings import TOLERANCE_MW, Findings
+from tieline.area.validator.findings import Findings
 from tieline.common.arrays import Bools, Floats
 from tieline.study.area_file import ThermalGenerator
+
+# A unit cannot start, or stop, if its limit for that is so far below its minimum. The usual
+# tolerance would oblige a must-run unit to make a start that no solver makes.
+_SWITCHING_MW = 1e-3
 
 
 @dataclass(frozen=True)
@@ -132,7 +136,7 @@ def _check_commitment(
 
     # The past left it no choice. An earlier build may have recorded a rest as 0 periods old.
     excused = resting & (earlier_began < start + ~was_on[:, [start]]) & follows_on
-    lowest_mw = fleet.column(lambda g: g.power_output_minimum) - TOLERANCE_MW
+    lowest_mw = fleet.column(lambda g: g.power_output_minimum) - _SWITCHING_MW
     cannot_start = fleet.column(lambda g: g.ramp_startup_limit) < lowest_mw
     excused |= cannot_start & ~was_on[:, [start]] & follows_on
     for row in np.flatnonzero(fleet.out.any(axis=1)):
@@ -150,7 +154,7 @@ def _check_commitment(
 def _excused_by_outages(unit: ThermalGenerator, out: Bools, start: int, ready: int | None) -> Bools:
     """When a must-run unit may be off: in an outage, resting from one, or too near the next."""
     excused = out.copy()
-    lowest_mw = unit.power_output_minimum - TOLERANCE_MW
+    lowest_mw = unit.power_output_minimum - _SWITCHING_MW
     for period in range(start, len(out)):
         if out[period]:
             if period > start and not excused[period - 1]:  # Otherwise it is resting already.
