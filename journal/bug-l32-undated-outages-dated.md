@@ -12,3 +12,6 @@ tied the first to the hours of the latest horizon, although [an outage without a
 **Tests.** `test_a_change_leaves_the_other_undated_outages_to_repeat` failed first, for stated and for recorded outages. `test_an_undated_outage_gets_its_date_when_it_is_recorded_again` guards the exception.
 
 **Cost.** None.
+
+**A second reader** gave a study with an undated outage a start time, on a local cluster, and then recorded two other outages of that unit and ended one. The first stayed undated, and the unit was off in the same periods after each of two rolls.
+It could still be ended by its period. To shorten it with `--over --until` gives it the date of the latest horizon, since the command then names it. Nothing else was found.

@@ -11,3 +11,6 @@
 **Test.** `TestARestoreUndoesNoLogout` failed first.
 
 **Cost.** After a restore, every browser and wall display needs a new link from `tieline login`.
+
+**A second reader** restored a coordinator and a gateway, each of one replica, and kept trying two links from before the backup, of which one had been logged out. Both got 503 while the group waited to be reconciled, and 401 afterwards.
+Neither was ever served, and a new login worked. Nothing was found.

@@ -12,3 +12,6 @@ Tieline cannot do the same for other formats, since only the engine knows which 
 **Test.** `test_a_plan_does_not_stand_if_it_runs_a_unit_that_the_file_has_lost` failed first for both kinds of file.
 
 **Cost.** Such a revision takes a new plan, where the old one was kept.
+
+**A second reader** ran a local cluster with an LP model and a PyPSA network, whose units were removed within the day and at a roll. The open periods got a new plan, and the past stayed. Later runs agreed in one round again,
+as did one after an idle unit had been removed, and one of a model that goes beyond the horizon. The area with the LP model could still be held. Nothing was found.
