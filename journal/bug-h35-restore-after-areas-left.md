@@ -21,3 +21,7 @@ so it did not ask them, took them for expelled, and made that version void. That
 
 **That loss is mended.** Only a founder, which is an area of the first run, now counts as expelled, since every backup's trust has known of it. For any other the restore waits, as it did before this fix.
 `TestAreasThatJoinedSinceTheBackupAreNotTakenForExpelled` failed first, and the reader's script now recovers the version. To count the other members of the backup's version too would take a record of them, since a recovery appends its versions over several terms.
+
+**A third reader** saw the second reader's case recover its version, and saw runs commit again after a restore had made the latest version void. But a version can still be lost, since a backup's trust need not know of a founder.
+Two founders left and were expelled, the coordinator was backed up, and they joined again. A later version added a tie between them, and a restore with the backup's trust file made it void, twice in two tries on real processes. With the present trust file it was recovered.
+In a unit test only, one dishonest area also made a version void by adding a false flow to its part, if a founder had been expelled. Without that founder the restore waited.

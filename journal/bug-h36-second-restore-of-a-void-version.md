@@ -19,3 +19,6 @@ In a second restore from the same backup the flows were whole, so the honest are
 
 **A version that is whole again is now recovered** if its voucher shows that the coordinator committed it, which no area can forge. The areas that have it as void keep it so.
 `TestAVoidVersionThatIsWholeAgainIsRecoveredByItsVoucher` failed first, and the reader's script now passes.
+
+**A third reader** restored twice on real processes: with the area admitted again, with and without a run in between, and with it still expelled. Each version that had been served kept its flows, the repeated one too, and the next run committed.
+In a unit test only, one dishonest area passed a later version off under a void number, with that version's true voucher, which does not cover the number. That worked only if the version before had no voucher.

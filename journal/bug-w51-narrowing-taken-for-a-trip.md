@@ -34,3 +34,7 @@ Second, a roll by hand from a horizon that is aligned with the day took the wron
 A later run on that horizon may make the same step again, which also removes the third cost above. The period before a roll from an aligned horizon has its place in the day.
 `TestAStepThatCanNoLongerBeAvoidedDoesNotStopTheRuns` and `TestThePeriodBeforeARollFromAnAlignedHorizonHasItsPlaceInTheDay` failed first, and both of the reader's scripts now pass.
 So a timetable can still commit such a step, with a warning. No fix is possible there: the flow before it is in the past, and the limit after it is in force.
+
+**A third reader** saw the timetable go on at midnight, on real processes. What-ifs from period 0 that were open during `--back-to` kept the horizon and the starting flow that they were submitted with.
+But the leave to make a step again was too wide, as first made: any step of the latest version counted, and no warning was given. After a trip for an outage that was then cancelled, a run by hand committed a step of 400 MW against a ramp of 50, twice in two tries.
+Without the outage it was refused. A step upwards under an earlier ramp limit excused one downwards in the same way.

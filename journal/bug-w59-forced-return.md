@@ -16,3 +16,6 @@
 The fix as first made has a cost, though: if the least flow then rises faster than the ramp, from 60 to 300 MW with a ramp of 50, the run is refused, where it used to commit. With a least flow of 0 on its return it was refused before too.
 
 **That is mended.** The step on a tie's return now also allows for the flows that it must carry later. `TestATieReturnsFastEnoughForTheFlowThatItMustCarryLater` failed first, and the reader's case commits.
+
+**A third reader** saw that case commit on real processes, also intraday and in a roll that keeps a period, and found two that the mend, as first made, had missed. Each was refused twice in two tries.
+In one the least flow on the return is within the ramp, at 40 MW, and then rises to 300. In the other it is 60 and then 300, but the return falls on period 0 of a roll. With a least flow that stays at 60 that roll committed.

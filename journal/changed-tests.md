@@ -126,3 +126,5 @@ A reader who wrote none of these changes, except the last, read each changed lin
 | `api/test_parties.py`: an operator sees the health | It expects the neighbour's name, not its replica's ([S23](bug-s23-other-areas-leaders.md)). | As strict, by a second reader. The comparison is still exact, and the old name broke a promise. |
 | `outage-erases-others.patch` | It follows the line that [W57](bug-w57-tie-outage-after-a-roll-back.md) changed. | The same bug, by a second reader. |
 | `negotiation/test_awkward_studies.py`: one area is far cheaper, read again | The change is described above. | A second reader agrees that it is **eased:** it has eight times as many rounds. Its limit of cost is the same. At the old pace of 2 s it passed in the reader's one try, but no test holds it to that pace. |
+| `api/test_parties.py` and `outage-erases-others.patch`, read again | The changes are described above. | A third reader agrees with both verdicts. The test passes, and still compares every name exactly. The patch applies, and adds the same condition as before. Its planted run was not repeated. |
+| `negotiation/test_awkward_studies.py`: one area is far cheaper, restored | Its calls take 2 s again. | As strict as the expected failure, by a third reader. Its body and its study are those of that test, and it passed in the reader's one try. |
