@@ -11,7 +11,7 @@ the archive, and then puts back those that are missing or damaged. `--without-ar
 
 **Test.** `test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents`.
 
-**Cost.** A backup grows by the size of the archive, and takes that much longer. Without archived versions its format is unchanged. A plan's or run's file that has been deleted goes unnoticed, since a version need not have one.
+**Cost.** A backup grows by the size of the archive, and takes that much longer. Without archived versions its format is unchanged. A plan's or run's file that has been deleted goes unnoticed, since a version need not have one, unless the backup would replace one that has it: see [L31](bug-l31-deleted-plan-in-a-backup.md).
 
 **A second reader** restored backups of eb95a54, 5489f1a and this release in turn into a newer archive, at the coordinator and at a gateway. Old versions stayed readable, and archiving went on.
 

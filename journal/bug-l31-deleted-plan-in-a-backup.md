@@ -1,6 +1,6 @@
-# L31: A backup does not notice that an archived plan has been deleted
+# L31: A backup replaced one that had a plan which the archive had lost
 
-**State:** open.
+**State:** fixed.
 
 **How it showed.** A tester suspected it from the code, and a developer tried it on a local cluster. A gateway's archived plans were deleted, with their spares. `tielined backup` then succeeded, and replaced an
 earlier backup that had them. [L14](bug-l14-backups-without-the-archive.md) had noted this as a cost, but the documents said that the command fails.
@@ -8,9 +8,13 @@ earlier backup that had them. [L14](bug-l14-backups-without-the-archive.md) had 
 **Cause.** An area has no plan for a version that it had no part in, or whose plan a restore has lost. The store does not record which archived versions had one, so a deleted file looks the same. So does
 the file of a coordinator's run, since runs are pruned.
 
-**What a fix needs.** To fail on every missing plan would end all backups of a gateway that has ever lost one in a restore. The store would have to record which plans it has archived, and that would not cover
-those that earlier releases archived. This has not been tried.
+**Fix.** The earlier backup is itself the record. Before the new one takes its place, the two are compared. If both have the same archived version, byte for byte, and only the earlier one has its plan or run, in the archive or in the store,
+the command fails, names the first such file, and changes nothing. A file that is another system's backup, or no backup, is replaced as before.
 
-**Until then,** give each backup a new file name. The backup loses nothing that the archive still has, and a missing version or a damaged plan does make it fail.
+**Rejected.** To fail on every missing plan would end all backups of a gateway that has ever lost one in a restore. A record in the store would not cover what earlier releases archived.
 
-**Test.** `TestABackupFailsIfAnArchivedPlanHasBeenDeleted` shows it.
+**Test.** `test_a_backup_with_a_plan_that_the_archive_has_lost_is_not_replaced` fails on the build before the fix. It replaces an expected failure that asked for the rejected rule.
+`TestABackupIsReplacedUnlessItHasAPlanThatTheArchiveHasLost` and `TestAPlanThatIsStillInTheStoreIsNotLost` cover the backups that must still be replaced.
+
+**Cost.** A backup that replaces another reads both once more, and fails if it may not open the earlier one. The time was not measured. After a plan has been deleted, backups to that name fail until someone moves the file aside.
+A backup to a new name still succeeds without the deleted plan, and without a warning. It has all that the archive has, and destroys nothing.

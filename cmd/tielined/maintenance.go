@@ -78,7 +78,7 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 			if err := archive.Pack(command.Context(), copied, node, file); err != nil {
 				return fmt.Errorf("the archive: %w. To back up the store alone, add --%s", err, withoutArchive)
 			}
-			return nil
+			return archive.CheckReplacement(command.Context(), path, file, copied)
 		})
 		return err
 	})

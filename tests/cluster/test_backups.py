@@ -80,6 +80,30 @@ def test_a_backup_goes_through_a_link_and_replaces_nothing_but_a_file(tmp_path: 
     assert stored.read_bytes() != b"last week's backup"
 
 
+def test_a_backup_with_a_plan_that_the_archive_has_lost_is_not_replaced(tmp_path: Path) -> None:
+    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
+        cluster = Cluster.open(rig.folder)
+        replica, archive = cluster.replicas(NORTH)[0], cluster.archive(NORTH)
+        first, second, _ = rig.commit(), rig.commit(), rig.commit()
+        nodes.stop(replica)
+        nodes.configure(replica, archive={"dir": str(archive), "keep": 1})
+        rig.up()
+        eventually((archive / f"version/{second:012}.gz").exists)
+        nodes.back_up(replica, backup := tmp_path / "backup")
+        whole = backup.read_bytes()
+
+        nodes.stop(replica)
+        (archive / f"plan/{first:012}.gz").unlink()
+        shutil.rmtree(replica.data_dir.with_suffix(".archive"), ignore_errors=True)
+        rig.up()
+        command = [str(processes.program("tielined")), "backup", str(replica.config), str(backup)]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        assert done.returncode
+        assert f"plan/{first:012}" in done.stderr
+        assert backup.read_bytes() == whole
+        nodes.back_up(replica, tmp_path / "another")
+
+
 def test_the_archive_and_the_store_can_come_from_two_backups(rig: Rig) -> None:
     cluster = Cluster.open(rig.folder)
     replica, archive = cluster.replicas(None)[0], cluster.archive(None)

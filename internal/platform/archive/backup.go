@@ -62,14 +62,20 @@ func Split(backup io.ReaderAt) (state, archived *io.SectionReader, err error) {
 }
 
 func eachPacked(archived *io.SectionReader, node *config.Node, visit func(Folder, packed) error) error {
+	return eachFile(archived, func(file packed) error {
+		if node.Archive == nil {
+			return errors.New("it has archived versions, and this replica's file names no archive for them")
+		}
+		return visit(Folder(node.Archive.Dir), file)
+	})
+}
+
+func eachFile(archived *io.SectionReader, visit func(packed) error) error {
 	stream, err := gzip.NewReader(io.NewSectionReader(archived, 0, archived.Size()))
 	if err == io.EOF {
 		return nil
 	} else if err != nil {
 		return err
-	}
-	if node.Archive == nil {
-		return errors.New("it has archived versions, and this replica's file names no archive for them")
 	}
 	for files := gob.NewDecoder(stream); ; {
 		var file packed
@@ -81,7 +87,7 @@ func eachPacked(archived *io.SectionReader, node *config.Node, visit func(Folder
 		if !publish.Archivable(file.Key) {
 			return fmt.Errorf("%.100q is never archived", file.Key)
 		}
-		if err := visit(Folder(node.Archive.Dir), file); err != nil {
+		if err := visit(file); err != nil {
 			return err
 		}
 	}

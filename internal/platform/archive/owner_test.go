@@ -139,15 +139,3 @@ func TestLeadersOfTwoReleasesThatTakeTurnsLeaveEveryFileReadable(t *testing.T) {
 		}
 	}
 }
-
-func TestABackupFailsIfAnArchivedPlanHasBeenDeleted(t *testing.T) {
-	folder := Folder(t.TempDir())
-	a := archiveTwo(t, gateway(t, "system", "north", folder), false)
-	if err := os.Remove(folder.path("plan/000000000001")); err != nil {
-		t.Fatal(err)
-	}
-	if err := a.Walk(t.Context(), func(string, publish.File) error { return nil }); err != nil {
-		t.Fatalf("known issue L31 is gone: make this an ordinary test: %v", err)
-	}
-	t.Skip("known issue L31: a backup takes a deleted plan for one that the area never had")
-}
