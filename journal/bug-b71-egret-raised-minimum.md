@@ -18,3 +18,5 @@ stopped at once.
 
 **That crash is fixed too.** The twin of a unit that trips now has no start-up limit, since it never starts (`test_a_unit_that_cannot_start_may_still_trip` failed first).
 A minimum up time cannot allow a stop in the first period alone, so the dear unit is still kept on. `test_a_unit_below_its_raised_minimum_may_stop_at_once` is expected to fail.
+
+**A third reader** compared the example with the built-in solver on real clusters, at 0a3ec2df, for a raised minimum with an outage: of a cheap unit, a must-run one and a dear one. The unit's output was the same in all three.

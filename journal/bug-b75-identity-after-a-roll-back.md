@@ -18,3 +18,6 @@ The vouchers of the first upgrade can be checked again too. The archive has an i
 
 **What is left.** A leader without a note, as on a new machine, cannot know the identity, and one whose note has been copied since the restore does not trust it. Nor can copies of the disks from before the upgrade be told from another group's.
 A new identity is then drawn as before, and a replica that disowns its disk must be given an empty `data_dir`. `TestALeaderWithoutANoteKeepsTheIdentityAfterARollBack` shows the new identity.
+
+**A second reader** repeated the case with real processes at 0a3ec2df, for a gateway's group, and for a coordinator's in which only the follower that was upgraded first had a note. It then killed each replica in turn,
+and restored a new backup. Both groups kept their identity. The three tests gave the same result in twelve runs on busy cores.

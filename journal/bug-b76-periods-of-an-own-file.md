@@ -14,3 +14,6 @@ A run checks what it did before, so a gap in tomorrow that has already been stor
 
 **Cost.** Outside a run, a solver reads such a file twice, unless it has just one horizon. If it cannot read all the periods within its time limit, the check of the first horizon stands.
 A solver that does not use `area.series` is checked as before.
+
+**A second reader** tried other files on a real cluster, at 0a3ec2df. A PyPSA year was checked in 3 s. A file that ends before the horizon does is now stored, as a pglib-uc file is, and its run is refused.
+`revise` rejected two files that 5489f1a plans. One was a forecast of 48 periods for an engine that takes at most 24, with a horizon of 8. The other had a gap six hours before the horizon.

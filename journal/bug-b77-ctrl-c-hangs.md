@@ -12,3 +12,5 @@ Sent within 40 ms of gRPC's start, the signal hung the command in 7 of 305 tries
 **Test.** `test_an_interrupted_call_is_first_started_and_then_cancelled`, which failed before the fix.
 
 **Cost.** Two system calls for each request from a program's main thread.
+
+**A second reader** sent Ctrl-C within 150 ms of gRPC's start, at 0a3ec2df, with three replicas and busy cores. None of 177 commands hung.

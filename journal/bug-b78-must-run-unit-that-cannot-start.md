@@ -11,3 +11,6 @@
 **Test.** `test_a_must_run_unit_that_cannot_start_stays_off_once_its_outage_is_past`, which failed before the fix. The reader's script now passes.
 
 **Cost.** None.
+
+**A second reader** found on a real cluster, at 0a3ec2df, that a minimum of 33.333 MW with a start-up limit of 33.33 still had a run confirm until its deadline, even from period 0. The model took the unit for unable
+to start, and the validator, with its wider tolerance, did not. Both now use 0.001 MW, and at b5760b04 the case committed.

@@ -23,3 +23,7 @@ By the code, a gateway that is rolled back takes such a record for another versi
 **What is left.** Nothing proves a description if an earlier release committed the version, or if the coordinator's backup is from before the upgrade and has lost the group's identity. Nor is there one to prove if an earlier release
 brought both ends up to date and the tie has changed. The version is then void as before: `TestAVersionWithoutAVoucherIsRecoveredThoughBothEndsOfATieHaveLostTheirPlans`.
 For the first two, a gateway could have a majority of replicas confirm the ties, and the recovery could believe two ends that agree. That has not been tried.
+
+**A second reader** tried it with real processes, in groups of one, at 0a3ec2df, and did not break it. The versions had a tie that was reversed, narrowed, removed or out, and a roll. Every one was recovered:
+also by a second restore, after both gateways had been rolled back to 5489f1a, and from gateways that had archived them and been restored again. A coordinator that is rolled back before its restore still makes them void.
+Lying replicas were only read about in the code. By the code the new fields keep the fifth promise: `with_ties` is a constant, an area is sent only its own ties, and it returns only what it was sent.

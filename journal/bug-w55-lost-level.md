@@ -25,3 +25,6 @@ A balance of power that is only broken by a revised demand no longer counts. `te
 
 **What is left.** A unit whose ramp is an equation has the shape of a store, and a store that inequalities carry has that of a ramp. Zero is right for the one and wrong for the other, and a model file does not say which it is.
 So the first is refused, with a remedy, where 5489f1a planned it, and the second still counts as empty. To refuse both would refuse every repaired unit that has a ramp. The fix stays, since a silent wrong plan is the worse bug. Each case has an expected failure.
+
+**A third reader** found two valid models that the wider rule refused on a real cluster, at 0a3ec2df, and the earlier rule planned. One had its inflow revised for the period in which its lake ran dry. The other had an added unit
+with a minimum and a running total of its fuel. The rule was narrowed for both, and at b5760b04 both were planned, and the second reader's ten cases ended as before.
