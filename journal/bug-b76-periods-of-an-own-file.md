@@ -17,3 +17,5 @@ A solver that does not use `area.series` is checked as before.
 
 **A second reader** tried other files on a real cluster, at 0a3ec2df. A PyPSA year was checked in 3 s. A file that ends before the horizon does is now stored, as a pglib-uc file is, and its run is refused.
 `revise` rejected two files that 5489f1a plans. One was a forecast of 48 periods for an engine that takes at most 24, with a horizon of 8. The other had a gap six hours before the horizon.
+
+**The first of those is mended.** Only the shipped solvers are asked to read beyond a horizon (`test_an_operators_engine_need_not_read_more_than_a_horizon` failed first). The second follows the rule, and is in the changelog.

@@ -25,3 +25,7 @@ so it did not ask them, took them for expelled, and made that version void. That
 **A third reader** saw the second reader's case recover its version, and saw runs commit again after a restore had made the latest version void. But a version can still be lost, since a backup's trust need not know of a founder.
 Two founders left and were expelled, the coordinator was backed up, and they joined again. A later version added a tie between them, and a restore with the backup's trust file made it void, twice in two tries on real processes. With the present trust file it was recovered.
 In a unit test only, one dishonest area also made a version void by adding a false flow to its part, if a founder had been expelled. Without that founder the restore waited.
+
+**Both of those are mended.** A founder that the backup's grid has as gone no longer counts as expelled (`TestAFounderThatHadLeftByTheBackupIsNotTakenForExpelledSince`).
+And no version is given up if it is whole without one area's part, which names that area (`TestAnInventedFlowDoesNotVoidAVersionThatAnotherAreaHasWhole`). Both tests failed first. Nobody else has read these two changes.
+A trust file that has a founder as expelled is still believed, although the area may have been admitted again since. So restore with the party's latest trust file.

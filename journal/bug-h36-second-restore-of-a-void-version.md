@@ -22,3 +22,5 @@ In a second restore from the same backup the flows were whole, so the honest are
 
 **A third reader** restored twice on real processes: with the area admitted again, with and without a run in between, and with it still expelled. Each version that had been served kept its flows, the repeated one too, and the next run committed.
 In a unit test only, one dishonest area passed a later version off under a void number, with that version's true voucher, which does not cover the number. That worked only if the version before had no voucher.
+
+**A voucher now counts only for the number after its run's base version,** so a later version cannot be shown in a void one's place. The test above has that case, which failed first.

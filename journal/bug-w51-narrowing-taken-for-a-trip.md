@@ -38,3 +38,6 @@ So a timetable can still commit such a step, with a warning. No fix is possible 
 **A third reader** saw the timetable go on at midnight, on real processes. What-ifs from period 0 that were open during `--back-to` kept the horizon and the starting flow that they were submitted with.
 But the leave to make a step again was too wide, as first made: any step of the latest version counted, and no warning was given. After a trip for an outage that was then cancelled, a run by hand committed a step of 400 MW against a ramp of 50, twice in two tries.
 Without the outage it was refused. A step upwards under an earlier ramp limit excused one downwards in the same way.
+
+**That is mended.** A committed step may be made again only if it led into today's limits, and the run warns of it. The two cases in `TestAStepThatCanNoLongerBeAvoidedDoesNotStopTheRuns` failed first.
+Of the reader's two cases, the opposite step is now refused. The one after a cancelled outage commits with the warning, since its horizon has rolled and no run could avoid the step.

@@ -3,7 +3,8 @@
 import json
 
 import pytest
-from tieline.study import InputError
+from tieline.adapter import Area, Engine
+from tieline.study import InputError, own_file
 from tieline.study.area_file import parse_area
 from tieline.v1.border_pb2 import Brief
 
@@ -35,3 +36,22 @@ def test_a_gap_in_its_last_period_is_found(periods: int) -> None:
 
 def test_a_stored_gap_in_tomorrow_does_not_stop_todays_run() -> None:
     check([*[100] * 15, None], run="today")
+
+
+class OneDay(Engine):
+    typical_price = 50
+
+    def __init__(self, area: Area) -> None:
+        area.series(area.file["demand"])
+        if area.periods > 24:
+            raise ValueError("it plans one day at most")
+
+    plan = violations = cost = None  # type: ignore[assignment]
+
+
+def test_an_operators_engine_need_not_read_more_than_a_horizon(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(own_file, "find_solver", lambda _: OneDay)
+    file = {"solver": "own:OneDay", "start": "2030-01-01T00:00Z", "demand": [100] * 48}
+    assert own_file.OwnFile(file).check(Brief(periods=8, period_ms=3_600_000))

@@ -155,8 +155,8 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 	return void(number), nil // Both ends of a tie have lost their disks too, or have been expelled.
 }
 
-// accountedFor leaves out the members that were not asked, unless they are founders. Every backup's trust has known of those,
-// so only a person can have expelled them. Any other may merely have been admitted since the backup, and still have its part.
+// accountedFor leaves out the members that were not asked, unless they are founders that had not left by the backup.
+// Only a person can have expelled those. Any other may merely have been admitted since the backup, and still have its part.
 func (t Recollections) accountedFor(members, founders []string) []string {
 	return slices.DeleteFunc(slices.Clone(members), func(area string) bool { return t[area] == nil && !slices.Contains(founders, area) })
 }

@@ -85,7 +85,8 @@ class OwnFile:
                 if len(set(lengths)) == 1:  # Otherwise one series has been cut short by mistake.
                     return engine
             raise
-        if lengths and min(lengths) > horizon.periods:
+        # An operator's own class may rightly reject more periods than a run would ask for.
+        if self.solver in SHIPPED and lengths and min(lengths) > horizon.periods:
             with suppress(EngineError):  # A solver need not read a year in the time for a day.
                 read(min(lengths))
         return engine
