@@ -38,7 +38,13 @@ The runs take as long as before, with the same rounds and costs. The processor t
 | The day-ahead run, s | 3.5 (3.4 to 3.8), in 21 rounds | 4.8 (4.7 to 5.5), in 49 rounds |
 | The intraday run, s | 2.0 (1.9 to 2.1), in 14 rounds | 3.2 (3.1 to 3.4), in 44 rounds |
 
-The whole benchmark used 18% more processor time.
+The whole benchmark used 18% more processor time. After the last fixes, three more runs of each gave much the same.
+
+| | 5489f1a | 442e211a |
+|---|---|---|
+| The day-ahead run, s | 3.5 (3.1 to 4.0), in 21 rounds | 4.5 (4.3 to 4.7), in 49 rounds |
+| The intraday run, s | 2.0 (1.8 to 2.1), in 14 rounds | 3.0 (3.0 to 3.3), in 44 rounds |
+| Processor time of the whole benchmark, s | 198 (163 to 201) | 217 (207 to 232) |
 
 With a slow area, [the check of prices](bug-w35-price-of-a-scarce-hour.md#the-check-of-prices) adds a round to most runs, and a slow call to about one small study in eleven.
 

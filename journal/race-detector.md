@@ -14,7 +14,7 @@ passed with `-schedules 200` in eight minutes on one core, with at most 560 MB a
 
 ## The last run
 
-At 4130c61f, `go test -race` was run on every package but `tests/faults` itself. It reported no data race. The simulator's package, with all its seeds, was stopped after 39 minutes, most of them on two cores, so it has **no verdict**.
+At 4130c61f, `go test -race` was run on every package but `tests/faults` itself. It reported no data race. The simulator's package, with all its seeds, was stopped after 38 minutes, most of them on two cores, so it has **no verdict**.
 
 `TestHistoryIsDroppedAndFollowersShrinkWithinOneTerm` **failed** after 226 s, because a call had no answer from a majority in time. A whole `make test` shared its twelve cores. There was no witness, so overload is not proven to be the cause,
 and the run counts as failed. Run once more under the detector, alone on four cores, it passed in 17 s. The other packages before the simulator's passed.

@@ -138,3 +138,11 @@ def test_a_unit_with_a_minimum_may_be_added_with_a_count_of_its_fuel(tmp_path: P
     )
     bounds = "".join(f" water_{t} >= 20\n" for t in HOURS)
     run(tmp_path, f"{counts}Bounds\n{bounds}", 3, run(tmp_path, ""))
+
+
+def test_a_store_may_come_back_to_a_plant_that_ran_on_its_river(tmp_path: Path) -> None:
+    least = "".join(f" m{t}: water_{t} >= 10\n" for t in HOURS)
+    river = "".join(f" s{t}: water_{t} = 10\n" for t in HOURS)
+    dammed = lake(mwh=210).replace("= 0", "= 10") + least
+    with pytest.raises(InputError, match="lake_2"):
+        run(tmp_path, dammed, 3, run(tmp_path, river, 1, run(tmp_path, dammed)))

@@ -80,16 +80,26 @@ def test_a_backup_goes_through_a_link_and_replaces_nothing_but_a_file(tmp_path: 
     assert stored.read_bytes() != b"last week's backup"
 
 
-def test_a_backup_with_a_plan_that_the_archive_has_lost_is_not_replaced(tmp_path: Path) -> None:
+_IN_THE_STORE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue L31: only archived files are compared"
+)
+
+
+@pytest.mark.parametrize("was_archived", [True, pytest.param(False, marks=_IN_THE_STORE)])
+def test_a_backup_with_a_plan_that_the_archive_has_lost_is_not_replaced(
+    tmp_path: Path, was_archived: bool
+) -> None:
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
         cluster = Cluster.open(rig.folder)
         replica, archive = cluster.replicas(NORTH)[0], cluster.archive(NORTH)
         first, second, _ = rig.commit(), rig.commit(), rig.commit()
+        nodes.back_up(replica, backup := tmp_path / "backup")
         nodes.stop(replica)
         nodes.configure(replica, archive={"dir": str(archive), "keep": 1})
         rig.up()
         eventually((archive / f"version/{second:012}.gz").exists)
-        nodes.back_up(replica, backup := tmp_path / "backup")
+        if was_archived:
+            nodes.back_up(replica, backup)
         whole = backup.read_bytes()
 
         nodes.stop(replica)

@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"errors"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 )
 
 func TestAnOutageIsStoredAsAnEarlierReleaseWouldNameItToEndIt(t *testing.T) {
@@ -40,4 +42,17 @@ func TestAnAddedOutageTakesTheMarkThatTheRequestGivesApart(t *testing.T) {
 	if err != nil || len(listed.Outages) != 2 || !proto.Equal(listed.Outages[0], trip) || !proto.Equal(listed.Outages[1], other) {
 		t.Errorf("they are listed as %v: %v", listed.GetOutages(), err)
 	}
+}
+
+// An earlier release ends the trip, and books an outage with the same span. It leaves the marks as they were.
+func TestAMarkDoesNotOutliveItsOutageUnderAnEarlierRelease(t *testing.T) {
+	d := loadedFrontend(t)
+	trip := &pb.TieOutage{Tie: "link", Booked: proto.Bool(false)}
+	err := d.ChangeTieOutages(t.Context(), &pb.ChangeTieOutagesRequest{Add: []*pb.TieOutage{trip}})
+	_, bumped := d.Ledger.Store.Write(t.Context(), store.Change{Put: []store.Entry{store.Counter(gridRevisionKey, 4)}})
+	listed, unlisted := d.TieOutages(t.Context())
+	if err = errors.Join(err, bumped, unlisted); err != nil || listed.Outages[0].Booked == nil {
+		t.Fatalf("known issue W57 is gone: %v", err)
+	}
+	t.Skip("known issue W57: an outage that an earlier release has booked takes the mark of an ended trip with the same span")
 }

@@ -69,10 +69,22 @@ class Past:
             latest = row[self.periods[row] == self.periods[row].max()]
             # If anything else is broken, the store ran dry and its past has only been revised.
             if self.periods[latest[0]] > last and (
-                not self.values[latest].any() or (filled[row].any() and self.is_export[row].any())
+                not self.values[latest].any()
+                or (
+                    filled[row].any()
+                    and (self.is_export[row].any() or self._holds_without(own, last))
+                )
             ):
                 return True
         return False
+
+    def _holds_without(self, own: Bools, last: int) -> bool:
+        """Whether the equation in which a store emptied holds if the store is left out of it."""
+        others = self.matrix.rows @ np.where(self._is_past & ~own, self.values, 0)
+        holds = self._is_equation & (np.abs(others - self.matrix.row_lower) <= TOLERANCE_MW)
+        before, after = own & (self.periods == last), own & (self.periods > last)
+        spans = (self._sizes @ before > 0) & (self._sizes @ after > 0) & ~self._is_open
+        return bool((holds & spans).any())
 
     def _broken(self, variables: Bools) -> list[Ints]:
         """The variables of each broken equation of the past that has any of these."""
