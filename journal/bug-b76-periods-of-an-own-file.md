@@ -19,3 +19,6 @@ A solver that does not use `area.series` is checked as before.
 `revise` rejected two files that 5489f1a plans. One was a forecast of 48 periods for an engine that takes at most 24, with a horizon of 8. The other had a gap six hours before the horizon.
 
 **The first of those is mended.** Only the shipped solvers are asked to read beyond a horizon (`test_an_operators_engine_need_not_read_more_than_a_horizon` failed first). The second follows the rule, and is in the changelog.
+
+**A third reader** confirmed what that mend costs, once on a real cluster. For an operator's class that rejects gaps, a forecast with one in period 16 is stored again, and the roll is refused. Just before the mend, `revise` rejected it.
+So for such a class that half of the bug is back. The example engine does not look for gaps, and stored it both before and after. The new test has no clock in it, and passed 6 times in 6.

@@ -27,5 +27,9 @@ Two founders left and were expelled, the coordinator was backed up, and they joi
 In a unit test only, one dishonest area also made a version void by adding a false flow to its part, if a founder had been expelled. Without that founder the restore waited.
 
 **Both of those are mended.** A founder that the backup's grid has as gone no longer counts as expelled (`TestAFounderThatHadLeftByTheBackupIsNotTakenForExpelledSince`).
-And no version is given up if it is whole without one area's part, which names that area (`TestAnInventedFlowDoesNotVoidAVersionThatAnotherAreaHasWhole`). Both tests failed first. Nobody else has read these two changes.
+And no version is given up if it is whole without one area's part, which names that area (`TestAnInventedFlowDoesNotVoidAVersionThatAnotherAreaHasWhole`). Both tests failed first.
 A trust file that has a founder as expelled is still believed, although the area may have been admitted again since. So restore with the party's latest trust file.
+
+**A fourth reader** read both changes, and saw the third reader's case recover its version on real processes. The invented flow was tried only by its unit test. The case of the old trust file loses a version at 442e211a, twice in two tries: two founders with a tie between them
+were expelled, the coordinator was backed up while its grid still had them, and they were admitted again. A restore with the backup's trust file made the next version void. With the present trust file it was recovered.
+**That loss came with this fix:** a build of 4c4ef3d7 waited, and recovered the version once it had the present trust file.

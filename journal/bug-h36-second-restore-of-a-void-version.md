@@ -24,3 +24,6 @@ In a second restore from the same backup the flows were whole, so the honest are
 In a unit test only, one dishonest area passed a later version off under a void number, with that version's true voucher, which does not cover the number. That worked only if the version before had no voucher.
 
 **A voucher now counts only for the number after its run's base version,** so a later version cannot be shown in a void one's place. The test above has that case, which failed first.
+
+**A fourth reader** read that change, and found no way past it: a committed version's number is always its base version's plus one. At 442e211a two restores on real processes, with the area admitted again and a run in between,
+left each version that had been served with its flows, and the next run committed. No dishonest area was tried on real processes. The test passed 30 times in 30.

@@ -18,3 +18,7 @@ the command fails, names the first such file, and changes nothing. A file that i
 
 **Cost.** A backup that replaces another reads both once more, and fails if it may not open the earlier one. The time was not measured. After a plan has been deleted, backups to that name fail until someone moves the file aside.
 A backup to a new name still succeeds without the deleted plan, and without a warning. It has all that the archive has, and destroys nothing.
+
+**A second reader** backed three groups up to one name each, on real processes: after archiving, restores from the last and from an older backup, a restore into an empty archive, a roll-back to 5489f1a and the upgrade. None was refused. Pruning was read, not tried.
+But at 442e211a the only backup with a plan was still replaced in two cases, each twice in two tries. In one, the plan was archived and deleted after that backup, which had it only in its store. In the other, a gateway lost its disk and its archive, and was
+restored from an older backup. It archived the newer versions again, without plans and in other bytes, so they were not compared. Before the fix every backup was replaced. The new tests passed 30 times in Go, and 6 times on a cluster.

@@ -28,3 +28,6 @@ So the first is refused, with a remedy, where 5489f1a planned it, and the second
 
 **A third reader** found two valid models that the wider rule refused on a real cluster, at 0a3ec2df, and the earlier rule planned. One had its inflow revised for the period in which its lake ran dry. The other had an added unit
 with a minimum and a running total of its fuel. The rule was narrowed for both, and at b5760b04 both were planned, and the second reader's ten cases ended as before.
+
+**A fourth reader** found that the narrowing let two returning stores come back empty, with a gap bound of 0, twice in two tries on a real cluster. One stood in the balance of a bus without a tie, and the other's plant had run on its river meanwhile.
+The equation now counts too if it holds without the store (`test_a_store_may_come_back_to_a_plant_that_ran_on_its_river`). At d02f3475 both were refused on a real cluster. That reader suggested the rule, so has not judged it independently.

@@ -128,3 +128,9 @@ A reader who wrote none of these changes, except the last, read each changed lin
 | `negotiation/test_awkward_studies.py`: one area is far cheaper, read again | The change is described above. | A second reader agrees that it is **eased:** it has eight times as many rounds. Its limit of cost is the same. At the old pace of 2 s it passed in the reader's one try, but no test holds it to that pace. |
 | `api/test_parties.py` and `outage-erases-others.patch`, read again | The changes are described above. | A third reader agrees with both verdicts. The test passes, and still compares every name exactly. The patch applies, and adds the same condition as before. Its planted run was not repeated. |
 | `negotiation/test_awkward_studies.py`: one area is far cheaper, restored | Its calls take 2 s again. | As strict as the expected failure, by a third reader. Its body and its study are those of that test, and it passed in the reader's one try. |
+| `archive/owner_test.go`: a backup fails if an archived plan has been deleted | The expected failure, which was added after 4c4ef3d7, is removed. It demanded that any backup fail for a missing plan ([L31](bug-l31-deleted-plan-in-a-backup.md)). | **Weaker,** by a second reader. Its successors protect only an earlier backup of the same name, and no test demands that a backup to a new name notice the loss. The old test was not wrong: a record in the store could have met it. It was removed too early, since two cases still lost a plan. `cluster/test_backups.py` now has one of them as an expected failure. |
+| `hostile/testdata/border_fields.txt` | It allows `Inquiry.with_ties` and `Version.ties` ([L30](bug-l30-ties-of-a-lost-plan.md)). | **Wider** by those fields, which the fix requires, by a second reader. No line is removed. What they disclose was not audited again. |
+| `negotiation/test_awkward_studies.py`: a scarce hour that a slow area oversupplies | Its study has moved into a function, which a new test shares. | As strict, by a second reader. The figures, the pace and the assertion are the same. |
+| `coordinator/firststep_test.go`, `model/test_trips.py`, `publish/recollections_test.go`: tests that were added after 4c4ef3d7 | A step that is made again must be warned of, and each has a case more. | Stricter, by a second reader. |
+| `cluster/test_backups.py`: a plan that the archive has lost | It takes one backup more at its start, and has a second case, which is expected to fail. | As strict, by a second reader. The first case keeps all its steps and assertions. |
+| The other test files that differ from 4c4ef3d7 at d02f3475 | Imports and new tests. | A second reader listed every line that was removed or changed since 4c4ef3d7. Each is judged above. |
