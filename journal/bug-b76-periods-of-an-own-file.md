@@ -1,6 +1,6 @@
 # B76: An own solver's file with a `start` was checked on the wrong periods
 
-**State:** fixed.
+**State:** fixed for PyPSA files. An engine class reads only its first horizon.
 
 **How it showed.** An independent tester of the clients found it, with a PyPSA area and a horizon of 8 periods. `revise` rejected a forecast for the last 5. It stored one of 16 with a gap in the last, and the roll to the next day was then refused.
 
@@ -22,3 +22,5 @@ A solver that does not use `area.series` is checked as before.
 
 **A third reader** confirmed what that mend costs, once on a real cluster. For an operator's class that rejects gaps, a forecast with one in period 16 is stored again, and the roll is refused. Just before the mend, `revise` rejected it.
 So for such a class that half of the bug is back. The example engine does not look for gaps, and stored it both before and after. The new test has no clock in it, and passed 6 times in 6.
+
+To read all periods refused valid files, and to read one horizon lets a later gap through. Only the class knows which of the two its error means. `test_a_gap_in_the_tomorrow_of_an_operators_engine_is_found` is expected to fail.

@@ -33,3 +33,6 @@ A trust file that has a founder as expelled is still believed, although the area
 **A fourth reader** read both changes, and saw the third reader's case recover its version on real processes. The invented flow was tried only by its unit test. The case of the old trust file loses a version at 442e211a, twice in two tries: two founders with a tie between them
 were expelled, the coordinator was backed up while its grid still had them, and they were admitted again. A restore with the backup's trust file made the next version void. With the present trust file it was recovered.
 **That loss came with this fix:** a build of 4c4ef3d7 waited, and recovered the version once it had the present trust file.
+
+**That is mended too.** Nobody counts as expelled while the trust file is still the backup's, which the store's revisions show (`TestNobodyCountsAsExpelledWhileTheTrustFileIsTheBackups` failed first).
+That reader's case now waits, and recovers its version with the present trust file, and both of the finder's cases still go on. A trust file from after the backup is believed, even if it is not the latest.

@@ -1,6 +1,6 @@
 # L31: A backup replaced one that had a plan which the archive had lost
 
-**State:** fixed.
+**State:** partly fixed. The last paragraphs have the two cases that are left.
 
 **How it showed.** A tester suspected it from the code, and a developer tried it on a local cluster. A gateway's archived plans were deleted, with their spares. `tielined backup` then succeeded, and replaced an
 earlier backup that had them. [L14](bug-l14-backups-without-the-archive.md) had noted this as a cost, but the documents said that the command fails.
@@ -22,3 +22,5 @@ A backup to a new name still succeeds without the deleted plan, and without a wa
 **A second reader** backed three groups up to one name each, on real processes: after archiving, restores from the last and from an older backup, a restore into an empty archive, a roll-back to 5489f1a and the upgrade. None was refused. Pruning was read, not tried.
 But at 442e211a the only backup with a plan was still replaced in two cases, each twice in two tries. In one, the plan was archived and deleted after that backup, which had it only in its store. In the other, a gateway lost its disk and its archive, and was
 restored from an older backup. It archived the newer versions again, without plans and in other bytes, so they were not compared. Before the fix every backup was replaced. The new tests passed 30 times in Go, and 6 times on a cluster.
+
+Neither case has been fixed. The first has an expected failure. To mend it, the command would have to open the store of the earlier backup, and for the second to compare versions by their keys instead of their bytes. Neither was tried.

@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import pytest
 from tieline.adapter import Area, Engine
 from tieline.study import InputError, own_file
@@ -42,7 +43,8 @@ class OneDay(Engine):
     typical_price = 50
 
     def __init__(self, area: Area) -> None:
-        area.series(area.file["demand"])
+        if np.isnan(area.series(area.file["demand"])).any():
+            raise ValueError("the demand has a gap")
         if area.periods > 24:
             raise ValueError("it plans one day at most")
 
@@ -55,3 +57,15 @@ def test_an_operators_engine_need_not_read_more_than_a_horizon(
     monkeypatch.setattr(own_file, "find_solver", lambda _: OneDay)
     file = {"solver": "own:OneDay", "start": "2030-01-01T00:00Z", "demand": [100] * 48}
     assert own_file.OwnFile(file).check(Brief(periods=8, period_ms=3_600_000))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="known issue B76: it reads one horizon"
+)
+def test_a_gap_in_the_tomorrow_of_an_operators_engine_is_found(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(own_file, "find_solver", lambda _: OneDay)
+    file = {"solver": "own:OneDay", "start": "2030-01-01T00:00Z", "demand": [*[100] * 15, None]}
+    with pytest.raises(ValueError, match="gap"):
+        own_file.OwnFile(file).check(Brief(periods=8, period_ms=3_600_000))

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 )
 
@@ -166,6 +167,21 @@ func TestAreasThatJoinedSinceTheBackupAreNotTakenForExpelled(t *testing.T) {
 	}
 	if got, err := areas.version(1, none, areas.accountedFor(members, members), nil); err != nil || !got.Version.Void {
 		t.Errorf("if they are founders: got %v, %v", got.Version, err)
+	}
+}
+
+func TestNobodyCountsAsExpelledWhileTheTrustFileIsTheBackups(t *testing.T) {
+	ledger, founders := Ledger{Store: storetest.Memory{}}, []string{"a", "b"}
+	for _, step := range []struct {
+		written string
+		want    int
+	}{{store.TrustKey, 2}, {store.RestoredKey, 0}, {store.TrustKey + "-card", 0}, {store.TrustKey, 2}} {
+		if _, err := ledger.Store.Write(t.Context(), store.Change{Put: []store.Entry{{Key: step.written}}}); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := ledger.expellable(t.Context(), founders); err != nil || len(got) != step.want {
+			t.Errorf("once %s has been written: got %v, %v", step.written, got, err)
+		}
 	}
 }
 
