@@ -82,3 +82,6 @@ That shows that such spells add up. It does not show that the run on three cores
 
 **Not shown.** The overload of the runs at 0a19a87 and 9fd388cc cannot be made again, and neither had a witness of the machine. So it is not shown that they would pass with the fixes of B23 and B54.
 Two [later short runs](promise-checks.md#runs-by-others-since-the-fifth-check), which had those fixes, also committed no new run for two minutes, on two and on twelve overloaded cores. They had no witness either, and count as failed.
+
+One more short run failed so at 8a74fe37, on twelve cores that had 16 processes of the Python tests and other tests besides. It has a witness: the machine's load average rose from 140 to 250, and its processor pressure was about 70%.
+Solves of 10 ms took 0.15 to 0.5 s. Three runs that had been submitted earlier committed in those two minutes, and no later one did. The harness then stopped before its last reads, so the checker also reported as broken the promises that rest on them. It counts as failed.

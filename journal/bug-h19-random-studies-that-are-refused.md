@@ -192,3 +192,9 @@ Three runs that were too short to be touched differ in their rounds but not in t
 **A second reader** found no fault in the larger scale. On seeds 87000 to 87019 of `mixed` and `unlimited`, 117 of 118 runs were published, with no invalid result, false bound or false proof. We did not count how many took the new scale.
 The other, seed 87004 of `mixed`, has free units and shedding at billions, as in [H34](bug-h34-free-units-and-dear-shedding.md), and was still pricing after 8,000 rounds with the change and without it.
 At 2 s a call, 16 copies of seed 81046 with their demands moved by no more than a part in a trillion all committed at the optimum, after 379 to 444 of their 450 rounds. An intraday run from the raised scale took one round.
+
+## The check after the last changes to the method
+
+At d02f3475, seeds 88000 to 88094 of all thirteen kinds made 3,210 runs, of which 2,951 were feasible. None had an invalid result, a broken ramp, a false bound, a false proof or a crash.
+Seventeen were refused, all among the 244 feasible ones of the kind `slow-engines`. Four reached the limit of processor time: `mixed` 88091, `engines` 88080, `many-ties` 88019 and `networks` 88042.
+Those 21 were run again at 4c4ef3d7, before the larger scale and the check of prices. Sixteen were refused there too, and four reached the limit. `networks` 88042 gave no complaint on either build when it was run by itself. None has been diagnosed.
