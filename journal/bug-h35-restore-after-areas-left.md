@@ -36,3 +36,7 @@ were expelled, the coordinator was backed up while its grid still had them, and 
 
 **That is mended too.** Nobody counts as expelled while the trust file is still the backup's, which the store's revisions show (`TestNobodyCountsAsExpelledWhileTheTrustFileIsTheBackups` failed first).
 That reader's case now waits, and recovers its version with the present trust file, and both of the finder's cases still go on. A trust file from after the backup is believed, even if it is not the latest.
+
+**A fifth reader** saw the fourth reader's case wait, and then recover its version, with three replicas at 62a64af9. But with one replica that history **still lost the version** in two ways, each twice in two tries. In one, the restored node's trust file differed from the backup's only by a person's revoked certificate.
+In the other, the latest trust file arrived during a step of the recovery, which chooses whom to ask before it reads the file's revision. An archive that took 1.5 s to open a file widened that gap. **Both losses came with this fix:** a build of 4c4ef3d7 recovered the version in one try of each.
+Those two tries ran out of time on busy cores, and were finished by hand. A try of the second way with three replicas ran out of time too, and has no verdict.

@@ -31,3 +31,6 @@ with a minimum and a running total of its fuel. The rule was narrowed for both, 
 
 **A fourth reader** found that the narrowing let two returning stores come back empty, with a gap bound of 0, twice in two tries on a real cluster. One stood in the balance of a bus without a tie, and the other's plant had run on its river meanwhile.
 The equation now counts too if it holds without the store (`test_a_store_may_come_back_to_a_plant_that_ran_on_its_river`). At d02f3475 both were refused on a real cluster. That reader suggested the rule, so has not judged it independently.
+
+**A fifth reader** found that both of those stores still come back empty, with a gap bound of 0, if the file that brings them back also revises the demand or inflow of the period in which they vanished, by 1 MW. That happened twice in two tries on a real cluster at 62a64af9.
+The equation then holds neither with the store nor without it. 4c4ef3d7 had no such check at all. Without the revision the river's store was refused, and two stores that were never left out were planned in spite of one.

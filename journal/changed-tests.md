@@ -134,3 +134,6 @@ A reader who wrote none of these changes, except the last, read each changed lin
 | `coordinator/firststep_test.go`, `model/test_trips.py`, `publish/recollections_test.go`: tests that were added after 4c4ef3d7 | A step that is made again must be warned of, and each has a case more. | Stricter, by a second reader. |
 | `cluster/test_backups.py`: a plan that the archive has lost | It takes one backup more at its start, and has a second case, which is expected to fail. | As strict, by a second reader. The first case keeps all its steps and assertions. |
 | The other test files that differ from 4c4ef3d7 at d02f3475 | Imports and new tests. | A second reader listed every line that was removed or changed since 4c4ef3d7. Each is judged above. |
+| `cluster/test_backups.py`: a plan that the archive has lost, read again | The change is described above. | As strict, by a third reader. Both cases ended as they should in one try, and nothing new in them depends on timing. The expected failure takes any failed assertion, so a wait that ran out would satisfy it too. The first case has the same wait, and would fail. |
+| `adapter/test_timed_own_file.py`: an operator's engine | Its class now rejects a gap, for a new expected failure ([B76](bug-b76-periods-of-an-own-file.md)). | As strict, by a second reader. The old test's file has no gap, and its assertion is the same. Neither test depends on chance. |
+| `publish/recollections_test.go`, `coordinator/marks_test.go` and `adapter/test_lost_levels.py`, at d02f3475 and 62a64af9 | Imports, and one new test each. | The old tests are unchanged, and a second reader found nothing in the new ones that depends on chance. The test of the trust file checks only a helper function, so it would pass even if a recovery did not call it. |
