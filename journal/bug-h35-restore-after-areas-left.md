@@ -1,6 +1,6 @@
 # H35: A restore waited for ever for areas that had been expelled
 
-**State:** fixed for the areas of the first run. The wait for any others is listed with [L19](bug-l19-one-witness-of-the-first-version.md).
+**State:** open. The fix that is described below was [undone](#the-fix-is-undone), because it could lose a version.
 
 **How it showed.** An independent tester of the operator's tools found it, with real processes. Two neighbours left by the runbook's steps, and the coordinator was then restored from a backup that was older than their last version.
 It answered nothing, and logged that `the areas' recollections contradict each other`, although all were honest. So it did when one end of a tie was restored and the other was expelled, as the runbook advises for an area that is gone.
@@ -40,3 +40,11 @@ That reader's case now waits, and recovers its version with the present trust fi
 **A fifth reader** saw the fourth reader's case wait, and then recover its version, with three replicas at 62a64af9. But with one replica that history **still lost the version** in two ways, each twice in two tries. In one, the restored node's trust file differed from the backup's only by a person's revoked certificate.
 In the other, the latest trust file arrived during a step of the recovery, which chooses whom to ask before it reads the file's revision. An archive that took 1.5 s to open a file widened that gap. **Both losses came with this fix:** a build of 4c4ef3d7 recovered the version in one try of each.
 Those two tries ran out of time on busy cores, and were finished by hand. A try of the second way with three replicas ran out of time too, and has no verdict.
+
+## The fix is undone
+
+Four readers in a row found a history in which the fix made a confirmed version void, and each repair left another. All had one cause: a trust file that lacks an area does not show that the area is gone for good.
+The old bug is a wait, which loses nothing, so it is the lesser one. An area that is not asked no longer counts, and the rules for founders and for the trust file's age went with that, as did their tests.
+`TestAVersionIsNotGivenUpForAreasThatWereNotAsked` fails with the fix in place. `TestARestoreGoesOnWithoutTheExpelledEndsOfATie` is now expected to fail. The check for an invented flow stays.
+
+The wait ends with a backup that has the version, with the archive if it has it, or once an end with its disk is admitted again. A real fix would take a command by which a person gives a version up, and that has not been built.

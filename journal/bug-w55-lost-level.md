@@ -34,3 +34,5 @@ The equation now counts too if it holds without the store (`test_a_store_may_com
 
 **A fifth reader** found that both of those stores still come back empty, with a gap bound of 0, if the file that brings them back also revises the demand or inflow of the period in which they vanished, by 1 MW. That happened twice in two tries on a real cluster at 62a64af9.
 The equation then holds neither with the store nor without it. 4c4ef3d7 had no such check at all. Without the revision the river's store was refused, and two stores that were never left out were planned in spite of one.
+
+That last case is open, with an expected failure. Its past is also that of a store which ran dry, and whose inflow was revised by more.

@@ -137,3 +137,5 @@ A reader who wrote none of these changes, except the last, read each changed lin
 | `cluster/test_backups.py`: a plan that the archive has lost, read again | The change is described above. | As strict, by a third reader. Both cases ended as they should in one try, and nothing new in them depends on timing. The expected failure takes any failed assertion, so a wait that ran out would satisfy it too. The first case has the same wait, and would fail. |
 | `adapter/test_timed_own_file.py`: an operator's engine | Its class now rejects a gap, for a new expected failure ([B76](bug-b76-periods-of-an-own-file.md)). | As strict, by a second reader. The old test's file has no gap, and its assertion is the same. Neither test depends on chance. |
 | `publish/recollections_test.go`, `coordinator/marks_test.go` and `adapter/test_lost_levels.py`, at d02f3475 and 62a64af9 | Imports, and one new test each. | The old tests are unchanged, and a second reader found nothing in the new ones that depends on chance. The test of the trust file checks only a helper function, so it would pass even if a recovery did not call it. |
+
+The tests of [H35's fix](bug-h35-restore-after-areas-left.md#the-fix-is-undone) were removed when that fix was undone, and its first test became an expected failure.

@@ -146,3 +146,18 @@ def test_a_store_may_come_back_to_a_plant_that_ran_on_its_river(tmp_path: Path) 
     dammed = lake(mwh=210).replace("= 0", "= 10") + least
     with pytest.raises(InputError, match="lake_2"):
         run(tmp_path, dammed, 3, run(tmp_path, river, 1, run(tmp_path, dammed)))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="known issue W55: it seems to have run dry"
+)
+def test_a_store_that_comes_back_with_a_revised_inflow_is_not_taken_for_empty(
+    tmp_path: Path,
+) -> None:
+    river = "".join(f" s{t}: water_{t} = 10\n" for t in HOURS)
+    dammed = lake(mwh=210).replace("= 0", "= 10") + "".join(
+        f" m{t}: water_{t} >= 10\n" for t in HOURS
+    )
+    without = run(tmp_path, river, 1, run(tmp_path, dammed))
+    with pytest.raises(InputError):
+        run(tmp_path, dammed.replace("lake_0 = 10", "lake_0 = 11"), 3, without)

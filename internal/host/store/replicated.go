@@ -14,9 +14,6 @@ const RestoredKey = "replica/restored"
 // had noted, and any version in it is only in its log, where it need not have reached a majority.
 const OwnAndUnpublished = " own and unpublished"
 
-// TrustKey has the party's trust file. It is written only when that changes.
-const TrustKey = "replica/trust"
-
 // LatestKey has the number of the coordinator's latest version, once there is one.
 const LatestKey = "latest"
 

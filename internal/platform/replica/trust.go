@@ -22,7 +22,7 @@ import (
 // revocation is as durable as a version, and a member with an old disk has it before it answers.
 // So is the coordination service's later card, which a gateway follows without its operator.
 const (
-	trustKey      = store.TrustKey
+	trustKey      = "replica/trust"
 	cardKey       = trustKey + "-card" // One watch and one read cover both.
 	trustInterval = time.Second
 	maxTrustBytes = 4 << 20

@@ -29,9 +29,9 @@ type Machine interface {
 // Start returns the machine that the state of the ledger calls for.
 func Start(ctx context.Context, term Term) (Machine, error) {
 	var restored bool
-	var shape, grid *pb.Grid
+	var shape *pb.Grid
 	identity := store.Bytes(store.IdentityKey, (*[]byte)(&term.Ledger.Identity))
-	if err := store.Read(ctx, term.Ledger.Store, store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape), store.One(gridKey, &grid), identity); err != nil {
+	if err := store.Read(ctx, term.Ledger.Store, store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape), identity); err != nil {
 		return nil, err
 	}
 	if !restored {
@@ -39,8 +39,7 @@ func Start(ctx context.Context, term Term) (Machine, error) {
 	}
 	base, err := term.Ledger.LatestBase(ctx)
 	return &Recovery{
-		Term: term, founders: shape.GetAreas(), former: grid.GetFormerAreas(),
-		members: base.Areas(), latest: base.Version.GetNumber(), replies: map[string]*pb.Recollection{},
+		Term: term, founders: shape.GetAreas(), members: base.Areas(), latest: base.Version.GetNumber(), replies: map[string]*pb.Recollection{},
 	}, err
 }
 
@@ -51,10 +50,8 @@ type Recovery struct {
 	Term
 	// founders and members are the areas of the backup's first run and of its latest version.
 	founders, members []string
-	// former are those that the backup's grid has as gone.
-	former  []string
-	latest  uint64
-	replies map[string]*pb.Recollection
+	latest            uint64
+	replies           map[string]*pb.Recollection
 
 	nextRecall time.Time
 	recovering machine.Periodic
@@ -96,9 +93,6 @@ func (r *Recovery) awaited() []string {
 	return union(known, r.TrustedAreas())
 }
 
-// remainingFounders leaves out those that had left by the backup. Its trust may lack them although they have since returned.
-func (r *Recovery) remainingFounders() []string { return without(r.founders, r.former) }
-
 // step is an effect. The epoch comes first: once the ledger is reconciled, nothing would raise it.
 func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func() {
 	var highest uint64
@@ -109,7 +103,7 @@ func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func
 	if highest >= r.Epoch {
 		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
 	} else if err = passSlots(ctx, r.Ledger, r.Clock); err == nil {
-		err = r.Ledger.Recover(ctx, r.latest, replies, r.remainingFounders(), r.Clock, func(ctx context.Context) error { return takeBack(ctx, r.Ledger, replies) })
+		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error { return takeBack(ctx, r.Ledger, replies) })
 	}
 	if err != nil {
 		r.Log.Warn("cannot reconcile the ledger", "error", err)

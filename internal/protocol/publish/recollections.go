@@ -144,7 +144,7 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest. %s may have had the rest in an earlier store. "+
 			"Restore each such gateway from its newest backup, or, to give the version up, from a backup of its new store",
 			ErrContradiction, number, strings.Join(unaware, " and "))
-	case unsure+t.passedOver(members) < 2:
+	case unsure < 2: // An area that was not asked may only be missing from an old trust file, and still have its part.
 		return Base{}, fmt.Errorf("%w: the parts of version %d do not match its digest", ErrContradiction, number)
 	}
 	for i, area := range holders {
@@ -152,18 +152,7 @@ func (t Recollections) version(number uint64, known Base, members []string, id I
 			return Base{}, fmt.Errorf("%w: %s has flows that are no part of version %d", ErrContradiction, area, number)
 		}
 	}
-	return void(number), nil // Both ends of a tie have lost their disks too, or have been expelled.
-}
-
-// accountedFor leaves out the members that were not asked, unless they are founders that had not left by the backup.
-// Only a person can have expelled those. Any other may merely have been admitted since the backup, and still have its part.
-func (t Recollections) accountedFor(members, founders []string) []string {
-	return slices.DeleteFunc(slices.Clone(members), func(area string) bool { return t[area] == nil && !slices.Contains(founders, area) })
-}
-
-// passedOver counts the members that were not asked. That takes a person's decision to expel them, so their parts are gone for good.
-func (t Recollections) passedOver(members []string) int {
-	return len(slices.DeleteFunc(slices.Clone(members), func(area string) bool { return t[area] != nil }))
+	return void(number), nil // Both ends of a tie have lost their disks too.
 }
 
 // unread reports whether an area has only the number of a version.

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 )
 
@@ -134,58 +133,7 @@ func TestTwoNewStoresBesideTwoWitnessesDoNotHoldUpARestore(t *testing.T) {
 	t.Skip("known issue L19: a restore waits for a person if both ends of a tie have new stores")
 }
 
-func TestARestoreGoesOnWithoutTheExpelledEndsOfATie(t *testing.T) {
-	members, restored := []string{"a", "b", "c", "d"}, &pb.Recollection{Restored: true}
-	for name, c := range map[string]struct {
-		ends Recollections
-		void bool
-	}{
-		"both are expelled":                     {Recollections{}, true},
-		"one is expelled, and one restored":     {Recollections{"c": restored}, true},
-		"one is expelled, and one is new":       {Recollections{"c": {Leaving: true}}, false},
-		"both are expelled, beside a new store": {Recollections{"e": {Leaving: true}}, false},
-		"one is expelled, and one hides the tie": {Recollections{"c": {InstalledVersion: 1, Installed: []*pb.Holding{{Version: &pb.Version{
-			Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest([]*pb.Flow{{Tie: "ab", Mw: []float64{7}}, {Tie: "cd", Mw: []float64{8}}})},
-		}}}}}, false},
-	} {
-		areas, none := twoNewStores()
-		c.ends["a"], c.ends["b"] = areas["a"], areas["b"]
-		if got, err := c.ends.version(1, none, members, nil); got.Version.GetVoid() != c.void || errors.Is(err, ErrContradiction) == c.void {
-			t.Errorf("%s: got %v, %v", name, got.Version, err)
-		}
-	}
-}
-
-// The trust that came with the backup has never heard of c and d, which may have all their parts.
-func TestAreasThatJoinedSinceTheBackupAreNotTakenForExpelled(t *testing.T) {
-	areas, none := twoNewStores()
-	delete(areas, "c")
-	delete(areas, "d")
-	members := []string{"a", "b", "c", "d"}
-	if got, err := areas.version(1, none, areas.accountedFor(members, members[:2]), nil); !errors.Is(err, ErrContradiction) {
-		t.Errorf("got %v, %v", got.Version, err)
-	}
-	if got, err := areas.version(1, none, areas.accountedFor(members, members), nil); err != nil || !got.Version.Void {
-		t.Errorf("if they are founders: got %v, %v", got.Version, err)
-	}
-}
-
-func TestNobodyCountsAsExpelledWhileTheTrustFileIsTheBackups(t *testing.T) {
-	ledger, founders := Ledger{Store: storetest.Memory{}}, []string{"a", "b"}
-	for _, step := range []struct {
-		written string
-		want    int
-	}{{store.TrustKey, 2}, {store.RestoredKey, 0}, {store.TrustKey + "-card", 0}, {store.TrustKey, 2}} {
-		if _, err := ledger.Store.Write(t.Context(), store.Change{Put: []store.Entry{{Key: step.written}}}); err != nil {
-			t.Fatal(err)
-		}
-		if got, err := ledger.expellable(t.Context(), founders); err != nil || len(got) != step.want {
-			t.Errorf("once %s has been written: got %v, %v", step.written, got, err)
-		}
-	}
-}
-
-// It was given up while the area with the missing part was expelled, and that area has since been admitted again.
+// It was given up when both ends had been restored, and one has since been restored from a newer backup.
 func TestAVoidVersionThatIsWholeAgainIsRecoveredByItsVoucher(t *testing.T) {
 	ties, flows, id := []*pb.Tie{{Name: "bc", FromArea: "b", ToArea: "c"}}, []*pb.Flow{{Tie: "bc", Mw: []float64{7}}}, Identity("random")
 	first := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "first", Digest: Digest(flows)}, Flows: flows}
@@ -213,11 +161,14 @@ func TestAnInventedFlowDoesNotVoidAVersionThatAnotherAreaHasWhole(t *testing.T) 
 	honest := &pb.Recollection{InstalledVersion: 1, Installed: []*pb.Holding{{Version: first, Ties: ties}}}
 	rogue := proto.CloneOf(honest)
 	rogue.Installed[0].Version.Flows = append(rogue.Installed[0].Version.Flows, &pb.Flow{Tie: "invented", Mw: []float64{1}})
-	for _, areas := range []Recollections{{"a": honest, "b": rogue}, {"a": honest, "b": rogue, "c": {Restored: true}}} {
-		got, err := areas.version(1, Base{Version: &pb.Version{}}, []string{"a", "b", "c"}, nil)
-		if !errors.Is(err, ErrContradiction) || !strings.Contains(err.Error(), "b has") {
-			t.Errorf("got %v, %v", got.Version, err)
-		}
+	areas := Recollections{"a": honest, "b": rogue, "c": {Restored: true}}
+	got, err := areas.version(1, Base{Version: &pb.Version{}}, areas.areas(), nil)
+	if !errors.Is(err, ErrContradiction) || !strings.Contains(err.Error(), "b has") {
+		t.Errorf("got %v, %v", got.Version, err)
+	}
+	delete(areas, "c")
+	if got, err := areas.version(1, Base{Version: &pb.Version{}}, []string{"a", "b", "c"}, nil); !errors.Is(err, ErrContradiction) {
+		t.Errorf("if c is not asked: got %v, %v", got.Version, err)
 	}
 }
 
@@ -242,17 +193,6 @@ func TestAVersionThatOneRestoreMadeVoidIsVoidInTheNext(t *testing.T) {
 	}
 }
 
-// The coordinator hears the same if both areas still have the tie, and it has only lost their cards.
-func TestARestoreGoesOnThoughBothEndsOfATieCameAndWentSinceTheBackup(t *testing.T) {
-	areas, none := twoNewStores()
-	delete(areas, "c")
-	delete(areas, "d")
-	if _, err := areas.version(1, none, areas.areas(), nil); !errors.Is(err, ErrContradiction) {
-		t.Fatalf("known issue L19 is gone: %v", err)
-	}
-	t.Skip("known issue L19: a restore waits if both ends of a tie have been expelled, and one was not in the first run")
-}
-
 // This release committed version 1. During a roll-back an earlier one, which gives no vouchers, committed version 2.
 func TestAVersionOfARollBackIsRecoveredFromItsOnlyWitness(t *testing.T) {
 	ties, flows, id := []*pb.Tie{{Name: "tie", FromArea: "kept", ToArea: "new"}}, []*pb.Flow{{Tie: "tie", Mw: []float64{7}}}, Identity("random")
@@ -267,4 +207,30 @@ func TestAVersionOfARollBackIsRecoveredFromItsOnlyWitness(t *testing.T) {
 		t.Fatalf("known issue L19 is gone: %v", err)
 	}
 	t.Skip("known issue L19: a restore waits for a person if only one area remembers a version that has no voucher")
+}
+
+// withoutCAndD has the replies of a restore whose trust file lacks both ends of a tie, or has one of them restored.
+func withoutCAndD() (all []Recollections, none Base) {
+	areas, none := twoNewStores()
+	return []Recollections{{"a": areas["a"], "b": areas["b"]}, {"a": areas["a"], "b": areas["b"], "c": {Restored: true}}}, none
+}
+
+// The trust file may be older than their admission, and they may have all their parts.
+func TestAVersionIsNotGivenUpForAreasThatWereNotAsked(t *testing.T) {
+	all, none := withoutCAndD()
+	for _, areas := range all {
+		if got, err := areas.version(1, none, []string{"a", "b", "c", "d"}, nil); got.Version.GetVoid() {
+			t.Errorf("got %v, %v", got.Version, err)
+		}
+	}
+}
+
+func TestARestoreGoesOnWithoutTheExpelledEndsOfATie(t *testing.T) {
+	all, none := withoutCAndD()
+	for _, areas := range all {
+		if _, err := areas.version(1, none, []string{"a", "b", "c", "d"}, nil); !errors.Is(err, ErrContradiction) {
+			t.Fatalf("known issue H35 is gone: %v", err)
+		}
+	}
+	t.Skip("known issue H35: a restore waits if one end of a tie has been expelled, and the other expelled or restored")
 }

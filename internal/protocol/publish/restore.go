@@ -155,11 +155,7 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	if err != nil {
 		return err
 	}
-	expellable, err := l.expellable(ctx, founders)
-	if err != nil {
-		return err
-	}
-	base, err := areas.version(number, known, areas.accountedFor(membersAfter(known, founders), expellable), l.Identity)
+	base, err := areas.version(number, known, membersAfter(known, founders), l.Identity)
 	if err != nil {
 		return err
 	}
@@ -194,17 +190,6 @@ func (l Ledger) recoverVersion(ctx context.Context, number uint64, areas Recolle
 	version.Origin = cmp.Or(version.Origin, originOf(run))
 	_, err = l.commit(ctx, run, base)
 	return err
-}
-
-// expellable returns the founders, unless the trust file is still the backup's. Whoever that lacks may have been admitted
-// again since, and a later version may be theirs too.
-func (l Ledger) expellable(ctx context.Context, founders []string) ([]string, error) {
-	trust, restored := map[string]int64{}, map[string]int64{}
-	err := store.Read(ctx, l.Store, store.Revisions(store.TrustKey, trust), store.Revisions(store.RestoredKey, restored))
-	if err != nil || trust[""] <= restored[""] {
-		return nil, err
-	}
-	return founders, nil
 }
 
 // recoveredAlignedKey says that a recovery has appended a version that is aligned to the day. Its backup may have had no timetable.
