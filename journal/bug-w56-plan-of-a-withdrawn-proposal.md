@@ -23,3 +23,7 @@ Two other ways were weighed and not tried. A seal for each proposal would have c
 
 `TestAGatewayRestoredWithAWithdrawnPlanDoesNotInstallIt` failed before it. In the second reader's case the restored gateway now says that the plan is not found, and a backup from after the decision still gives the right plan.
 The cost is that an area keeps the plan of each withdrawn proposal until the run is over, as it already did if the flows differed.
+
+**A third reader** could not break the second fix, in five variants of that case on real processes ([runs 109, 112 and 115 to 117](promise-checks.md#the-ninth-check)). The gateway was restored as one of 5489f1a, together with the coordinator, after a roll-back,
+and after the coordinator had been killed between the proposals. Each time it said that the plan was not found, the flows were right, and the next run committed. A coordinator that was restored alone recovered the version, and both plans stayed readable.
+Under a coordinator of 5489f1a the same script still got the withdrawn plan.

@@ -413,9 +413,68 @@ Three bugs are new. None loses data or gives a wrong schedule. Each was shown ag
 
 No other `make faults*` target was run, and nothing at full size. The known issues of the method, of scheduling and of earlier releases were not set up.
 
+## The ninth check
+
+A ninth reader, who wrote none of the code, repeated the check after the last fixes, one run at a time on six cores, with the eighth's recorders unchanged. Their witness noted no wake-up or sync of over 0.5 s. The other runs had only a log of the machine's load.
+Runs 107, 109 and 111 to 117 are scripts without load, which tried to break the fixes of [W56](bug-w56-plan-of-a-withdrawn-proposal.md) and [W57](bug-w57-tie-outage-after-a-roll-back.md). The earlier release in them is 5489f1a.
+
+| | Commit | Command | Faults | Versions | Calls | Verdict |
+|---|---|---|---|---|---|---|
+| 106 | 0485f6c6 | `make faults-restores` | 36 | 59 | 26,328 | All kept. |
+| 107 | 0485f6c6 | W57: both releases' commands, through a roll-back and an upgrade | | | | **Failed:** P177 and P195. `--over` cancelled a booked outage. |
+| 108 | 0485f6c6 | The wider load | 168 | 74 | 8,272 | All kept. |
+| 109 | 0485f6c6 | W56: a gateway of the earlier release is restored | | | | Passed. |
+| 110 | 0485f6c6 | The recorder, as run 5 | 164 | 35 | 7,591 | All kept. |
+| 111 | 0485f6c6 | The failing case of run 107 alone | | | | **Failed** in the same way. |
+| 112 | 0485f6c6 | W56: the gateway and the coordinator are restored | | | | Passed. |
+| 113 | 0485f6c6 | As run 111, without the roll-back | | | | Passed. |
+| 114 | 0485f6c6 | W56: a gateway is restored under a coordinator of the earlier release | | | | **Failed:** the withdrawn plan came back, as W56 records for that release. It shows that the script can see the bug. |
+| 115 | 0485f6c6 | W56: the coordinator alone is restored | | | | Passed. |
+| 116 | 0485f6c6 | W56: a roll-back comes before the gateway's restore | | | | Passed. |
+| 117 | 0485f6c6 | W56: the coordinator is killed between the proposals | | | | Passed. |
+| 118 | d02f3475 | `make faults-restores` | 36 | 56 | 25,523 | All kept. |
+| 119 | d02f3475 | The recorder, as run 6 | 159 | 23 | 10,926 | All kept. |
+| 120 | d02f3475 | The wider load | 169 | 74 | 8,569 | All kept. |
+| 121 | d02f3475 | The recorder, as run 5 | 169 | 36 | 7,665 | All kept. |
+| 122 | d02f3475 | The scenes | 57 | 64 | 6,148 | **Failed:** W13, B19 and B41. |
+| 123 | d02f3475 | The scenes, with one replica | 27 | 16 | 1,329 | **Failed:** L19, B15, W13a and L4. |
+| 124 | d02f3475 | `make faults-copies` | 76 | 33 | 31,488 | All kept. |
+| 125 | d02f3475 | `make faults-archive` | 19 | 78 | 36,478 | All kept. |
+| 126 | d02f3475 | `make faults-hostile` | 29 | 86 | 26,937 | All kept. |
+| 127 | d02f3475 | The scenes, with times | 10 | 29 | 1,609 | **Failed:** P30. A run that was refused as `bad_input` exited 2. It now has its `error`. |
+| 128 | b48114d0 | `make faults-restores` | 36 | 58 | 27,188 | All kept. |
+
+Runs 122 and 123 failed only in the scenes that set up known issues. The one new bug, of runs 107 and 111, is now the known issue W57.
+After d02f3475, b48114d0 undid the fix of [H35](bug-h35-restore-after-areas-left.md), which changed how a restored coordinator recovers. Only run 128 has that change.
+The recorder was not run as in run 15, which has failed P65 at every commit. No other `make faults*` target was run, and nothing at full size.
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
+
+### After the ninth check
+
+The runs' verdicts are of d02f3475, unless a row says otherwise, and the known issues are those of b48114d0. Each of the 251 promises is named once: 43 are broken, 76 kept, 29 kept in part, and 103 not checked.
+
+| Verdict | Promises | Why |
+|---|---|---|
+| **Broken** | P30 | Run 127: a run that is refused as `bad_input` exits 2, and not 3. [B73](bug-b73-status-2-without-a-message.md) keeps that on purpose, and it is not among the known issues. |
+| **Broken** | P6, P21, P150, P164 and P215 | W13 in run 122, and W13a in run 123. |
+| **Broken** | P65 and P79 | B19 and B41, in run 122. |
+| **Broken** | P97, P103 and P162 | L19, B15 and L4, in run 123. H35 and L30 break P97 too. |
+| **Broken** | P177 and P195 | W57, in runs 107 and 111 (0485f6c6). Run 127 kept them without a roll-back. |
+| **Broken** by a known issue that is new | P53, P96, P106, P116, P148, P166 and P188 | W59 (P53), L31 (P96 and P166), W55 (P106), B76 (P116), B75 (P148) and H35 (P188). H33, H34, W67 and B71 add to the next row. No promise's wording covers B67. |
+| **Broken** by a known issue | P10, P11, P15, P23, P32, P35, P59, P73, P80, P81, P85, P99, P117, P157, P167, P176, P186, P197, P212, P219, P226, P232 and P240 | As [after the seventh check](#after-the-seventh-check). These runs did not meet those cases. |
+| **Kept** | P1 to P5, P7, P8, P12, P13, P16 to P20, P24, P26 to P28, P31, P33, P34, P38, P41, P66, P68, P69, P72, P75, P89, P95, P137, P147, P155, P156 and P218 | Runs 118 and 124 to 126, and many again in the recorder's. These runs do not judge the 2 s of P66. |
+| **Kept** | P29, P36, P37, P45, P71 and P163 | Runs 119 and 121. |
+| **Kept** | P51, P52, P54, P57, P58, P82, P90, P136 and P165 | Runs 124 and 125. |
+| **Kept** | P83, P169, P172 and P185 | Run 126. |
+| **Kept** | P49, P50, P84, P86, P94, P120, P121, P138 and P145 | Run 120. Run 127 too for P121. |
+| **Kept** | P70, P78, P87, P98, P100, P125, P129, P191, P210, P228 and P235 | Run 122, mostly once each. Run 118 too for P98. |
+| **Kept** | P63 and P214 | Runs 127 and 123. |
+| **Kept** in part | P9, P39, P44, P47, P48, P55, P56, P61, P77, P91, P92, P101, P102, P104, P105, P108, P112, P115, P122, P133, P134, P139, P144, P213, P238 and P243 to P245 | Runs 118, 120, 122, 123 and 127, for the clauses that the next table gives. |
+| **Kept** in part | P249 | Run 120, with too few signals to be likely to meet the moment that broke it in run 102. |
+| **Not checked** | P14, P22, P25, P40, P42, P43, P46, P60, P62, P64, P67, P74, P76, P88, P93, P107, P109 to P111, P113, P114, P118, P119, P123, P124, P126 to P128, P130 to P132, P135, P140 to P143, P146, P149, P151 to P154, P158 to P161, P168, P170, P171, P173 to P175, P178 to P184, P187, P189, P190, P192 to P194, P196, P198 to P209, P211, P216, P217, P220 to P225, P227, P229 to P231, P233, P234, P236, P237, P239, P241, P242, P246 to P248, P250 and P251 | No run of this check judged them. The later tables have those that earlier checks kept. |
 
 ### After the eighth check
 
