@@ -637,3 +637,9 @@ Promises that are not named here have the verdict of the next table.
 | **Not checked** by these runs. Most have tests in `make test`, which the list names. | P9, P10, P14, P25, P39 to P44, P48, P50, P56, P61, P62, P64, P67, P73, P74, P76 to P80, P83 to P88, P92 to P94, P96, P98, P100 to P102, P104 to P107, P113, P114, P116, P118 to P121, P123 to P127, P129 to P135, P138 to P146, P148 to P154, P158, P159 |
 
 Of the `make faults*` targets, the readers of the first check ran only `faults-events`, `faults-flips` and `faults-day` in full. They did not run `make planted`, nor anything at full size ([H17](bug-h17-unexplained-failures.md)) or on separate machines.
+
+### Two more runs at b48114d0
+
+These were started by an author of the fixes, and so are no part of the independent check. `make faults-restores` kept every promise, through 36 faults.
+The wider recorder made 8,495 calls through 162 faults and 81 versions, and **failed** P144 by [a solver's traceback in a log](bug-b79-traceback-of-an-orphan.md). It kept all the others that it checks.
+At d02f3475, 200 chains with 2,045 runs all passed, and none of the review's 110 scripts showed its bug.

@@ -84,5 +84,11 @@ Other programs were using the same cores in every run. Before these, the Go test
 | e8dcc11b | 18 | Side by side | 11 min | None |
 | e8dcc11b | 12 | Side by side | 12 min | None |
 | 3115b814 | 12, shared with the race detector | Side by side | 25 min | [The short fault run](promise-checks.md#runs-by-others-since-the-fifth-check), probably through overload |
+| 4c4ef3d7, in CI | 32 | Side by side | 16 min | A trace's last round ([T16](bug-t16-last-round-of-a-trace.md)) |
+| 4c4ef3d7 | 12 | Side by side | 19 min | None |
+| 8a74fe37 | 12, shared with other tests | Side by side | 18 min | [The short fault run](bug-b23-restarts-under-overload.md#what-is-left-of-p65), through overload |
+| 08013ec8, ccd07f8c | 12 | Side by side | 16 and 14 min | A format, a planted bug's patch and a test of `status`, which had not followed two fixes. All were mended in 62a9cd07. |
+| 4303621d, 0485f6c6, 442e211a twice, d02f3475 | 12 | Side by side | 11 to 14 min | None |
+| 62a64af9 | 12 | Side by side | 15 min | One story of the simulator, in which a slot committed before a run by hand. It failed 20 times in 20 there, and never in 1,500 once [that commit's change to a recovery](bug-h35-restore-after-areas-left.md#the-fix-is-undone) was undone. |
 
 The runs between d503a6e and aebb2a37 are not listed. **Ten passes in a row have not been reached.**
