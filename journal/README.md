@@ -23,7 +23,7 @@ the fix cost. [The README](../README.md#known-issues) lists those that are still
 | | |
 |---|---|
 | **Lost data** | [L1](bug-l1-unshared-archive.md) · [L2](bug-l2-late-copies.md) · [L3](bug-l3-backups.md) · [L4](bug-l4-group-identity.md) · [L5](bug-l5-damage-spread.md) · [L6](bug-l6-over-twice.md) · [L7](bug-l7-outages-dropped-by-a-load.md) · [L8](bug-l8-operators-patch.md) · [L9](bug-l9-unreadable-plan.md) · [L10](bug-l10-monitoring-token.md) · [L11](bug-l11-generate-overwrites.md) · [L12](bug-l12-compaction-past-the-manifest.md) · [L13](bug-l13-void-acknowledged-version.md) · [L14](bug-l14-backups-without-the-archive.md) · [L15](bug-l15-uncommitted-tail-and-lost-keys.md) · [L18](bug-l18-wrong-area-blamed.md) · [L19](bug-l19-one-witness-of-the-first-version.md) · [L20](bug-l20-late-scenario.md) · [L21](bug-l21-copy-of-a-plan.md) · [L22](bug-l22-backup-over-a-link.md) · [L26](bug-l26-replica-over-a-worker.md) · [L27](bug-l27-patch-without-a-start.md) · [L28](bug-l28-recorded-outage-made-stated.md) · [L29](bug-l29-grant-over-a-key.md) · [L31](bug-l31-deleted-plan-in-a-backup.md) · [L32](bug-l32-undated-outages-dated.md) · [L30](bug-l30-ties-of-a-lost-plan.md) |
-| **Wrong answers** | [W1](bug-w1-carried-state.md) · [W2](bug-w2-kept-initial.md) · [W3](bug-w3-early-trip.md) · [W4](bug-w4-planned-descent.md) · [W5](bug-w5-prices-of-kept-flows.md) · [W6](bug-w6-kept-flows-and-ramps.md) · [W7](bug-w7-status-2.md) · [W8](bug-w8-model-files.md) · [W9](bug-w9-pypsa-plans.md) · [W10](bug-w10-false-proofs.md) · [W11](bug-w11-check-changes-the-plan.md) · [W12](bug-w12-outage-before-the-first-version.md) · [W13](bug-w13-returned-and-expelled-areas.md) · [W13a](bug-w13a-old-disks.md) · [W14](bug-w14-false-reasons.md) · [W15](bug-w15-false-pictures.md) · [W16](bug-w16-two-writers.md) · [W17](bug-w17-engines-stop-too-soon.md) · [W18](bug-w18-odd-units-and-grids.md) · [W28](bug-w28-malformed-base.md) · [W29](bug-w29-surplus-called-a-shortage.md) · [W35](bug-w35-price-of-a-scarce-hour.md) · [W37](bug-w37-limits-of-kept-periods.md) · [W38](bug-w38-gap-of-a-recovered-version.md) · [W39](bug-w39-matpower-files.md) · [W40](bug-w40-rounded-bounds.md) · [W41](bug-w41-prices-near-a-step.md) · [W43](bug-w43-lost-plan-called-no-version.md) · [W46](bug-w46-false-bounds-beside-odd-units.md) · [W47](bug-w47-bounds-of-programs.md) · [W48](bug-w48-idle-unit-taken-for-tripped.md) · [W49](bug-w49-output-moved-down.md) · [W54](bug-w54-returning-area.md) · [W55](bug-w55-lost-level.md) · [W56](bug-w56-plan-of-a-withdrawn-proposal.md) · [W57](bug-w57-tie-outage-after-a-roll-back.md) · [W58](bug-w58-must-run-between-outages.md) · [W59](bug-w59-forced-return.md) · [W60](bug-w60-misspelt-json-fields.md) · [W61](bug-w61-egret-angles.md) · [W62](bug-w62-prices-of-an-overtaken-what-if.md) · [W63](bug-w63-aligned-plan-after-a-roll-back.md) · [W50](bug-w50-open-run-undoes-going-back.md) · [W51](bug-w51-narrowing-taken-for-a-trip.md) · [W64](bug-w64-outage-within-kept-periods.md) · [W65](bug-w65-expelled-while-switched-off.md) · [W66](bug-w66-kept-plan-of-a-removed-unit.md) · [W67](bug-w67-initial-state-without-times.md) |
+| **Wrong answers** | [W1](bug-w1-carried-state.md) · [W2](bug-w2-kept-initial.md) · [W3](bug-w3-early-trip.md) · [W4](bug-w4-planned-descent.md) · [W5](bug-w5-prices-of-kept-flows.md) · [W6](bug-w6-kept-flows-and-ramps.md) · [W7](bug-w7-status-2.md) · [W8](bug-w8-model-files.md) · [W9](bug-w9-pypsa-plans.md) · [W10](bug-w10-false-proofs.md) · [W11](bug-w11-check-changes-the-plan.md) · [W12](bug-w12-outage-before-the-first-version.md) · [W13](bug-w13-returned-and-expelled-areas.md) · [W13a](bug-w13a-old-disks.md) · [W14](bug-w14-false-reasons.md) · [W15](bug-w15-false-pictures.md) · [W16](bug-w16-two-writers.md) · [W17](bug-w17-engines-stop-too-soon.md) · [W18](bug-w18-odd-units-and-grids.md) · [W28](bug-w28-malformed-base.md) · [W29](bug-w29-surplus-called-a-shortage.md) · [W35](bug-w35-price-of-a-scarce-hour.md) · [W37](bug-w37-limits-of-kept-periods.md) · [W38](bug-w38-gap-of-a-recovered-version.md) · [W39](bug-w39-matpower-files.md) · [W40](bug-w40-rounded-bounds.md) · [W41](bug-w41-prices-near-a-step.md) · [W43](bug-w43-lost-plan-called-no-version.md) · [W46](bug-w46-false-bounds-beside-odd-units.md) · [W47](bug-w47-bounds-of-programs.md) · [W48](bug-w48-idle-unit-taken-for-tripped.md) · [W49](bug-w49-output-moved-down.md) · [W54](bug-w54-returning-area.md) · [W55](bug-w55-lost-level.md) · [W56](bug-w56-plan-of-a-withdrawn-proposal.md) · [W57](bug-w57-tie-outage-after-a-roll-back.md) · [W58](bug-w58-must-run-between-outages.md) · [W59](bug-w59-forced-return.md) · [W60](bug-w60-misspelt-json-fields.md) · [W61](bug-w61-egret-angles.md) · [W62](bug-w62-prices-of-an-overtaken-what-if.md) · [W63](bug-w63-aligned-plan-after-a-roll-back.md) · [W50](bug-w50-open-run-undoes-going-back.md) · [W51](bug-w51-narrowing-taken-for-a-trip.md) · [W64](bug-w64-outage-within-kept-periods.md) · [W65](bug-w65-expelled-while-switched-off.md) · [W66](bug-w66-kept-plan-of-a-removed-unit.md) · [W67](bug-w67-initial-state-without-times.md) · [W68](bug-w68-version-served-before-the-first-term.md) |
 | **Hangs and crashes** | [H1](bug-h1-endless-calculation.md) · [H2](bug-h2-certificate-names.md) · [H3](bug-h3-hung-disk.md) · [H4](bug-h4-one-bad-disk-at-a-restart.md) · [H5](bug-h5-restoring-a-finished-run.md) · [H6](bug-h6-ramp-with-a-reactance.md) · [H7](bug-h7-outage-without-down-time.md) · [H8](bug-h8-dead-or-hung-solver.md) · [H9](bug-h9-quick-engine-beside-a-slow-area.md) · [H10](bug-h10-pricing-without-end.md) · [H11](bug-h11-unreadable-archive-stops-a-new-area.md) · [H12](bug-h12-false-complaints.md) · [H13](bug-h13-unguarded-reads.md) · [H14](bug-h14-large-store.md) · [H15](bug-h15-on-for-ever.md) · [H16](bug-h16-start-race.md) · [H17](bug-h17-unexplained-failures.md) · [H18](bug-h18-small-hangs.md) · [H19](bug-h19-random-studies-that-are-refused.md) · [H28](bug-h28-solver-hangs-while-loading.md) · [H29](bug-h29-what-if-repeats-an-error.md) · [H30](bug-h30-flows-that-were-not-numbers.md) · [H32](bug-h32-engines-without-ties.md) · [H35](bug-h35-restore-after-areas-left.md) · [H36](bug-h36-second-restore-of-a-void-version.md) · [H33](bug-h33-several-archived-files-that-hang.md) · [H34](bug-h34-free-units-and-dear-shedding.md) |
 | **Security and privacy** | [S1](bug-s1-code-from-a-study.md) · [S2](bug-s2-offers-need-consent.md) · [S3](bug-s3-revoked-workers.md) · [S4](bug-s4-messages-to-a-gateway.md) · [S5](bug-s5-checks-beyond-the-limits.md) · [S6](bug-s6-enrolling-again.md) · [S7](bug-s7-audit-log.md) · [S8](bug-s8-card-size.md) · [S9](bug-s9-log-out.md) · [S10](bug-s10-other-areas-ties.md) · [S11](bug-s11-revocations-through-restarts.md) · [S12](bug-s12-unfinished-messages.md) · [S13](bug-s13-residuals-and-restores.md) · [S14](bug-s14-open-runs-and-blame.md) · [S17](bug-s17-role-in-a-grant.md) · [S20](bug-s20-digest-of-flows.md) · [S21](bug-s21-revoked-key-certified-again.md) · [S22](bug-s22-probes-beyond-the-limits.md) · [S23](bug-s23-other-areas-leaders.md) · [S24](bug-s24-logins-after-a-restore.md) |
 | **Other broken promises** | [B1](bug-b1-tomorrows-model.md) · [B2](bug-b2-revise-without-ties.md) · [B3](bug-b3-status-without-files.md) · [B4](bug-b4-number-of-periods.md) · [B5](bug-b5-solver-gives-up.md) · [B6](bug-b6-what-ifs-without-a-seat.md) · [B7](bug-b7-key-turned-away.md) · [B8](bug-b8-small-shortage-across-many-ties.md) · [B9](bug-b9-down-misses-nodes.md) · [B10](bug-b10-cancellations-uncounted.md) · [B11](bug-b11-conform-warns.md) · [B12](bug-b12-present-period.md) · [B13](bug-b13-hopeless-run-blocks-a-later-one.md) · [B14](bug-b14-horizon-moved.md) · [B15](bug-b15-three-small-gaps.md) · [B16](bug-b16-hand-over-under-loss.md) · [B17](bug-b17-what-ifs-began-again.md) · [B18](bug-b18-egret-start-up-categories.md) · [B19](bug-b19-dead-and-crashed.md) · [B20](bug-b20-what-ifs-on-a-saturated-machine.md) · [B23](bug-b23-restarts-under-overload.md) · [B25](bug-b25-stop-in-an-election.md) · [B26](bug-b26-outages-for-a-queued-what-if.md) · [B33](bug-b33-what-if-plan-on-one-word.md) · [B34](bug-b34-relaxation-without-a-result.md) · [B35](bug-b35-round-trips-before-a-refusal.md) · [B38](bug-b38-load-after-a-new-store.md) · [B39](bug-b39-no-json-from-a-hung-command.md) · [B40](bug-b40-two-shares-added-up.md) · [B41](bug-b41-status-and-accepted-ties.md) · [B42](bug-b42-ignored-options.md) · [B49](bug-b49-slow-to-stop.md) · [B50](bug-b50-starved-in-time-slices.md) · [B52](bug-b52-child-that-an-engine-waits-for.md) · [B53](bug-b53-ration-before-the-first-slice.md) · [B54](bug-b54-publishing-runs-behind-what-ifs.md) · [B55](bug-b55-long-call-dropped-again-and-again.md) · [B56](bug-b56-owner-left-in-the-background.md) · [B57](bug-b57-an-ends-first-step.md) · [B63](bug-b63-change-of-solver.md) · [B66](bug-b66-refutation-reported-as-a-new-start.md) · [B70](bug-b70-check-of-an-earlier-plan.md) · [B71](bug-b71-egret-raised-minimum.md) · [B72](bug-b72-many-renewals.md) · [B73](bug-b73-status-2-without-a-message.md) · [B74](bug-b74-extended-model.md) · [B67](bug-b67-interrupted-load-of-a-used-store.md) · [B68](bug-b68-huge-market-flows.md) · [B77](bug-b77-ctrl-c-hangs.md) · [B75](bug-b75-identity-after-a-roll-back.md) · [B76](bug-b76-periods-of-an-own-file.md) · [B78](bug-b78-must-run-unit-that-cannot-start.md) · [B79](bug-b79-traceback-of-an-orphan.md) |

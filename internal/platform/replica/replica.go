@@ -149,6 +149,10 @@ func (r *Replica) run(ctx context.Context) {
 	case <-e.server.ReadyNotify(): // a write of its own has been committed, and applied here
 		_ = r.node.Offer(r.readOwnCopy(ctx, trustKey)) // before it answers. keepTrust reports a failure.
 		r.node.OfferCard(r.readOwnCopy(ctx, cardKey))
+		// The mark must go before a version is served, which can be before the first term. If it cannot, no term begins.
+		if r.readOwnCopy(ctx, store.LatestKey) != nil {
+			_ = r.beforeVersions([]store.Entry{{Key: store.LatestKey}})
+		}
 		r.log.Info("caught up with the group")
 		r.measure(ctx, e)
 		close(r.caughtUp)
