@@ -269,6 +269,7 @@ class Task(_message.Message):
     FROM_STATE_FIELD_NUMBER: _builtins.int
     TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
     SEARCH_SECONDS_FIELD_NUMBER: _builtins.int
+    PROPOSED_PRICES_FIELD_NUMBER: _builtins.int
     QUOTE_FIELD_NUMBER: _builtins.int
     PRICE_FIELD_NUMBER: _builtins.int
     BOUND_FIELD_NUMBER: _builtins.int
@@ -282,6 +283,7 @@ class Task(_message.Message):
     SURVEY_FIELD_NUMBER: _builtins.int
     CHECK_FIELD_NUMBER: _builtins.int
     OFFER_FIELD_NUMBER: _builtins.int
+    APPRAISE_FIELD_NUMBER: _builtins.int
     from_state: _builtins.int
     """The `state` of the earlier Answer to continue from, or 0 to start with nothing."""
     typical_price: _builtins.float
@@ -290,6 +292,12 @@ class Task(_message.Message):
     """Near the deadline: how long the area may search for something better than the first unit
     commitment that serves. With 0 it chooses for itself.
     """
+    @_builtins.property
+    def proposed_prices(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """A table: the prices near which the coordinator would like Answer.end_prices to be. It comes with an AppraiseTask,
+        and with a task that ends in a plan if the area is to appraise that plan in the same call.
+        """
+
     @_builtins.property
     def quote(self) -> Global___QuoteTask: ...
     @_builtins.property
@@ -316,12 +324,15 @@ class Task(_message.Message):
     def check(self) -> Global___CheckTask: ...
     @_builtins.property
     def offer(self) -> Global___OfferTask: ...
+    @_builtins.property
+    def appraise(self) -> Global___AppraiseTask: ...
     def __init__(
         self,
         *,
         from_state: _builtins.int = ...,
         typical_price: _builtins.float = ...,
         search_seconds: _builtins.float = ...,
+        proposed_prices: _abc.Iterable[_builtins.float] | None = ...,
         quote: Global___QuoteTask | None = ...,
         price: Global___PriceTask | None = ...,
         bound: Global___BoundTask | None = ...,
@@ -335,12 +346,13 @@ class Task(_message.Message):
         survey: Global___SurveyTask | None = ...,
         check: Global___CheckTask | None = ...,
         offer: Global___OfferTask | None = ...,
+        appraise: Global___AppraiseTask | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "transit", "survey", "check", "offer"]  # noqa: Y015
+    _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "transit", "survey", "check", "offer", "appraise"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_kind) -> _WhichOneofReturnType_kind | None: ...
 
@@ -847,6 +859,25 @@ class TransitTask(_message.Message):
 Global___TransitTask: _TypeAlias = TransitTask  # noqa: Y015
 
 @_typing.final
+class AppraiseTask(_message.Message):
+    """AppraiseTask asks for Answer.end_prices of the plan that the area validated in `from_state`. With that plan's unit
+    commitment, it may trade half a MW more or less on each tie at the proposed prices. The plan stays as it is.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___AppraiseTask: _TypeAlias = AppraiseTask  # noqa: Y015
+
+@_typing.final
 class SurveyTask(_message.Message):
     """SurveyTask asks a meshed area for Answer.thevenin. It takes no solver call."""
 
@@ -955,6 +986,7 @@ class Answer(_message.Message):
     THEVENIN_FIELD_NUMBER: _builtins.int
     OFFERED_MW_FIELD_NUMBER: _builtins.int
     RESIDUAL_CHANGE_FIELD_NUMBER: _builtins.int
+    END_PRICES_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
@@ -1010,6 +1042,12 @@ class Answer(_message.Message):
         offer leaves it empty. The gateway removes this and the next field unless the area's file sets `share_offers`.
         """
 
+    @_builtins.property
+    def end_prices(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """With a validated plan, or for an AppraiseTask: the area's marginal costs at its ties, with that plan's unit
+        commitment, at some exports within 1 MW of the plan's. A table, or empty. NaN stands for one that is not known.
+        """
+
     def __init__(
         self,
         *,
@@ -1030,10 +1068,11 @@ class Answer(_message.Message):
         thevenin: _abc.Iterable[_builtins.float] | None = ...,
         offered_mw: _abc.Iterable[_builtins.float] | None = ...,
         residual_change: _builtins.float | None = ...,
+        end_prices: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_prices", b"no_prices", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_prices", b"no_prices", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__residual_change: _TypeAlias = _typing.Literal["residual_change"]  # noqa: Y015
     _WhichOneofArgType__residual_change: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change"]  # noqa: Y015

@@ -28,24 +28,39 @@ DESCRIPTOR: _descriptor.FileDescriptor
 
 @_typing.final
 class Price(_message.Message):
-    """Price is what a MWh was worth on one tie when the run's prices converged, in every period."""
+    """Price is what a MWh is worth on one tie, in every period. A number is NaN where it is not known: in a kept past
+    that had no such tie or that a restore rebuilt, and where an operator's own solver gives no way to find it.
+    """
 
     DESCRIPTOR: _descriptor.Descriptor
 
     TIE_FIELD_NUMBER: _builtins.int
     PER_MWH_FIELD_NUMBER: _builtins.int
     SPREAD_PER_MWH_FIELD_NUMBER: _builtins.int
+    FROM_PER_MWH_FIELD_NUMBER: _builtins.int
+    TO_PER_MWH_FIELD_NUMBER: _builtins.int
+    AGREED_FIELD_NUMBER: _builtins.int
     tie: _builtins.str
     @_builtins.property
     def per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """NaN where it is not known: in a kept past that had no such tie, or that a restore rebuilt, and on a
-        full tie to an operator's solver whose price could not be measured.
-        """
+        """Halfway between the two ends' prices."""
 
     @_builtins.property
     def spread_per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """How much more it was worth at the end in `to_area` than in `from_area`. `per_mwh` lies halfway.
-        Unless the tie is congested, this is only what the stopping test let pass.
+        """The price in `to_area` less that in `from_area`, which is what one more MW of flow would save."""
+
+    @_builtins.property
+    def from_per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """The end prices. Each is its area's marginal cost at the tie, with its units' commitment fixed as published, at
+        some flows within 1 MW of its plan's. These and `agreed` are empty in a version that was stored without them.
+        """
+
+    @_builtins.property
+    def to_per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    @_builtins.property
+    def agreed(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bool]:
+        """No limit or ramp holds the tie, and its ends are within 5% of each other. So are those of every such tie in its
+        zone, which is all the areas that such ties join to it.
         """
 
     def __init__(
@@ -54,10 +69,13 @@ class Price(_message.Message):
         tie: _builtins.str = ...,
         per_mwh: _abc.Iterable[_builtins.float] | None = ...,
         spread_per_mwh: _abc.Iterable[_builtins.float] | None = ...,
+        from_per_mwh: _abc.Iterable[_builtins.float] | None = ...,
+        to_per_mwh: _abc.Iterable[_builtins.float] | None = ...,
+        agreed: _abc.Iterable[_builtins.bool] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["per_mwh", b"per_mwh", "spread_per_mwh", b"spread_per_mwh", "tie", b"tie"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["agreed", b"agreed", "from_per_mwh", b"from_per_mwh", "per_mwh", b"per_mwh", "spread_per_mwh", b"spread_per_mwh", "tie", b"tie", "to_per_mwh", b"to_per_mwh"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -267,7 +267,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Decline_Cause int32
@@ -345,7 +345,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -395,7 +395,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -445,7 +445,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -800,6 +800,9 @@ type Task struct {
 	// Near the deadline: how long the area may search for something better than the first unit
 	// commitment that serves. With 0 it chooses for itself.
 	SearchSeconds float64 `protobuf:"fixed64,15,opt,name=search_seconds,json=searchSeconds,proto3" json:"search_seconds,omitempty"`
+	// A table: the prices near which the coordinator would like Answer.end_prices to be. It comes with an AppraiseTask,
+	// and with a task that ends in a plan if the area is to appraise that plan in the same call.
+	ProposedPrices []float64 `protobuf:"fixed64,60,rep,packed,name=proposed_prices,json=proposedPrices,proto3" json:"proposed_prices,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Task_Quote
@@ -815,6 +818,7 @@ type Task struct {
 	//	*Task_Survey
 	//	*Task_Check
 	//	*Task_Offer
+	//	*Task_Appraise
 	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -869,6 +873,13 @@ func (x *Task) GetSearchSeconds() float64 {
 		return x.SearchSeconds
 	}
 	return 0
+}
+
+func (x *Task) GetProposedPrices() []float64 {
+	if x != nil {
+		return x.ProposedPrices
+	}
+	return nil
 }
 
 func (x *Task) GetKind() isTask_Kind {
@@ -995,6 +1006,15 @@ func (x *Task) GetOffer() *OfferTask {
 	return nil
 }
 
+func (x *Task) GetAppraise() *AppraiseTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_Appraise); ok {
+			return x.Appraise
+		}
+	}
+	return nil
+}
+
 type isTask_Kind interface {
 	isTask_Kind()
 }
@@ -1051,6 +1071,10 @@ type Task_Offer struct {
 	Offer *OfferTask `protobuf:"bytes,50,opt,name=offer,proto3,oneof"`
 }
 
+type Task_Appraise struct {
+	Appraise *AppraiseTask `protobuf:"bytes,61,opt,name=appraise,proto3,oneof"`
+}
+
 func (*Task_Quote) isTask_Kind() {}
 
 func (*Task_Price) isTask_Kind() {}
@@ -1076,6 +1100,8 @@ func (*Task_Survey) isTask_Kind() {}
 func (*Task_Check) isTask_Kind() {}
 
 func (*Task_Offer) isTask_Kind() {}
+
+func (*Task_Appraise) isTask_Kind() {}
 
 // Terms are what the coordinator adds to an area's cost. With exports x and d = x - targets_mw:
 //
@@ -1967,6 +1993,44 @@ func (x *TransitTask) GetTargetsMw() []float64 {
 	return nil
 }
 
+// AppraiseTask asks for Answer.end_prices of the plan that the area validated in `from_state`. With that plan's unit
+// commitment, it may trade half a MW more or less on each tie at the proposed prices. The plan stays as it is.
+type AppraiseTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppraiseTask) Reset() {
+	*x = AppraiseTask{}
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppraiseTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppraiseTask) ProtoMessage() {}
+
+func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppraiseTask.ProtoReflect.Descriptor instead.
+func (*AppraiseTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+}
+
 // SurveyTask asks a meshed area for Answer.thevenin. It takes no solver call.
 type SurveyTask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1976,7 +2040,7 @@ type SurveyTask struct {
 
 func (x *SurveyTask) Reset() {
 	*x = SurveyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2052,7 @@ func (x *SurveyTask) String() string {
 func (*SurveyTask) ProtoMessage() {}
 
 func (x *SurveyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2065,7 @@ func (x *SurveyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyTask.ProtoReflect.Descriptor instead.
 func (*SurveyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 // CheckTask has a meshed area's validator check its lines at the flows that its confirmed plan would really
@@ -2018,7 +2082,7 @@ type CheckTask struct {
 
 func (x *CheckTask) Reset() {
 	*x = CheckTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2094,7 @@ func (x *CheckTask) String() string {
 func (*CheckTask) ProtoMessage() {}
 
 func (x *CheckTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2107,7 @@ func (x *CheckTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTask.ProtoReflect.Descriptor instead.
 func (*CheckTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckTask) GetExportsMw() []float64 {
@@ -2101,13 +2165,16 @@ type Answer struct {
 	// With a validated plan, from an area that makes offers: its optimality residual less that of the last such plan
 	// on the way to this state, rounded to two digits. Two similar plans often have the same rounded residual.
 	ResidualChange *float64 `protobuf:"fixed64,52,opt,name=residual_change,json=residualChange,proto3,oneof" json:"residual_change,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With a validated plan, or for an AppraiseTask: the area's marginal costs at its ties, with that plan's unit
+	// commitment, at some exports within 1 MW of the plan's. A table, or empty. NaN stands for one that is not known.
+	EndPrices     []float64 `protobuf:"fixed64,60,rep,packed,name=end_prices,json=endPrices,proto3" json:"end_prices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2186,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2199,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -2254,6 +2321,13 @@ func (x *Answer) GetResidualChange() float64 {
 	return 0
 }
 
+func (x *Answer) GetEndPrices() []float64 {
+	if x != nil {
+		return x.EndPrices
+	}
+	return nil
+}
+
 // PlanKey names the plans that the areas prepare for one proposal.
 type PlanKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2276,7 +2350,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2362,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2375,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -2380,7 +2454,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2466,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2479,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -2510,7 +2584,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2596,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2609,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -2595,7 +2669,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2681,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2694,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -2734,7 +2808,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2820,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2833,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HoldQuestion) GetStartingFlows() bool {
@@ -2783,7 +2857,7 @@ type StartingFlows struct {
 
 func (x *StartingFlows) Reset() {
 	*x = StartingFlows{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2869,7 @@ func (x *StartingFlows) String() string {
 func (*StartingFlows) ProtoMessage() {}
 
 func (x *StartingFlows) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2882,7 @@ func (x *StartingFlows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartingFlows.ProtoReflect.Descriptor instead.
 func (*StartingFlows) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StartingFlows) GetFlows() []*Flow {
@@ -2844,7 +2918,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2930,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2943,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -2918,7 +2992,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3004,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3017,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -2981,7 +3055,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3067,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3080,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -3137,7 +3211,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3223,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3236,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -3201,7 +3275,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3287,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3300,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -3288,7 +3362,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3374,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3387,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -3359,7 +3433,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3445,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3458,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -3435,7 +3509,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3521,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3534,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -3532,7 +3606,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3618,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3631,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -3633,7 +3707,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3719,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3732,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -3764,7 +3838,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3850,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3863,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -3859,7 +3933,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3945,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +3958,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -3916,7 +3990,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4002,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4015,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -4007,7 +4081,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4093,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4106,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -4074,7 +4148,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4160,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4173,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -4128,7 +4202,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4214,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4227,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -4213,12 +4287,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0estarting_flows\x18\x15 \x03(\v2\x10.tieline.v1.FlowR\rstartingFlows\x12.\n" +
 	"\x13rolled_from_version\x18\x16 \x01(\x04R\x11rolledFromVersion\x12\x16\n" +
 	"\x06rolled\x18\x17 \x01(\bR\x06rolled\x12$\n" +
-	"\x0ealigned_to_day\x18\x18 \x01(\bR\falignedToDay\"\xfa\x05\n" +
+	"\x0ealigned_to_day\x18\x18 \x01(\bR\falignedToDay\"\xdb\x06\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
 	"\rtypical_price\x18\a \x01(\x01R\ftypicalPrice\x12%\n" +
-	"\x0esearch_seconds\x18\x0f \x01(\x01R\rsearchSeconds\x12-\n" +
+	"\x0esearch_seconds\x18\x0f \x01(\x01R\rsearchSeconds\x12'\n" +
+	"\x0fproposed_prices\x18< \x03(\x01R\x0eproposedPrices\x12-\n" +
 	"\x05quote\x18\x10 \x01(\v2\x15.tieline.v1.QuoteTaskH\x00R\x05quote\x12-\n" +
 	"\x05price\x18\x11 \x01(\v2\x15.tieline.v1.PriceTaskH\x00R\x05price\x12-\n" +
 	"\x05bound\x18\x12 \x01(\v2\x15.tieline.v1.BoundTaskH\x00R\x05bound\x123\n" +
@@ -4231,7 +4306,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\atransit\x18\x19 \x01(\v2\x17.tieline.v1.TransitTaskH\x00R\atransit\x120\n" +
 	"\x06survey\x18\x1e \x01(\v2\x16.tieline.v1.SurveyTaskH\x00R\x06survey\x12-\n" +
 	"\x05check\x18\x1f \x01(\v2\x15.tieline.v1.CheckTaskH\x00R\x05check\x12-\n" +
-	"\x05offer\x182 \x01(\v2\x15.tieline.v1.OfferTaskH\x00R\x05offerB\x06\n" +
+	"\x05offer\x182 \x01(\v2\x15.tieline.v1.OfferTaskH\x00R\x05offer\x126\n" +
+	"\bappraise\x18= \x01(\v2\x18.tieline.v1.AppraiseTaskH\x00R\bappraiseB\x06\n" +
 	"\x04kindJ\x04\b\x01\x10\x02J\x04\b\x03\x10\aJ\x04\b\b\x10\x0f\"\x8a\x01\n" +
 	"\x05Terms\x12\x1d\n" +
 	"\n" +
@@ -4305,14 +4381,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"same_bound\x18\x04 \x01(\bR\tsameBound\",\n" +
 	"\vTransitTask\x12\x1d\n" +
 	"\n" +
-	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"\f\n" +
+	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"\x0e\n" +
+	"\fAppraiseTask\"\f\n" +
 	"\n" +
 	"SurveyTask\"I\n" +
 	"\tCheckTask\x12\x1d\n" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xa2\x06\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xc1\x06\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -4334,7 +4411,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\x12\x1d\n" +
 	"\n" +
 	"offered_mw\x182 \x03(\x01R\tofferedMw\x12,\n" +
-	"\x0fresidual_change\x184 \x01(\x01H\x00R\x0eresidualChange\x88\x01\x01\"\xc2\x01\n" +
+	"\x0fresidual_change\x184 \x01(\x01H\x00R\x0eresidualChange\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"end_prices\x18< \x03(\x01R\tendPrices\"\xc2\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
@@ -4543,7 +4622,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -4569,31 +4648,32 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*KeepTask)(nil),         // 21: tieline.v1.KeepTask
 	(*PlanTask)(nil),         // 22: tieline.v1.PlanTask
 	(*TransitTask)(nil),      // 23: tieline.v1.TransitTask
-	(*SurveyTask)(nil),       // 24: tieline.v1.SurveyTask
-	(*CheckTask)(nil),        // 25: tieline.v1.CheckTask
-	(*Answer)(nil),           // 26: tieline.v1.Answer
-	(*PlanKey)(nil),          // 27: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 28: tieline.v1.Instruction
-	(*Agenda)(nil),           // 29: tieline.v1.Agenda
-	(*Order)(nil),            // 30: tieline.v1.Order
-	(*HoldQuestion)(nil),     // 31: tieline.v1.HoldQuestion
-	(*StartingFlows)(nil),    // 32: tieline.v1.StartingFlows
-	(*Prepare)(nil),          // 33: tieline.v1.Prepare
-	(*Token)(nil),            // 34: tieline.v1.Token
-	(*Report)(nil),           // 35: tieline.v1.Report
-	(*Decline)(nil),          // 36: tieline.v1.Decline
-	(*Receipt)(nil),          // 37: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 38: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 39: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 40: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 41: tieline.v1.Decisions
-	(*Version)(nil),          // 42: tieline.v1.Version
-	(*Origin)(nil),           // 43: tieline.v1.Origin
-	(*Recall)(nil),           // 44: tieline.v1.Recall
-	(*Recollection)(nil),     // 45: tieline.v1.Recollection
-	(*Holding)(nil),          // 46: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 47: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 48: tieline.v1.Decisions.Ending
+	(*AppraiseTask)(nil),     // 24: tieline.v1.AppraiseTask
+	(*SurveyTask)(nil),       // 25: tieline.v1.SurveyTask
+	(*CheckTask)(nil),        // 26: tieline.v1.CheckTask
+	(*Answer)(nil),           // 27: tieline.v1.Answer
+	(*PlanKey)(nil),          // 28: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 29: tieline.v1.Instruction
+	(*Agenda)(nil),           // 30: tieline.v1.Agenda
+	(*Order)(nil),            // 31: tieline.v1.Order
+	(*HoldQuestion)(nil),     // 32: tieline.v1.HoldQuestion
+	(*StartingFlows)(nil),    // 33: tieline.v1.StartingFlows
+	(*Prepare)(nil),          // 34: tieline.v1.Prepare
+	(*Token)(nil),            // 35: tieline.v1.Token
+	(*Report)(nil),           // 36: tieline.v1.Report
+	(*Decline)(nil),          // 37: tieline.v1.Decline
+	(*Receipt)(nil),          // 38: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 39: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 40: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 41: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 42: tieline.v1.Decisions
+	(*Version)(nil),          // 43: tieline.v1.Version
+	(*Origin)(nil),           // 44: tieline.v1.Origin
+	(*Recall)(nil),           // 45: tieline.v1.Recall
+	(*Recollection)(nil),     // 46: tieline.v1.Recollection
+	(*Holding)(nil),          // 47: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 48: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 49: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -4609,68 +4689,69 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	21, // 10: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
 	22, // 11: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
 	23, // 12: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	24, // 13: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	25, // 14: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	25, // 13: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	26, // 14: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
 	17, // 15: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	11, // 16: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	11, // 17: tieline.v1.BoundTask.terms:type_name -> tieline.v1.Terms
-	11, // 18: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
-	2,  // 19: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	18, // 20: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	11, // 21: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	11, // 22: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	11, // 23: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
-	3,  // 24: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	29, // 25: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	30, // 26: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	41, // 27: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	44, // 28: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	47, // 29: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	9,  // 30: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	10, // 31: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	33, // 32: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	31, // 33: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	8,  // 34: tieline.v1.StartingFlows.flows:type_name -> tieline.v1.Flow
-	27, // 35: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	8,  // 36: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	34, // 37: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
-	37, // 38: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	26, // 39: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 40: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	45, // 41: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	36, // 42: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	32, // 43: tieline.v1.Report.starting_flows:type_name -> tieline.v1.StartingFlows
-	4,  // 44: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 45: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	6,  // 46: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	42, // 47: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	48, // 48: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	27, // 49: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	8,  // 50: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	43, // 51: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	34, // 52: tieline.v1.Version.secret:type_name -> tieline.v1.Token
-	34, // 53: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
-	7,  // 54: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	46, // 55: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	46, // 56: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	42, // 57: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	42, // 58: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	7,  // 59: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	34, // 60: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
-	27, // 61: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	35, // 62: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	35, // 63: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	38, // 64: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	40, // 65: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	28, // 66: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	28, // 67: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	39, // 68: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	41, // 69: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	66, // [66:70] is the sub-list for method output_type
-	62, // [62:66] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	24, // 16: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	11, // 17: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	11, // 18: tieline.v1.BoundTask.terms:type_name -> tieline.v1.Terms
+	11, // 19: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	2,  // 20: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
+	18, // 21: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	11, // 22: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	11, // 23: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	11, // 24: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	3,  // 25: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
+	30, // 26: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	31, // 27: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	42, // 28: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	45, // 29: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	48, // 30: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	9,  // 31: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	10, // 32: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	34, // 33: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	32, // 34: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	8,  // 35: tieline.v1.StartingFlows.flows:type_name -> tieline.v1.Flow
+	28, // 36: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	8,  // 37: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	35, // 38: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
+	38, // 39: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	27, // 40: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 41: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	46, // 42: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	37, // 43: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	33, // 44: tieline.v1.Report.starting_flows:type_name -> tieline.v1.StartingFlows
+	4,  // 45: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 46: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	6,  // 47: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	43, // 48: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	49, // 49: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	28, // 50: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	8,  // 51: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	44, // 52: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	35, // 53: tieline.v1.Version.secret:type_name -> tieline.v1.Token
+	35, // 54: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
+	7,  // 55: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	47, // 56: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	47, // 57: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	43, // 58: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	43, // 59: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	7,  // 60: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	35, // 61: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
+	28, // 62: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	36, // 63: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	36, // 64: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	39, // 65: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	41, // 66: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	29, // 67: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	29, // 68: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	40, // 69: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	42, // 70: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	67, // [67:71] is the sub-list for method output_type
+	63, // [63:67] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -4693,20 +4774,21 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Survey)(nil),
 		(*Task_Check)(nil),
 		(*Task_Offer)(nil),
+		(*Task_Appraise)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[19].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[21].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[20].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[22].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[23].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[24].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[28].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[29].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -4714,14 +4796,14 @@ func file_tieline_v1_border_proto_init() {
 		(*Report_Decline)(nil),
 		(*Report_StartingFlows)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[30].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -152,16 +152,22 @@ func (GetHealthResponse_Area_State) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8, 1, 0}
 }
 
-// Price is what a MWh was worth on one tie when the run's prices converged, in every period.
+// Price is what a MWh is worth on one tie, in every period. A number is NaN where it is not known: in a kept past
+// that had no such tie or that a restore rebuilt, and where an operator's own solver gives no way to find it.
 type Price struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tie   string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
-	// NaN where it is not known: in a kept past that had no such tie, or that a restore rebuilt, and on a
-	// full tie to an operator's solver whose price could not be measured.
+	// Halfway between the two ends' prices.
 	PerMwh []float64 `protobuf:"fixed64,2,rep,packed,name=per_mwh,json=perMwh,proto3" json:"per_mwh,omitempty"`
-	// How much more it was worth at the end in `to_area` than in `from_area`. `per_mwh` lies halfway.
-	// Unless the tie is congested, this is only what the stopping test let pass.
-	SpreadPerMwh  []float64 `protobuf:"fixed64,3,rep,packed,name=spread_per_mwh,json=spreadPerMwh,proto3" json:"spread_per_mwh,omitempty"`
+	// The price in `to_area` less that in `from_area`, which is what one more MW of flow would save.
+	SpreadPerMwh []float64 `protobuf:"fixed64,3,rep,packed,name=spread_per_mwh,json=spreadPerMwh,proto3" json:"spread_per_mwh,omitempty"`
+	// The end prices. Each is its area's marginal cost at the tie, with its units' commitment fixed as published, at
+	// some flows within 1 MW of its plan's. These and `agreed` are empty in a version that was stored without them.
+	FromPerMwh []float64 `protobuf:"fixed64,4,rep,packed,name=from_per_mwh,json=fromPerMwh,proto3" json:"from_per_mwh,omitempty"`
+	ToPerMwh   []float64 `protobuf:"fixed64,5,rep,packed,name=to_per_mwh,json=toPerMwh,proto3" json:"to_per_mwh,omitempty"`
+	// No limit or ramp holds the tie, and its ends are within 5% of each other. So are those of every such tie in its
+	// zone, which is all the areas that such ties join to it.
+	Agreed        []bool `protobuf:"varint,6,rep,packed,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +219,27 @@ func (x *Price) GetPerMwh() []float64 {
 func (x *Price) GetSpreadPerMwh() []float64 {
 	if x != nil {
 		return x.SpreadPerMwh
+	}
+	return nil
+}
+
+func (x *Price) GetFromPerMwh() []float64 {
+	if x != nil {
+		return x.FromPerMwh
+	}
+	return nil
+}
+
+func (x *Price) GetToPerMwh() []float64 {
+	if x != nil {
+		return x.ToPerMwh
+	}
+	return nil
+}
+
+func (x *Price) GetAgreed() []bool {
+	if x != nil {
+		return x.Agreed
 	}
 	return nil
 }
@@ -1143,11 +1170,16 @@ var File_tieline_v1_control_room_proto protoreflect.FileDescriptor
 const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\n" +
 	"\x1dtieline/v1/control_room.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x16tieline/v1/trust.proto\"X\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x16tieline/v1/trust.proto\"\xb0\x01\n" +
 	"\x05Price\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x17\n" +
 	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\x12$\n" +
-	"\x0espread_per_mwh\x18\x03 \x03(\x01R\fspreadPerMwh\"\x14\n" +
+	"\x0espread_per_mwh\x18\x03 \x03(\x01R\fspreadPerMwh\x12 \n" +
+	"\ffrom_per_mwh\x18\x04 \x03(\x01R\n" +
+	"fromPerMwh\x12\x1c\n" +
+	"\n" +
+	"to_per_mwh\x18\x05 \x03(\x01R\btoPerMwh\x12\x16\n" +
+	"\x06agreed\x18\x06 \x03(\bR\x06agreed\"\x14\n" +
 	"\x12GetOverviewRequest\"\x82\x03\n" +
 	"\x13GetOverviewResponse\x12,\n" +
 	"\x03now\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12%\n" +
