@@ -43,6 +43,8 @@ class Grid(_message.Message):
     FORGOTTEN_OUTAGES_FIELD_NUMBER: _builtins.int
     MARKED_OUTAGES_FIELD_NUMBER: _builtins.int
     TIES_BEFORE_FIELD_NUMBER: _builtins.int
+    LISTED_SERIES_FIELD_NUMBER: _builtins.int
+    DAY_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     aligned_to_day: _builtins.bool
@@ -55,7 +57,7 @@ class Grid(_message.Message):
 
     @_builtins.property
     def start(self) -> _timestamp_pb2.Timestamp:
-        """When the series begin. Before and after them, their first and last numbers hold."""
+        """When the series begin. They may then be longer than `periods`. Without it they begin at midnight UTC."""
 
     @_builtins.property
     def stated_reverse_limits(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -87,6 +89,14 @@ class Grid(_message.Message):
         horizon begins, and their limits in the one period before it.
         """
 
+    @_builtins.property
+    def listed_series(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieSeries]:
+        """The series that grid.json gives as lists. These end, as does any other whose numbers differ. The rest always hold."""
+
+    @_builtins.property
+    def day(self) -> _duration_pb2.Duration:
+        """Only in a run's own copy of the grid: the timetable's `day`."""
+
     def __init__(
         self,
         *,
@@ -103,14 +113,71 @@ class Grid(_message.Message):
         forgotten_outages: Global___TieOutage | None = ...,
         marked_outages: _abc.Iterable[Global___TieOutage] | None = ...,
         ties_before: _abc.Iterable[_border_pb2.Tie] | None = ...,
+        listed_series: _abc.Iterable[Global___TieSeries] | None = ...,
+        day: _duration_pb2.Duration | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["forgotten_outages", b"forgotten_outages", "start", b"start"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "forgotten_outages", b"forgotten_outages", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Grid: _TypeAlias = Grid  # noqa: Y015
+
+@_typing.final
+class TieSeries(_message.Message):
+    """TieSeries names one of a tie's series."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TIE_FIELD_NUMBER: _builtins.int
+    FIELD_FIELD_NUMBER: _builtins.int
+    tie: _builtins.str
+    field: _builtins.str
+    """`limit_mw`, `reverse_limit_mw` or `ramp_mw`."""
+    def __init__(
+        self,
+        *,
+        tie: _builtins.str = ...,
+        field: _builtins.str = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["field", b"field", "tie", b"tie"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___TieSeries: _TypeAlias = TieSeries  # noqa: Y015
+
+@_typing.final
+class SeriesEnd(_message.Message):
+    """SeriesEnd says when a public series runs out."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SCENARIO_FIELD_NUMBER: _builtins.int
+    SERIES_FIELD_NUMBER: _builtins.int
+    END_FIELD_NUMBER: _builtins.int
+    scenario: _builtins.str
+    """Empty for grid.json itself."""
+    @_builtins.property
+    def series(self) -> Global___TieSeries: ...
+    @_builtins.property
+    def end(self) -> _timestamp_pb2.Timestamp: ...
+    def __init__(
+        self,
+        *,
+        scenario: _builtins.str = ...,
+        series: Global___TieSeries | None = ...,
+        end: _timestamp_pb2.Timestamp | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["end", b"end", "series", b"series"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["end", b"end", "scenario", b"scenario", "series", b"series"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SeriesEnd: _TypeAlias = SeriesEnd  # noqa: Y015
 
 @_typing.final
 class TieOutage(_message.Message):
@@ -160,16 +227,30 @@ class GridPatch(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     TIES_FIELD_NUMBER: _builtins.int
+    LISTED_SERIES_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___TiePatch]: ...
+    @_builtins.property
+    def listed_series(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieSeries]:
+        """The series that the patch gives as lists."""
+
+    @_builtins.property
+    def start(self) -> _timestamp_pb2.Timestamp:
+        """The `start` of the grid for which its lists were written. It is that of the grid in force, if it is unset
+        when the patch is loaded. The scenario is refused while the grid has another.
+        """
+
     def __init__(
         self,
         *,
         ties: _abc.Iterable[Global___TiePatch] | None = ...,
+        listed_series: _abc.Iterable[Global___TieSeries] | None = ...,
+        start: _timestamp_pb2.Timestamp | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["listed_series", b"listed_series", "start", b"start", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1110,12 +1191,16 @@ class ListTieOutagesResponse(_message.Message):
     PERIODS_FIELD_NUMBER: _builtins.int
     MARK_FIELD_NUMBER: _builtins.int
     NEXT_GRID_FIELD_NUMBER: _builtins.int
+    SERIES_ENDS_FIELD_NUMBER: _builtins.int
+    UNCOVERED_FIELD_NUMBER: _builtins.int
+    UNFIT_SCENARIOS_FIELD_NUMBER: _builtins.int
     period_minutes: _builtins.float
     grid_revision: _builtins.int
     periods: _builtins.int
     """The length of the horizon."""
     mark: _builtins.str
     """For the Ticket of a change."""
+    uncovered: _builtins.str
     @_builtins.property
     def outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]: ...
     @_builtins.property
@@ -1132,6 +1217,14 @@ class ListTieOutagesResponse(_message.Message):
         closed in their outages and in the periods that the run would keep.
         """
 
+    @_builtins.property
+    def series_ends(self) -> _containers.RepeatedCompositeFieldContainer[Global___SeriesEnd]:
+        """These come with `next_grid`. When the grid's series run out, and why they would have that run refused."""
+
+    @_builtins.property
+    def unfit_scenarios(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Why each scenario that no longer fits the grid would be refused."""
+
     def __init__(
         self,
         *,
@@ -1143,10 +1236,13 @@ class ListTieOutagesResponse(_message.Message):
         periods: _builtins.int = ...,
         mark: _builtins.str = ...,
         next_grid: Global___Grid | None = ...,
+        series_ends: _abc.Iterable[Global___SeriesEnd] | None = ...,
+        uncovered: _builtins.str = ...,
+        unfit_scenarios: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["next_grid", b"next_grid", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "next_grid", b"next_grid", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "next_grid", b"next_grid", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "series_ends", b"series_ends", "start", b"start", "ties", b"ties", "uncovered", b"uncovered", "unfit_scenarios", b"unfit_scenarios"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -83,7 +83,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Run_Outcome int32
@@ -136,7 +136,7 @@ func (x Run_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Outcome.Descriptor instead.
 func (Run_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Run_Refusal int32
@@ -215,7 +215,7 @@ func (x Run_Refusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Refusal.Descriptor instead.
 func (Run_Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8, 1}
 }
 
 type Slot_Kind int32
@@ -264,7 +264,7 @@ func (x Slot_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_Kind.Descriptor instead.
 func (Slot_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Slot_State int32
@@ -321,7 +321,7 @@ func (x Slot_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_State.Descriptor instead.
 func (Slot_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11, 1}
 }
 
 // Grid is grid.json, with every series written out.
@@ -332,7 +332,7 @@ type Grid struct {
 	Areas         []string               `protobuf:"bytes,3,rep,name=areas,proto3" json:"areas,omitempty"`
 	// Sorted by name.
 	Ties []*Tie `protobuf:"bytes,4,rep,name=ties,proto3" json:"ties,omitempty"`
-	// When the series begin. Before and after them, their first and last numbers hold.
+	// When the series begin. They may then be longer than `periods`. Without it they begin at midnight UTC.
 	Start *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
 	// The ties for which grid.json states a `reverse_limit_mw`. On any other tie whose two limits are
 	// equal, a patch of `limit_mw` changes both. Only LoadGrid reads this.
@@ -350,7 +350,11 @@ type Grid struct {
 	MarkedOutages []*TieOutage `protobuf:"bytes,54,rep,name=marked_outages,json=markedOutages,proto3" json:"marked_outages,omitempty"`
 	// Only in a run's own copy of the grid: the names of the ties with a ramp whose limits change as the
 	// horizon begins, and their limits in the one period before it.
-	TiesBefore    []*Tie `protobuf:"bytes,55,rep,name=ties_before,json=tiesBefore,proto3" json:"ties_before,omitempty"`
+	TiesBefore []*Tie `protobuf:"bytes,55,rep,name=ties_before,json=tiesBefore,proto3" json:"ties_before,omitempty"`
+	// The series that grid.json gives as lists. These end, as does any other whose numbers differ. The rest always hold.
+	ListedSeries []*TieSeries `protobuf:"bytes,70,rep,name=listed_series,json=listedSeries,proto3" json:"listed_series,omitempty"`
+	// Only in a run's own copy of the grid: the timetable's `day`.
+	Day           *durationpb.Duration `protobuf:"bytes,71,opt,name=day,proto3" json:"day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +480,136 @@ func (x *Grid) GetTiesBefore() []*Tie {
 	return nil
 }
 
+func (x *Grid) GetListedSeries() []*TieSeries {
+	if x != nil {
+		return x.ListedSeries
+	}
+	return nil
+}
+
+func (x *Grid) GetDay() *durationpb.Duration {
+	if x != nil {
+		return x.Day
+	}
+	return nil
+}
+
+// TieSeries names one of a tie's series.
+type TieSeries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tie   string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
+	// `limit_mw`, `reverse_limit_mw` or `ramp_mw`.
+	Field         string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TieSeries) Reset() {
+	*x = TieSeries{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TieSeries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TieSeries) ProtoMessage() {}
+
+func (x *TieSeries) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TieSeries.ProtoReflect.Descriptor instead.
+func (*TieSeries) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TieSeries) GetTie() string {
+	if x != nil {
+		return x.Tie
+	}
+	return ""
+}
+
+func (x *TieSeries) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
+}
+
+// SeriesEnd says when a public series runs out.
+type SeriesEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for grid.json itself.
+	Scenario      string                 `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	Series        *TieSeries             `protobuf:"bytes,2,opt,name=series,proto3" json:"series,omitempty"`
+	End           *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeriesEnd) Reset() {
+	*x = SeriesEnd{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeriesEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeriesEnd) ProtoMessage() {}
+
+func (x *SeriesEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeriesEnd.ProtoReflect.Descriptor instead.
+func (*SeriesEnd) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SeriesEnd) GetScenario() string {
+	if x != nil {
+		return x.Scenario
+	}
+	return ""
+}
+
+func (x *SeriesEnd) GetSeries() *TieSeries {
+	if x != nil {
+		return x.Series
+	}
+	return nil
+}
+
+func (x *SeriesEnd) GetEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // TieOutage closes a tie in every period that it touches.
 type TieOutage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -495,7 +629,7 @@ type TieOutage struct {
 
 func (x *TieOutage) Reset() {
 	*x = TieOutage{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +641,7 @@ func (x *TieOutage) String() string {
 func (*TieOutage) ProtoMessage() {}
 
 func (x *TieOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +654,7 @@ func (x *TieOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TieOutage.ProtoReflect.Descriptor instead.
 func (*TieOutage) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TieOutage) GetTie() string {
@@ -567,15 +701,20 @@ func (x *TieOutage) GetBooked() bool {
 
 // GridPatch is a scenario's JSON Merge Patch on grid.json, with every series written out.
 type GridPatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ties          []*TiePatch            `protobuf:"bytes,1,rep,name=ties,proto3" json:"ties,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ties  []*TiePatch            `protobuf:"bytes,1,rep,name=ties,proto3" json:"ties,omitempty"`
+	// The series that the patch gives as lists.
+	ListedSeries []*TieSeries `protobuf:"bytes,70,rep,name=listed_series,json=listedSeries,proto3" json:"listed_series,omitempty"`
+	// The `start` of the grid for which its lists were written. It is that of the grid in force, if it is unset
+	// when the patch is loaded. The scenario is refused while the grid has another.
+	Start         *timestamppb.Timestamp `protobuf:"bytes,71,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridPatch) Reset() {
 	*x = GridPatch{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +726,7 @@ func (x *GridPatch) String() string {
 func (*GridPatch) ProtoMessage() {}
 
 func (x *GridPatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,12 +739,26 @@ func (x *GridPatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPatch.ProtoReflect.Descriptor instead.
 func (*GridPatch) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GridPatch) GetTies() []*TiePatch {
 	if x != nil {
 		return x.Ties
+	}
+	return nil
+}
+
+func (x *GridPatch) GetListedSeries() []*TieSeries {
+	if x != nil {
+		return x.ListedSeries
+	}
+	return nil
+}
+
+func (x *GridPatch) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
 	}
 	return nil
 }
@@ -624,7 +777,7 @@ type TiePatch struct {
 
 func (x *TiePatch) Reset() {
 	*x = TiePatch{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +789,7 @@ func (x *TiePatch) String() string {
 func (*TiePatch) ProtoMessage() {}
 
 func (x *TiePatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +802,7 @@ func (x *TiePatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TiePatch.ProtoReflect.Descriptor instead.
 func (*TiePatch) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TiePatch) GetTie() *Tie {
@@ -691,7 +844,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +856,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +869,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Schedule) GetVersion() uint64 {
@@ -782,7 +935,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +947,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +960,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Progress) GetStage() Progress_Stage {
@@ -912,7 +1065,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1077,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1090,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Run) GetId() string {
@@ -1141,7 +1294,7 @@ type Improvement struct {
 
 func (x *Improvement) Reset() {
 	*x = Improvement{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1306,7 @@ func (x *Improvement) String() string {
 func (*Improvement) ProtoMessage() {}
 
 func (x *Improvement) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1319,7 @@ func (x *Improvement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Improvement.ProtoReflect.Descriptor instead.
 func (*Improvement) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Improvement) GetGoodEnough() isImprovement_GoodEnough {
@@ -1245,7 +1398,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1410,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1423,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Timetable) GetDayAheadCloses() *durationpb.Duration {
@@ -1341,7 +1494,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1506,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1519,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Slot) GetKind() Slot_Kind {
@@ -1430,7 +1583,7 @@ type LoadGridRequest struct {
 
 func (x *LoadGridRequest) Reset() {
 	*x = LoadGridRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1595,7 @@ func (x *LoadGridRequest) String() string {
 func (*LoadGridRequest) ProtoMessage() {}
 
 func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1608,7 @@ func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridRequest.ProtoReflect.Descriptor instead.
 func (*LoadGridRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LoadGridRequest) GetScenario() string {
@@ -1487,7 +1640,7 @@ type LoadGridResponse struct {
 
 func (x *LoadGridResponse) Reset() {
 	*x = LoadGridResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1652,7 @@ func (x *LoadGridResponse) String() string {
 func (*LoadGridResponse) ProtoMessage() {}
 
 func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1665,7 @@ func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridResponse.ProtoReflect.Descriptor instead.
 func (*LoadGridResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 type CheckInputRequest struct {
@@ -1528,7 +1681,7 @@ type CheckInputRequest struct {
 
 func (x *CheckInputRequest) Reset() {
 	*x = CheckInputRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1693,7 @@ func (x *CheckInputRequest) String() string {
 func (*CheckInputRequest) ProtoMessage() {}
 
 func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1706,7 @@ func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInputRequest.ProtoReflect.Descriptor instead.
 func (*CheckInputRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckInputRequest) GetGrid() *Grid {
@@ -1585,7 +1738,7 @@ type CheckInputResponse struct {
 
 func (x *CheckInputResponse) Reset() {
 	*x = CheckInputResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1750,7 @@ func (x *CheckInputResponse) String() string {
 func (*CheckInputResponse) ProtoMessage() {}
 
 func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1763,7 @@ func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInputResponse.ProtoReflect.Descriptor instead.
 func (*CheckInputResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 type LoadScenarioRequest struct {
@@ -1625,7 +1778,7 @@ type LoadScenarioRequest struct {
 
 func (x *LoadScenarioRequest) Reset() {
 	*x = LoadScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1790,7 @@ func (x *LoadScenarioRequest) String() string {
 func (*LoadScenarioRequest) ProtoMessage() {}
 
 func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1803,7 @@ func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioRequest.ProtoReflect.Descriptor instead.
 func (*LoadScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LoadScenarioRequest) GetScenario() string {
@@ -1682,7 +1835,7 @@ type LoadScenarioResponse struct {
 
 func (x *LoadScenarioResponse) Reset() {
 	*x = LoadScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1847,7 @@ func (x *LoadScenarioResponse) String() string {
 func (*LoadScenarioResponse) ProtoMessage() {}
 
 func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1860,7 @@ func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioResponse.ProtoReflect.Descriptor instead.
 func (*LoadScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 type DeleteScenarioRequest struct {
@@ -1720,7 +1873,7 @@ type DeleteScenarioRequest struct {
 
 func (x *DeleteScenarioRequest) Reset() {
 	*x = DeleteScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1885,7 @@ func (x *DeleteScenarioRequest) String() string {
 func (*DeleteScenarioRequest) ProtoMessage() {}
 
 func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1898,7 @@ func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioRequest.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteScenarioRequest) GetScenario() string {
@@ -1770,7 +1923,7 @@ type DeleteScenarioResponse struct {
 
 func (x *DeleteScenarioResponse) Reset() {
 	*x = DeleteScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1935,7 @@ func (x *DeleteScenarioResponse) String() string {
 func (*DeleteScenarioResponse) ProtoMessage() {}
 
 func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1948,7 @@ func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioResponse.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 type ListScenariosRequest struct {
@@ -1806,7 +1959,7 @@ type ListScenariosRequest struct {
 
 func (x *ListScenariosRequest) Reset() {
 	*x = ListScenariosRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1971,7 @@ func (x *ListScenariosRequest) String() string {
 func (*ListScenariosRequest) ProtoMessage() {}
 
 func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1984,7 @@ func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosRequest.ProtoReflect.Descriptor instead.
 func (*ListScenariosRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 type ListScenariosResponse struct {
@@ -1853,7 +2006,7 @@ type ListScenariosResponse struct {
 
 func (x *ListScenariosResponse) Reset() {
 	*x = ListScenariosResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2018,7 @@ func (x *ListScenariosResponse) String() string {
 func (*ListScenariosResponse) ProtoMessage() {}
 
 func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2031,7 @@ func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosResponse.ProtoReflect.Descriptor instead.
 func (*ListScenariosResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListScenariosResponse) GetScenarios() []string {
@@ -1933,7 +2086,7 @@ type ChangeTieOutagesRequest struct {
 
 func (x *ChangeTieOutagesRequest) Reset() {
 	*x = ChangeTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2098,7 @@ func (x *ChangeTieOutagesRequest) String() string {
 func (*ChangeTieOutagesRequest) ProtoMessage() {}
 
 func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2111,7 @@ func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeTieOutagesRequest) GetRemove() []*TieOutage {
@@ -2004,7 +2157,7 @@ type ChangeTieOutagesResponse struct {
 
 func (x *ChangeTieOutagesResponse) Reset() {
 	*x = ChangeTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2169,7 @@ func (x *ChangeTieOutagesResponse) String() string {
 func (*ChangeTieOutagesResponse) ProtoMessage() {}
 
 func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2182,7 @@ func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 type ListTieOutagesRequest struct {
@@ -2042,7 +2195,7 @@ type ListTieOutagesRequest struct {
 
 func (x *ListTieOutagesRequest) Reset() {
 	*x = ListTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2207,7 @@ func (x *ListTieOutagesRequest) String() string {
 func (*ListTieOutagesRequest) ProtoMessage() {}
 
 func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2220,7 @@ func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListTieOutagesRequest) GetWithNextGrid() bool {
@@ -2092,14 +2245,19 @@ type ListTieOutagesResponse struct {
 	Mark string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	// The areas and limits that a run without options would have now. Ties have no ramps here, and are
 	// closed in their outages and in the periods that the run would keep.
-	NextGrid      *Grid `protobuf:"bytes,62,opt,name=next_grid,json=nextGrid,proto3" json:"next_grid,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextGrid *Grid `protobuf:"bytes,62,opt,name=next_grid,json=nextGrid,proto3" json:"next_grid,omitempty"`
+	// These come with `next_grid`. When the grid's series run out, and why they would have that run refused.
+	SeriesEnds []*SeriesEnd `protobuf:"bytes,70,rep,name=series_ends,json=seriesEnds,proto3" json:"series_ends,omitempty"`
+	Uncovered  string       `protobuf:"bytes,71,opt,name=uncovered,proto3" json:"uncovered,omitempty"`
+	// Why each scenario that no longer fits the grid would be refused.
+	UnfitScenarios []string `protobuf:"bytes,72,rep,name=unfit_scenarios,json=unfitScenarios,proto3" json:"unfit_scenarios,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListTieOutagesResponse) Reset() {
 	*x = ListTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2269,7 @@ func (x *ListTieOutagesResponse) String() string {
 func (*ListTieOutagesResponse) ProtoMessage() {}
 
 func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2282,7 @@ func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListTieOutagesResponse) GetOutages() []*TieOutage {
@@ -2183,6 +2341,27 @@ func (x *ListTieOutagesResponse) GetNextGrid() *Grid {
 	return nil
 }
 
+func (x *ListTieOutagesResponse) GetSeriesEnds() []*SeriesEnd {
+	if x != nil {
+		return x.SeriesEnds
+	}
+	return nil
+}
+
+func (x *ListTieOutagesResponse) GetUncovered() string {
+	if x != nil {
+		return x.Uncovered
+	}
+	return ""
+}
+
+func (x *ListTieOutagesResponse) GetUnfitScenarios() []string {
+	if x != nil {
+		return x.UnfitScenarios
+	}
+	return nil
+}
+
 type ConfirmFilesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ticket        *Ticket                `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -2192,7 +2371,7 @@ type ConfirmFilesRequest struct {
 
 func (x *ConfirmFilesRequest) Reset() {
 	*x = ConfirmFilesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2383,7 @@ func (x *ConfirmFilesRequest) String() string {
 func (*ConfirmFilesRequest) ProtoMessage() {}
 
 func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2396,7 @@ func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmFilesRequest) GetTicket() *Ticket {
@@ -2235,7 +2414,7 @@ type ConfirmFilesResponse struct {
 
 func (x *ConfirmFilesResponse) Reset() {
 	*x = ConfirmFilesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2426,7 @@ func (x *ConfirmFilesResponse) String() string {
 func (*ConfirmFilesResponse) ProtoMessage() {}
 
 func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2439,7 @@ func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 type SubmitRunRequest struct {
@@ -2308,7 +2487,7 @@ type SubmitRunRequest struct {
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2499,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2512,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -2422,7 +2601,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2613,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2626,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -2467,7 +2646,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2658,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2671,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -2518,7 +2697,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2709,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2722,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -2562,7 +2741,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2753,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2766,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetTraceRequest) GetRun() string {
@@ -2612,7 +2791,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2803,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2816,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetTraceResponse) GetRun() *Run {
@@ -2678,7 +2857,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2869,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2882,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -2722,7 +2901,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2734,7 +2913,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2747,7 +2926,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -2766,7 +2945,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2957,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2970,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -2810,7 +2989,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +3001,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +3014,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -2855,7 +3034,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +3046,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +3059,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -2899,7 +3078,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3090,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3103,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -2945,7 +3124,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3136,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3149,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -2995,7 +3174,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3186,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3199,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
 }
 
 type GetTimetableRequest struct {
@@ -3035,7 +3214,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3226,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3239,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -3090,7 +3269,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3281,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3294,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -3147,7 +3326,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3338,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3351,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
 }
 
 type GetStatusResponse struct {
@@ -3202,7 +3381,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3393,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3406,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -3335,7 +3514,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3526,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3539,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StoreHealth) GetUsedBytes() uint64 {
@@ -3444,7 +3623,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3635,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3648,7 @@ func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Sample.ProtoReflect.Descriptor instead.
 func (*Progress_Sample) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *Progress_Sample) GetRound() uint32 {
@@ -3576,7 +3755,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3767,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3780,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -3630,7 +3809,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xbb\x04\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xa4\x05\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -3646,7 +3825,16 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x11forgotten_outages\x185 \x01(\v2\x15.tieline.v1.TieOutageR\x10forgottenOutages\x12<\n" +
 	"\x0emarked_outages\x186 \x03(\v2\x15.tieline.v1.TieOutageR\rmarkedOutages\x120\n" +
 	"\vties_before\x187 \x03(\v2\x0f.tieline.v1.TieR\n" +
-	"tiesBefore\"\xeb\x01\n" +
+	"tiesBefore\x12:\n" +
+	"\rlisted_series\x18F \x03(\v2\x15.tieline.v1.TieSeriesR\flistedSeries\x12+\n" +
+	"\x03day\x18G \x01(\v2\x19.google.protobuf.DurationR\x03day\"3\n" +
+	"\tTieSeries\x12\x10\n" +
+	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x14\n" +
+	"\x05field\x18\x02 \x01(\tR\x05field\"\x84\x01\n" +
+	"\tSeriesEnd\x12\x1a\n" +
+	"\bscenario\x18\x01 \x01(\tR\bscenario\x12-\n" +
+	"\x06series\x18\x02 \x01(\v2\x15.tieline.v1.TieSeriesR\x06series\x12,\n" +
+	"\x03end\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"\xeb\x01\n" +
 	"\tTieOutage\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x120\n" +
@@ -3655,9 +3843,11 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"fromPeriod\x12!\n" +
 	"\funtil_period\x18\x05 \x01(\rR\vuntilPeriod\x12\x1b\n" +
 	"\x06booked\x18\x06 \x01(\bH\x00R\x06booked\x88\x01\x01B\t\n" +
-	"\a_booked\"5\n" +
+	"\a_booked\"\xa3\x01\n" +
 	"\tGridPatch\x12(\n" +
-	"\x04ties\x18\x01 \x03(\v2\x14.tieline.v1.TiePatchR\x04ties\"]\n" +
+	"\x04ties\x18\x01 \x03(\v2\x14.tieline.v1.TiePatchR\x04ties\x12:\n" +
+	"\rlisted_series\x18F \x03(\v2\x15.tieline.v1.TieSeriesR\flistedSeries\x120\n" +
+	"\x05start\x18G \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"]\n" +
 	"\bTiePatch\x12!\n" +
 	"\x03tie\x18\x01 \x01(\v2\x0f.tieline.v1.TieR\x03tie\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x12\x16\n" +
@@ -3824,7 +4014,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x0e_grid_revision\"\x1a\n" +
 	"\x18ChangeTieOutagesResponse\"=\n" +
 	"\x15ListTieOutagesRequest\x12$\n" +
-	"\x0ewith_next_grid\x18\x01 \x01(\bR\fwithNextGrid\"\xb8\x02\n" +
+	"\x0ewith_next_grid\x18\x01 \x01(\bR\fwithNextGrid\"\xb7\x03\n" +
 	"\x16ListTieOutagesResponse\x12/\n" +
 	"\aoutages\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12\x12\n" +
 	"\x04ties\x18\x02 \x03(\tR\x04ties\x120\n" +
@@ -3833,7 +4023,11 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\rgrid_revision\x18\x05 \x01(\x04R\fgridRevision\x12\x18\n" +
 	"\aperiods\x18= \x01(\rR\aperiods\x12\x12\n" +
 	"\x04mark\x18< \x01(\tR\x04mark\x12-\n" +
-	"\tnext_grid\x18> \x01(\v2\x10.tieline.v1.GridR\bnextGrid\"A\n" +
+	"\tnext_grid\x18> \x01(\v2\x10.tieline.v1.GridR\bnextGrid\x126\n" +
+	"\vseries_ends\x18F \x03(\v2\x15.tieline.v1.SeriesEndR\n" +
+	"seriesEnds\x12\x1c\n" +
+	"\tuncovered\x18G \x01(\tR\tuncovered\x12'\n" +
+	"\x0funfit_scenarios\x18H \x03(\tR\x0eunfitScenarios\"A\n" +
 	"\x13ConfirmFilesRequest\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +
 	"\x14ConfirmFilesResponse\"\x98\x03\n" +
@@ -3959,7 +4153,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),              // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                 // 1: tieline.v1.Run.Outcome
@@ -3967,174 +4161,183 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Slot_Kind)(0),                   // 3: tieline.v1.Slot.Kind
 	(Slot_State)(0),                  // 4: tieline.v1.Slot.State
 	(*Grid)(nil),                     // 5: tieline.v1.Grid
-	(*TieOutage)(nil),                // 6: tieline.v1.TieOutage
-	(*GridPatch)(nil),                // 7: tieline.v1.GridPatch
-	(*TiePatch)(nil),                 // 8: tieline.v1.TiePatch
-	(*Schedule)(nil),                 // 9: tieline.v1.Schedule
-	(*Progress)(nil),                 // 10: tieline.v1.Progress
-	(*Run)(nil),                      // 11: tieline.v1.Run
-	(*Improvement)(nil),              // 12: tieline.v1.Improvement
-	(*Timetable)(nil),                // 13: tieline.v1.Timetable
-	(*Slot)(nil),                     // 14: tieline.v1.Slot
-	(*LoadGridRequest)(nil),          // 15: tieline.v1.LoadGridRequest
-	(*LoadGridResponse)(nil),         // 16: tieline.v1.LoadGridResponse
-	(*CheckInputRequest)(nil),        // 17: tieline.v1.CheckInputRequest
-	(*CheckInputResponse)(nil),       // 18: tieline.v1.CheckInputResponse
-	(*LoadScenarioRequest)(nil),      // 19: tieline.v1.LoadScenarioRequest
-	(*LoadScenarioResponse)(nil),     // 20: tieline.v1.LoadScenarioResponse
-	(*DeleteScenarioRequest)(nil),    // 21: tieline.v1.DeleteScenarioRequest
-	(*DeleteScenarioResponse)(nil),   // 22: tieline.v1.DeleteScenarioResponse
-	(*ListScenariosRequest)(nil),     // 23: tieline.v1.ListScenariosRequest
-	(*ListScenariosResponse)(nil),    // 24: tieline.v1.ListScenariosResponse
-	(*ChangeTieOutagesRequest)(nil),  // 25: tieline.v1.ChangeTieOutagesRequest
-	(*ChangeTieOutagesResponse)(nil), // 26: tieline.v1.ChangeTieOutagesResponse
-	(*ListTieOutagesRequest)(nil),    // 27: tieline.v1.ListTieOutagesRequest
-	(*ListTieOutagesResponse)(nil),   // 28: tieline.v1.ListTieOutagesResponse
-	(*ConfirmFilesRequest)(nil),      // 29: tieline.v1.ConfirmFilesRequest
-	(*ConfirmFilesResponse)(nil),     // 30: tieline.v1.ConfirmFilesResponse
-	(*SubmitRunRequest)(nil),         // 31: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),        // 32: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),            // 33: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),           // 34: tieline.v1.GetRunResponse
-	(*GetTraceRequest)(nil),          // 35: tieline.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),         // 36: tieline.v1.GetTraceResponse
-	(*ListRunsRequest)(nil),          // 37: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),         // 38: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),         // 39: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),        // 40: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),       // 41: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),      // 42: tieline.v1.GetScheduleResponse
-	(*SetTimetableRequest)(nil),      // 43: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),     // 44: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),      // 45: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),     // 46: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),         // 47: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 48: tieline.v1.GetStatusResponse
-	(*StoreHealth)(nil),              // 49: tieline.v1.StoreHealth
-	nil,                              // 50: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),          // 51: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil),   // 52: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                      // 53: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),    // 54: google.protobuf.Timestamp
-	(*Flow)(nil),                     // 55: tieline.v1.Flow
-	(*durationpb.Duration)(nil),      // 56: google.protobuf.Duration
-	(*Ticket)(nil),                   // 57: tieline.v1.Ticket
-	(*Expiry)(nil),                   // 58: tieline.v1.Expiry
-	(*ListAuditRequest)(nil),         // 59: tieline.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),        // 60: tieline.v1.ListAuditResponse
+	(*TieSeries)(nil),                // 6: tieline.v1.TieSeries
+	(*SeriesEnd)(nil),                // 7: tieline.v1.SeriesEnd
+	(*TieOutage)(nil),                // 8: tieline.v1.TieOutage
+	(*GridPatch)(nil),                // 9: tieline.v1.GridPatch
+	(*TiePatch)(nil),                 // 10: tieline.v1.TiePatch
+	(*Schedule)(nil),                 // 11: tieline.v1.Schedule
+	(*Progress)(nil),                 // 12: tieline.v1.Progress
+	(*Run)(nil),                      // 13: tieline.v1.Run
+	(*Improvement)(nil),              // 14: tieline.v1.Improvement
+	(*Timetable)(nil),                // 15: tieline.v1.Timetable
+	(*Slot)(nil),                     // 16: tieline.v1.Slot
+	(*LoadGridRequest)(nil),          // 17: tieline.v1.LoadGridRequest
+	(*LoadGridResponse)(nil),         // 18: tieline.v1.LoadGridResponse
+	(*CheckInputRequest)(nil),        // 19: tieline.v1.CheckInputRequest
+	(*CheckInputResponse)(nil),       // 20: tieline.v1.CheckInputResponse
+	(*LoadScenarioRequest)(nil),      // 21: tieline.v1.LoadScenarioRequest
+	(*LoadScenarioResponse)(nil),     // 22: tieline.v1.LoadScenarioResponse
+	(*DeleteScenarioRequest)(nil),    // 23: tieline.v1.DeleteScenarioRequest
+	(*DeleteScenarioResponse)(nil),   // 24: tieline.v1.DeleteScenarioResponse
+	(*ListScenariosRequest)(nil),     // 25: tieline.v1.ListScenariosRequest
+	(*ListScenariosResponse)(nil),    // 26: tieline.v1.ListScenariosResponse
+	(*ChangeTieOutagesRequest)(nil),  // 27: tieline.v1.ChangeTieOutagesRequest
+	(*ChangeTieOutagesResponse)(nil), // 28: tieline.v1.ChangeTieOutagesResponse
+	(*ListTieOutagesRequest)(nil),    // 29: tieline.v1.ListTieOutagesRequest
+	(*ListTieOutagesResponse)(nil),   // 30: tieline.v1.ListTieOutagesResponse
+	(*ConfirmFilesRequest)(nil),      // 31: tieline.v1.ConfirmFilesRequest
+	(*ConfirmFilesResponse)(nil),     // 32: tieline.v1.ConfirmFilesResponse
+	(*SubmitRunRequest)(nil),         // 33: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),        // 34: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),            // 35: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),           // 36: tieline.v1.GetRunResponse
+	(*GetTraceRequest)(nil),          // 37: tieline.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),         // 38: tieline.v1.GetTraceResponse
+	(*ListRunsRequest)(nil),          // 39: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),         // 40: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),         // 41: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),        // 42: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),       // 43: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),      // 44: tieline.v1.GetScheduleResponse
+	(*SetTimetableRequest)(nil),      // 45: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),     // 46: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),      // 47: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),     // 48: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),         // 49: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 50: tieline.v1.GetStatusResponse
+	(*StoreHealth)(nil),              // 51: tieline.v1.StoreHealth
+	nil,                              // 52: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),          // 53: tieline.v1.Progress.Sample
+	(*GetStatusResponse_Link)(nil),   // 54: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                      // 55: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),    // 56: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 57: google.protobuf.Duration
+	(*Flow)(nil),                     // 58: tieline.v1.Flow
+	(*Ticket)(nil),                   // 59: tieline.v1.Ticket
+	(*Expiry)(nil),                   // 60: tieline.v1.Expiry
+	(*ListAuditRequest)(nil),         // 61: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),        // 62: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	53, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	54, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
-	6,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
-	6,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
-	6,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
-	53, // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
-	54, // 6: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	54, // 7: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
-	8,  // 8: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	53, // 9: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	55, // 10: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	54, // 11: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
-	0,  // 12: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	50, // 13: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	51, // 14: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	31, // 15: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	54, // 16: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	54, // 17: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	54, // 18: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	10, // 19: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,  // 20: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,  // 21: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	55, // 22: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	54, // 23: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
-	14, // 24: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	56, // 25: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	56, // 26: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	56, // 27: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	56, // 28: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	56, // 29: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
-	12, // 30: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
-	3,  // 31: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	54, // 32: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	54, // 33: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
-	4,  // 34: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
-	5,  // 35: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	57, // 36: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
-	5,  // 37: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
-	31, // 38: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
-	7,  // 39: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	57, // 40: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	57, // 41: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	6,  // 42: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	6,  // 43: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	6,  // 44: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
-	57, // 45: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
-	6,  // 46: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	54, // 47: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	5,  // 48: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
-	57, // 49: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	56, // 50: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	54, // 51: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	12, // 52: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	11, // 53: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	56, // 54: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	11, // 55: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	11, // 56: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	51, // 57: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	11, // 58: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	11, // 59: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	9,  // 60: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	13, // 61: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	57, // 62: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	13, // 63: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	14, // 64: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	14, // 65: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	52, // 66: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	58, // 67: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	49, // 68: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	0,  // 69: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	15, // 70: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	17, // 71: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	19, // 72: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	21, // 73: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	23, // 74: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	25, // 75: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	27, // 76: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	29, // 77: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	31, // 78: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	33, // 79: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	35, // 80: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	37, // 81: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	39, // 82: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	41, // 83: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	43, // 84: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	45, // 85: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	59, // 86: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	47, // 87: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	16, // 88: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	18, // 89: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	20, // 90: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	22, // 91: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	24, // 92: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	26, // 93: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	28, // 94: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	30, // 95: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	32, // 96: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	34, // 97: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	36, // 98: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	38, // 99: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	40, // 100: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	42, // 101: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	44, // 102: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	46, // 103: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	60, // 104: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	48, // 105: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	88, // [88:106] is the sub-list for method output_type
-	70, // [70:88] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	55, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	56, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	8,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
+	8,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
+	8,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
+	55, // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
+	6,  // 6: tieline.v1.Grid.listed_series:type_name -> tieline.v1.TieSeries
+	57, // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
+	6,  // 8: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
+	56, // 9: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
+	56, // 10: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	56, // 11: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	10, // 12: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
+	6,  // 13: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
+	56, // 14: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
+	55, // 15: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	58, // 16: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	56, // 17: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	0,  // 18: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
+	52, // 19: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	53, // 20: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	33, // 21: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	56, // 22: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	56, // 23: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	56, // 24: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	12, // 25: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,  // 26: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,  // 27: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	58, // 28: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	56, // 29: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	16, // 30: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	57, // 31: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	57, // 32: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	57, // 33: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	57, // 34: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	57, // 35: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	14, // 36: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
+	3,  // 37: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	56, // 38: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	56, // 39: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,  // 40: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,  // 41: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	59, // 42: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	5,  // 43: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
+	33, // 44: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
+	9,  // 45: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	59, // 46: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	59, // 47: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	8,  // 48: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	8,  // 49: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	8,  // 50: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
+	59, // 51: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	8,  // 52: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	56, // 53: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	5,  // 54: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
+	7,  // 55: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
+	59, // 56: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	57, // 57: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	56, // 58: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	14, // 59: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	13, // 60: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	57, // 61: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	13, // 62: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	13, // 63: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	53, // 64: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	13, // 65: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	13, // 66: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	11, // 67: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	15, // 68: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	59, // 69: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	15, // 70: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	16, // 71: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	16, // 72: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	54, // 73: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	60, // 74: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	51, // 75: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	0,  // 76: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	17, // 77: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	19, // 78: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	21, // 79: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	23, // 80: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	25, // 81: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	27, // 82: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	29, // 83: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	31, // 84: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	33, // 85: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	35, // 86: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	37, // 87: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	39, // 88: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	41, // 89: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	43, // 90: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	45, // 91: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	47, // 92: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	61, // 93: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	49, // 94: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	18, // 95: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	20, // 96: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	22, // 97: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	24, // 98: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	26, // 99: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	28, // 100: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	30, // 101: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	32, // 102: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	34, // 103: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	36, // 104: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	38, // 105: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	40, // 106: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	42, // 107: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	44, // 108: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	46, // 109: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	48, // 110: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	62, // 111: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	50, // 112: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	95, // [95:113] is the sub-list for method output_type
+	77, // [77:95] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -4146,21 +4349,21 @@ func file_tieline_v1_coordinator_proto_init() {
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_ticket_proto_init()
 	file_tieline_v1_trust_proto_init()
-	file_tieline_v1_coordinator_proto_msgTypes[1].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[7].OneofWrappers = []any{
+	file_tieline_v1_coordinator_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[9].OneofWrappers = []any{
 		(*Improvement_Gap)(nil),
 		(*Improvement_GapShare)(nil),
 	}
-	file_tieline_v1_coordinator_proto_msgTypes[20].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[44].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[22].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[46].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
