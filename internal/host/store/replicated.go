@@ -20,6 +20,13 @@ const LatestKey = "latest"
 // IdentityKey has the group's identity, which is random. It is written once, and never leaves the group.
 const IdentityKey = "replica/identity"
 
+// ServiceKey has the service's public identity, in hexadecimal. The coordinator has it from its first term, and a gateway
+// from its first certified version. Until then a gateway has the one that it last heard under HeardServiceKey.
+const ServiceKey, HeardServiceKey = "service", "heard-service"
+
+// RestoreOrdersKey has the records.RestoreOrders of a restore, for as long as RestoredKey is present.
+const RestoreOrdersKey = "replica/restore-orders"
+
 // UnreconciledKey says why a restored group cannot be reconciled, if it has found a reason.
 const UnreconciledKey = "replica/unreconciled"
 

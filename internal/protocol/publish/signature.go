@@ -3,9 +3,7 @@ package publish
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -30,14 +28,14 @@ func signOrigin(signer *pb.Token, origin *pb.Origin) []uint64 {
 	if signer == nil {
 		return nil
 	}
-	return toWords(ed25519.Sign(privateKey(signer), signedText(origin)))
+	return toWords(ed25519.Sign(privateKey(signer), originText(origin)))
 }
 
 // fitsOriginKey reports whether a version has the origin that was signed. A plan of an earlier release has no key, and any fits.
 func fitsOriginKey(version *pb.Version, key []uint64) bool {
 	public := fromWords(key)
 	return len(key) == 0 || len(public) == ed25519.PublicKeySize && version.Origin != nil &&
-		ed25519.Verify(public, signedText(version.Origin), fromWords(version.OriginSignature))
+		ed25519.Verify(public, originText(version.Origin), fromWords(version.OriginSignature))
 }
 
 func privateKey(signer *pb.Token) ed25519.PrivateKey {
@@ -45,22 +43,7 @@ func privateKey(signer *pb.Token) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-// signedText stands for an origin, whose encoding as a message may differ between builds.
-func signedText(o *pb.Origin) []byte {
+// originText stands for an origin, whose encoding as a message may differ between builds.
+func originText(o *pb.Origin) []byte {
 	return fmt.Appendln(nil, o.KeyDigestHigh, o.KeyDigestLow, o.FromPeriod, o.SubmittedUnixMs, o.DeadlineUnixMs, o.DecidedUnixMs, o.SlotUnixMs, o.DayAheadSlot)
-}
-
-// toWords is needed because no bytes cross the border.
-func toWords(data []byte) (words []uint64) {
-	for word := range slices.Chunk(data, 8) {
-		words = append(words, binary.BigEndian.Uint64(word))
-	}
-	return words
-}
-
-func fromWords(words []uint64) (data []byte) {
-	for _, word := range words {
-		data = binary.BigEndian.AppendUint64(data, word)
-	}
-	return data
 }

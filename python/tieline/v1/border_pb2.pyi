@@ -1207,6 +1207,7 @@ class Agenda(_message.Message):
     OPEN_RUNS_FIELD_NUMBER: _builtins.int
     OPEN_ORDERS_FIELD_NUMBER: _builtins.int
     GIVING_WAY_FIELD_NUMBER: _builtins.int
+    SERVICE_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
     @_builtins.property
     def open_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
@@ -1220,6 +1221,10 @@ class Agenda(_message.Message):
         later one is short of time.
         """
 
+    @_builtins.property
+    def service(self) -> Global___Token:
+        """As in a Certificate."""
+
     def __init__(
         self,
         *,
@@ -1227,10 +1232,11 @@ class Agenda(_message.Message):
         open_runs: _abc.Iterable[_builtins.str] | None = ...,
         open_orders: _abc.Iterable[Global___Agenda.OpenOrder] | None = ...,
         giving_way: _abc.Iterable[_builtins.int] | None = ...,
+        service: Global___Token | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["giving_way", b"giving_way", "latest_version", b"latest_version", "open_orders", b"open_orders", "open_runs", b"open_runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["giving_way", b"giving_way", "latest_version", b"latest_version", "open_orders", b"open_orders", "open_runs", b"open_runs", "service", b"service"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1365,6 +1371,7 @@ class Prepare(_message.Message):
     KEY_FIELD_NUMBER: _builtins.int
     STATE_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
+    SALTS_FIELD_NUMBER: _builtins.int
     SEAL_FIELD_NUMBER: _builtins.int
     ORIGIN_KEY_FIELD_NUMBER: _builtins.int
     state: _builtins.int
@@ -1374,6 +1381,10 @@ class Prepare(_message.Message):
     @_builtins.property
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]:
         """The agreed flows on the area's own ties."""
+
+    @_builtins.property
+    def salts(self) -> _containers.RepeatedCompositeFieldContainer[Global___Token]:
+        """As in the Version."""
 
     @_builtins.property
     def seal(self) -> Global___Token:
@@ -1391,12 +1402,13 @@ class Prepare(_message.Message):
         key: Global___PlanKey | None = ...,
         state: _builtins.int = ...,
         flows: _abc.Iterable[Global___Flow] | None = ...,
+        salts: _abc.Iterable[Global___Token] | None = ...,
         seal: Global___Token | None = ...,
         origin_key: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "seal", b"seal"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "origin_key", b"origin_key", "seal", b"seal", "state", b"state"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "origin_key", b"origin_key", "salts", b"salts", "seal", b"seal", "state", b"state"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1778,6 +1790,7 @@ class Decisions(_message.Message):
     OPEN_RUNS_FIELD_NUMBER: _builtins.int
     LEAVING_FIELD_NUMBER: _builtins.int
     UNCONFIRMED_FIELD_NUMBER: _builtins.int
+    SERVICE_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
     leaving: _builtins.bool
     """For a forgetful Inquiry: the area's consent to leave still stands."""
@@ -1795,6 +1808,10 @@ class Decisions(_message.Message):
     def open_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The runs that were undecided when an Inquiry was answered."""
 
+    @_builtins.property
+    def service(self) -> Global___Token:
+        """As in a Certificate."""
+
     def __init__(
         self,
         *,
@@ -1804,10 +1821,11 @@ class Decisions(_message.Message):
         open_runs: _abc.Iterable[_builtins.str] | None = ...,
         leaving: _builtins.bool = ...,
         unconfirmed: _builtins.bool = ...,
+        service: Global___Token | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["endings", b"endings", "latest_version", b"latest_version", "leaving", b"leaving", "open_runs", b"open_runs", "unconfirmed", b"unconfirmed", "versions", b"versions"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["endings", b"endings", "latest_version", b"latest_version", "leaving", b"leaving", "open_runs", b"open_runs", "service", b"service", "unconfirmed", b"unconfirmed", "versions", b"versions"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1831,6 +1849,8 @@ class Version(_message.Message):
     ORIGIN_SIGNATURE_FIELD_NUMBER: _builtins.int
     VOUCHER_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
+    SALTS_FIELD_NUMBER: _builtins.int
+    CERTIFICATE_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     void: _builtins.bool
     """The number may have been used before the coordinator was restored. It has no content."""
@@ -1866,6 +1886,14 @@ class Version(_message.Message):
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own ties, which it keeps here if it lacks the plan. They are one replica's word, so only the voucher proves them."""
 
+    @_builtins.property
+    def salts(self) -> _containers.RepeatedCompositeFieldContainer[Global___Token]:
+        """One for each of `flows`. Only a tie's two ends are told its salt, so no other area can test a guess against its hash."""
+
+    @_builtins.property
+    def certificate(self) -> Global___Certificate:
+        """Unset in a version from before protocol 5."""
+
     def __init__(
         self,
         *,
@@ -1881,14 +1909,85 @@ class Version(_message.Message):
         origin_signature: _abc.Iterable[_builtins.int] | None = ...,
         voucher: Global___Token | None = ...,
         ties: _abc.Iterable[Global___Tie] | None = ...,
+        salts: _abc.Iterable[Global___Token] | None = ...,
+        certificate: Global___Certificate | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "origin", b"origin", "secret", b"secret", "voucher", b"voucher"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "key", b"key", "origin", b"origin", "secret", b"secret", "voucher", b"voucher"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "origin_signature", b"origin_signature", "repeats", b"repeats", "secret", b"secret", "ties", b"ties", "unread", b"unread", "void", b"void", "voucher", b"voucher"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "certificate", b"certificate", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "origin_signature", b"origin_signature", "repeats", b"repeats", "salts", b"salts", "secret", b"secret", "ties", b"ties", "unread", b"unread", "void", b"void", "voucher", b"voucher"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Version: _TypeAlias = Version  # noqa: Y015
+
+@_typing.final
+class Certificate(_message.Message):
+    """Certificate is the coordinator's proof of a version. It is the same in every area, and with the ties that match
+    its hashes it is all that a restored coordinator needs.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SERVICE_FIELD_NUMBER: _builtins.int
+    PREVIOUS_FIELD_NUMBER: _builtins.int
+    AREAS_FIELD_NUMBER: _builtins.int
+    PERIODS_FIELD_NUMBER: _builtins.int
+    SCENARIO_FIELD_NUMBER: _builtins.int
+    TIE_HASHES_FIELD_NUMBER: _builtins.int
+    NONCE_FIELD_NUMBER: _builtins.int
+    SIGNER_FIELD_NUMBER: _builtins.int
+    SIGNATURE_FIELD_NUMBER: _builtins.int
+    periods: _builtins.int
+    scenario: _builtins.str
+    """As in the Brief."""
+    @_builtins.property
+    def service(self) -> Global___Token:
+        """The identity that the service was given when it was founded."""
+
+    @_builtins.property
+    def previous(self) -> Global___Token:
+        """The hash of the version before, with its certificate."""
+
+    @_builtins.property
+    def areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The areas that took part."""
+
+    @_builtins.property
+    def tie_hashes(self) -> _containers.RepeatedCompositeFieldContainer[Global___Token]:
+        """For each tie, the hash of its salt, its description and its flow. They are sorted, so their order says nothing."""
+
+    @_builtins.property
+    def nonce(self) -> Global___Token:
+        """Only the leader knows this until every area has voted. No other replica can show a certificate that fits the key before then."""
+
+    @_builtins.property
+    def signer(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """An Ed25519 public key, in four words."""
+
+    @_builtins.property
+    def signature(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """In eight words. It covers the fields above, and the version's number, key, void, repeats and origin."""
+
+    def __init__(
+        self,
+        *,
+        service: Global___Token | None = ...,
+        previous: Global___Token | None = ...,
+        areas: _abc.Iterable[_builtins.str] | None = ...,
+        periods: _builtins.int = ...,
+        scenario: _builtins.str = ...,
+        tie_hashes: _abc.Iterable[Global___Token] | None = ...,
+        nonce: Global___Token | None = ...,
+        signer: _abc.Iterable[_builtins.int] | None = ...,
+        signature: _abc.Iterable[_builtins.int] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["nonce", b"nonce", "previous", b"previous", "service", b"service"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "nonce", b"nonce", "periods", b"periods", "previous", b"previous", "scenario", b"scenario", "service", b"service", "signature", b"signature", "signer", b"signer", "tie_hashes", b"tie_hashes"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Certificate: _TypeAlias = Certificate  # noqa: Y015
 
 @_typing.final
 class Origin(_message.Message):
@@ -1970,6 +2069,8 @@ class Recollection(_message.Message):
     RESTORED_FIELD_NUMBER: _builtins.int
     LEAVING_FIELD_NUMBER: _builtins.int
     EARLIER_FIELD_NUMBER: _builtins.int
+    SERVICE_FIELD_NUMBER: _builtins.int
+    LAST_FIELD_NUMBER: _builtins.int
     highest_epoch: _builtins.int
     installed_version: _builtins.int
     restored: _builtins.bool
@@ -1990,6 +2091,14 @@ class Recollection(_message.Message):
         the backup has the same history.
         """
 
+    @_builtins.property
+    def service(self) -> Global___Token:
+        """The service that the area belongs to, if it has ever heard from one."""
+
+    @_builtins.property
+    def last(self) -> Global___Version:
+        """Its last version, without ties, if that is not among the others."""
+
     def __init__(
         self,
         *,
@@ -2000,10 +2109,12 @@ class Recollection(_message.Message):
         restored: _builtins.bool = ...,
         leaving: _builtins.bool = ...,
         earlier: _abc.Iterable[Global___Version] | None = ...,
+        service: Global___Token | None = ...,
+        last: Global___Version | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["last", b"last", "service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "last", b"last", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored", "service", b"service"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

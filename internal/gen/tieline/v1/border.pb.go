@@ -2577,7 +2577,9 @@ type Agenda struct {
 	OpenOrders []*Agenda_OpenOrder `protobuf:"bytes,3,rep,name=open_orders,json=openOrders,proto3" json:"open_orders,omitempty"`
 	// The positions in `open_runs` of the publishing runs that make no headway, and go behind the others while a
 	// later one is short of time.
-	GivingWay     []uint32 `protobuf:"varint,4,rep,packed,name=giving_way,json=givingWay,proto3" json:"giving_way,omitempty"`
+	GivingWay []uint32 `protobuf:"varint,4,rep,packed,name=giving_way,json=givingWay,proto3" json:"giving_way,omitempty"`
+	// As in a Certificate.
+	Service       *Token `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2636,6 +2638,13 @@ func (x *Agenda) GetOpenOrders() []*Agenda_OpenOrder {
 func (x *Agenda) GetGivingWay() []uint32 {
 	if x != nil {
 		return x.GivingWay
+	}
+	return nil
+}
+
+func (x *Agenda) GetService() *Token {
+	if x != nil {
+		return x.Service
 	}
 	return nil
 }
@@ -2907,6 +2916,8 @@ type Prepare struct {
 	State uint64 `protobuf:"fixed64,2,opt,name=state,proto3" json:"state,omitempty"`
 	// The agreed flows on the area's own ties.
 	Flows []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
+	// As in the Version.
+	Salts []*Token `protobuf:"bytes,4,rep,name=salts,proto3" json:"salts,omitempty"`
 	// The digest of the `secret` that the version will have. Earlier releases neither send nor store it.
 	Seal *Token `protobuf:"bytes,21,opt,name=seal,proto3" json:"seal,omitempty"`
 	// The Ed25519 public key, in four words, that checks the version's `origin_signature`. Earlier releases neither
@@ -2963,6 +2974,13 @@ func (x *Prepare) GetState() uint64 {
 func (x *Prepare) GetFlows() []*Flow {
 	if x != nil {
 		return x.Flows
+	}
+	return nil
+}
+
+func (x *Prepare) GetSalts() []*Token {
+	if x != nil {
+		return x.Salts
 	}
 	return nil
 }
@@ -3599,7 +3617,9 @@ type Decisions struct {
 	Leaving bool `protobuf:"varint,21,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The coordinator has one replica, and the areas have not confirmed its disk since it started. If that is an older
 	// copy, there are later versions, and a run that seems to be over may have committed.
-	Unconfirmed   bool `protobuf:"varint,22,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,22,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// As in a Certificate.
+	Service       *Token `protobuf:"bytes,23,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3676,6 +3696,13 @@ func (x *Decisions) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *Decisions) GetService() *Token {
+	if x != nil {
+		return x.Service
+	}
+	return nil
+}
+
 // Version is a committed schedule.
 type Version struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3700,7 +3727,11 @@ type Version struct {
 	// Only the coordinator can check this. With it, one area can prove the version though all the others have new stores.
 	Voucher *Token `protobuf:"bytes,25,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	// The area's own ties, which it keeps here if it lacks the plan. They are one replica's word, so only the voucher proves them.
-	Ties          []*Tie `protobuf:"bytes,26,rep,name=ties,proto3" json:"ties,omitempty"`
+	Ties []*Tie `protobuf:"bytes,26,rep,name=ties,proto3" json:"ties,omitempty"`
+	// One for each of `flows`. Only a tie's two ends are told its salt, so no other area can test a guess against its hash.
+	Salts []*Token `protobuf:"bytes,27,rep,name=salts,proto3" json:"salts,omitempty"`
+	// Unset in a version from before protocol 5.
+	Certificate   *Certificate `protobuf:"bytes,28,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3819,6 +3850,138 @@ func (x *Version) GetTies() []*Tie {
 	return nil
 }
 
+func (x *Version) GetSalts() []*Token {
+	if x != nil {
+		return x.Salts
+	}
+	return nil
+}
+
+func (x *Version) GetCertificate() *Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+// Certificate is the coordinator's proof of a version. It is the same in every area, and with the ties that match
+// its hashes it is all that a restored coordinator needs.
+type Certificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The identity that the service was given when it was founded.
+	Service *Token `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The hash of the version before, with its certificate.
+	Previous *Token `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	// The areas that took part.
+	Areas   []string `protobuf:"bytes,3,rep,name=areas,proto3" json:"areas,omitempty"`
+	Periods uint32   `protobuf:"varint,4,opt,name=periods,proto3" json:"periods,omitempty"`
+	// As in the Brief.
+	Scenario string `protobuf:"bytes,5,opt,name=scenario,proto3" json:"scenario,omitempty"`
+	// For each tie, the hash of its salt, its description and its flow. They are sorted, so their order says nothing.
+	TieHashes []*Token `protobuf:"bytes,6,rep,name=tie_hashes,json=tieHashes,proto3" json:"tie_hashes,omitempty"`
+	// Only the leader knows this until every area has voted. No other replica can show a certificate that fits the key before then.
+	Nonce *Token `protobuf:"bytes,7,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// An Ed25519 public key, in four words.
+	Signer []uint64 `protobuf:"fixed64,8,rep,packed,name=signer,proto3" json:"signer,omitempty"`
+	// In eight words. It covers the fields above, and the version's number, key, void, repeats and origin.
+	Signature     []uint64 `protobuf:"fixed64,9,rep,packed,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Certificate) Reset() {
+	*x = Certificate{}
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Certificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Certificate) ProtoMessage() {}
+
+func (x *Certificate) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
+func (*Certificate) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Certificate) GetService() *Token {
+	if x != nil {
+		return x.Service
+	}
+	return nil
+}
+
+func (x *Certificate) GetPrevious() *Token {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *Certificate) GetAreas() []string {
+	if x != nil {
+		return x.Areas
+	}
+	return nil
+}
+
+func (x *Certificate) GetPeriods() uint32 {
+	if x != nil {
+		return x.Periods
+	}
+	return 0
+}
+
+func (x *Certificate) GetScenario() string {
+	if x != nil {
+		return x.Scenario
+	}
+	return ""
+}
+
+func (x *Certificate) GetTieHashes() []*Token {
+	if x != nil {
+		return x.TieHashes
+	}
+	return nil
+}
+
+func (x *Certificate) GetNonce() *Token {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Certificate) GetSigner() []uint64 {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+func (x *Certificate) GetSignature() []uint64 {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // Origin is what the areas remember of a version's run, for a coordinator that has been restored.
 type Origin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3838,7 +4001,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +4013,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +4026,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -3933,7 +4096,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4108,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4121,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -3983,14 +4146,18 @@ type Recollection struct {
 	Leaving bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The last two versions that it has up to the one asked for, without their flows. They show whether
 	// the backup has the same history.
-	Earlier       []*Version `protobuf:"bytes,21,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*Version `protobuf:"bytes,21,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// The service that the area belongs to, if it has ever heard from one.
+	Service *Token `protobuf:"bytes,22,opt,name=service,proto3" json:"service,omitempty"`
+	// Its last version, without ties, if that is not among the others.
+	Last          *Version `protobuf:"bytes,23,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4169,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +4182,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -4067,6 +4234,20 @@ func (x *Recollection) GetEarlier() []*Version {
 	return nil
 }
 
+func (x *Recollection) GetService() *Token {
+	if x != nil {
+		return x.Service
+	}
+	return nil
+}
+
+func (x *Recollection) GetLast() *Version {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
 // Holding is the public side of a plan that an area has stored.
 type Holding struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4081,7 +4262,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4093,7 +4274,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4106,7 +4287,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -4148,7 +4329,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4341,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4202,7 +4383,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4395,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,14 +4622,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05order\x18\x04 \x01(\v2\x11.tieline.v1.OrderH\x00R\x05order\x125\n" +
 	"\tdecisions\x18\x05 \x01(\v2\x15.tieline.v1.DecisionsH\x00R\tdecisions\x12,\n" +
 	"\x06recall\x18\x06 \x01(\v2\x12.tieline.v1.RecallH\x00R\x06recallB\x06\n" +
-	"\x04body\"\xe1\x01\n" +
+	"\x04body\"\x8e\x02\n" +
 	"\x06Agenda\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12\x1b\n" +
 	"\topen_runs\x18\x02 \x03(\tR\bopenRuns\x12=\n" +
 	"\vopen_orders\x18\x03 \x03(\v2\x1c.tieline.v1.Agenda.OpenOrderR\n" +
 	"openOrders\x12\x1d\n" +
 	"\n" +
-	"giving_way\x18\x04 \x03(\rR\tgivingWay\x1a5\n" +
+	"giving_way\x18\x04 \x03(\rR\tgivingWay\x12+\n" +
+	"\aservice\x18\x05 \x01(\v2\x11.tieline.v1.TokenR\aservice\x1a5\n" +
 	"\tOpenOrder\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06branch\x18\x02 \x01(\rR\x06branch\"\xdc\x02\n" +
@@ -4468,11 +4650,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0estarting_flows\x18\x01 \x01(\bR\rstartingFlows\"O\n" +
 	"\rStartingFlows\x12&\n" +
 	"\x05flows\x18\x01 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x16\n" +
-	"\x06rolled\x18\x02 \x01(\bR\x06rolled\"\xb4\x01\n" +
+	"\x06rolled\x18\x02 \x01(\bR\x06rolled\"\xdd\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12&\n" +
-	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12%\n" +
+	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12'\n" +
+	"\x05salts\x18\x04 \x03(\v2\x11.tieline.v1.TokenR\x05salts\x12%\n" +
 	"\x04seal\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x04seal\x12\x1d\n" +
 	"\n" +
 	"origin_key\x18\x16 \x03(\x06R\toriginKey\"-\n" +
@@ -4540,17 +4723,18 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bArchived\x12\x18\n" +
 	"\x14ARCHIVED_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ARCHIVED_SKIP_UNREADABLE\x10\x01\x12\x15\n" +
-	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\xc3\x02\n" +
+	"\x11ARCHIVED_SKIP_ALL\x10\x02\"\xf0\x02\n" +
 	"\tDecisions\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12/\n" +
 	"\bversions\x18\x02 \x03(\v2\x13.tieline.v1.VersionR\bversions\x126\n" +
 	"\aendings\x18\x03 \x03(\v2\x1c.tieline.v1.Decisions.EndingR\aendings\x12\x1b\n" +
 	"\topen_runs\x18\x04 \x03(\tR\bopenRuns\x12\x18\n" +
 	"\aleaving\x18\x15 \x01(\bR\aleaving\x12 \n" +
-	"\vunconfirmed\x18\x16 \x01(\bR\vunconfirmed\x1aM\n" +
+	"\vunconfirmed\x18\x16 \x01(\bR\vunconfirmed\x12+\n" +
+	"\aservice\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\aservice\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xa2\x03\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\x86\x04\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
@@ -4563,7 +4747,20 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06secret\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
 	"\x10origin_signature\x18\x18 \x03(\x06R\x0foriginSignature\x12+\n" +
 	"\avoucher\x18\x19 \x01(\v2\x11.tieline.v1.TokenR\avoucher\x12#\n" +
-	"\x04ties\x18\x1a \x03(\v2\x0f.tieline.v1.TieR\x04ties\"\xbd\x02\n" +
+	"\x04ties\x18\x1a \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12'\n" +
+	"\x05salts\x18\x1b \x03(\v2\x11.tieline.v1.TokenR\x05salts\x129\n" +
+	"\vcertificate\x18\x1c \x01(\v2\x17.tieline.v1.CertificateR\vcertificate\"\xc6\x02\n" +
+	"\vCertificate\x12+\n" +
+	"\aservice\x18\x01 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12-\n" +
+	"\bprevious\x18\x02 \x01(\v2\x11.tieline.v1.TokenR\bprevious\x12\x14\n" +
+	"\x05areas\x18\x03 \x03(\tR\x05areas\x12\x18\n" +
+	"\aperiods\x18\x04 \x01(\rR\aperiods\x12\x1a\n" +
+	"\bscenario\x18\x05 \x01(\tR\bscenario\x120\n" +
+	"\n" +
+	"tie_hashes\x18\x06 \x03(\v2\x11.tieline.v1.TokenR\ttieHashes\x12'\n" +
+	"\x05nonce\x18\a \x01(\v2\x11.tieline.v1.TokenR\x05nonce\x12\x16\n" +
+	"\x06signer\x18\b \x03(\x06R\x06signer\x12\x1c\n" +
+	"\tsignature\x18\t \x03(\x06R\tsignature\"\xbd\x02\n" +
 	"\x06Origin\x12&\n" +
 	"\x0fkey_digest_high\x18\x01 \x01(\x06R\rkeyDigestHigh\x12$\n" +
 	"\x0ekey_digest_low\x18\x02 \x01(\x06R\fkeyDigestLow\x12\x1f\n" +
@@ -4576,7 +4773,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"slotUnixMs\x12$\n" +
 	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\"-\n" +
 	"\x06Recall\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xa9\x02\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xff\x02\n" +
 	"\fRecollection\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +
@@ -4584,7 +4781,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\bprepared\x18\x04 \x03(\v2\x13.tieline.v1.HoldingR\bprepared\x12\x1a\n" +
 	"\brestored\x18\x05 \x01(\bR\brestored\x12\x18\n" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12-\n" +
-	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\"\xa3\x01\n" +
+	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\x12+\n" +
+	"\aservice\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12'\n" +
+	"\x04last\x18\x17 \x01(\v2\x13.tieline.v1.VersionR\x04last\"\xa3\x01\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
 	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12%\n" +
@@ -4622,7 +4821,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -4668,12 +4867,13 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*Inquiry)(nil),          // 41: tieline.v1.Inquiry
 	(*Decisions)(nil),        // 42: tieline.v1.Decisions
 	(*Version)(nil),          // 43: tieline.v1.Version
-	(*Origin)(nil),           // 44: tieline.v1.Origin
-	(*Recall)(nil),           // 45: tieline.v1.Recall
-	(*Recollection)(nil),     // 46: tieline.v1.Recollection
-	(*Holding)(nil),          // 47: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 48: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 49: tieline.v1.Decisions.Ending
+	(*Certificate)(nil),      // 44: tieline.v1.Certificate
+	(*Origin)(nil),           // 45: tieline.v1.Origin
+	(*Recall)(nil),           // 46: tieline.v1.Recall
+	(*Recollection)(nil),     // 47: tieline.v1.Recollection
+	(*Holding)(nil),          // 48: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 49: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 50: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -4705,53 +4905,64 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	30, // 26: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
 	31, // 27: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
 	42, // 28: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	45, // 29: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	48, // 30: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	9,  // 31: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	10, // 32: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	34, // 33: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	32, // 34: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	8,  // 35: tieline.v1.StartingFlows.flows:type_name -> tieline.v1.Flow
-	28, // 36: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	8,  // 37: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	35, // 38: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
-	38, // 39: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	27, // 40: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 41: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	46, // 42: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	37, // 43: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	33, // 44: tieline.v1.Report.starting_flows:type_name -> tieline.v1.StartingFlows
-	4,  // 45: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 46: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	6,  // 47: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	43, // 48: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	49, // 49: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	28, // 50: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	8,  // 51: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	44, // 52: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	35, // 53: tieline.v1.Version.secret:type_name -> tieline.v1.Token
-	35, // 54: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
-	7,  // 55: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	47, // 56: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	47, // 57: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	43, // 58: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	43, // 59: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	7,  // 60: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	35, // 61: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
-	28, // 62: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	36, // 63: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	36, // 64: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	39, // 65: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	41, // 66: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	29, // 67: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	29, // 68: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	40, // 69: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	42, // 70: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	67, // [67:71] is the sub-list for method output_type
-	63, // [63:67] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	46, // 29: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	49, // 30: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	35, // 31: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	9,  // 32: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	10, // 33: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	34, // 34: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	32, // 35: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	8,  // 36: tieline.v1.StartingFlows.flows:type_name -> tieline.v1.Flow
+	28, // 37: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	8,  // 38: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	35, // 39: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	35, // 40: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
+	38, // 41: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	27, // 42: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 43: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	47, // 44: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	37, // 45: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	33, // 46: tieline.v1.Report.starting_flows:type_name -> tieline.v1.StartingFlows
+	4,  // 47: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 48: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	6,  // 49: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	43, // 50: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	50, // 51: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	35, // 52: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	28, // 53: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	8,  // 54: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	45, // 55: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	35, // 56: tieline.v1.Version.secret:type_name -> tieline.v1.Token
+	35, // 57: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
+	7,  // 58: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	35, // 59: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	44, // 60: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	35, // 61: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	35, // 62: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	35, // 63: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	35, // 64: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	48, // 65: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	48, // 66: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	43, // 67: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	35, // 68: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	43, // 69: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	43, // 70: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	7,  // 71: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	35, // 72: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
+	28, // 73: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	36, // 74: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	36, // 75: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	39, // 76: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	41, // 77: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	29, // 78: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	29, // 79: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	40, // 80: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	42, // 81: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	78, // [78:82] is the sub-list for method output_type
+	74, // [74:78] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -4803,7 +5014,7 @@ func file_tieline_v1_border_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -430,7 +430,10 @@ type Proposal struct {
 	// As in the version that it may become.
 	Secret *v1.Token `protobuf:"bytes,21,opt,name=secret,proto3" json:"secret,omitempty"`
 	// The seed of the key that signs that version's origin. It never leaves the coordinator.
-	Signer        *v1.Token `protobuf:"bytes,22,opt,name=signer,proto3" json:"signer,omitempty"`
+	Signer *v1.Token `protobuf:"bytes,22,opt,name=signer,proto3" json:"signer,omitempty"`
+	// As in the version that it may become, but not yet signed.
+	Certificate   *v1.Certificate `protobuf:"bytes,23,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Salts         []*v1.Token     `protobuf:"bytes,24,rep,name=salts,proto3" json:"salts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +531,84 @@ func (x *Proposal) GetSigner() *v1.Token {
 	return nil
 }
 
+func (x *Proposal) GetCertificate() *v1.Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *Proposal) GetSalts() []*v1.Token {
+	if x != nil {
+		return x.Salts
+	}
+	return nil
+}
+
+// RestoreOrders are what a person has decided about a restore, where the groups cannot know.
+type RestoreOrders struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The versions up to this number become void if they cannot be rebuilt.
+	GiveUpThrough uint64 `protobuf:"varint,1,opt,name=give_up_through,json=giveUpThrough,proto3" json:"give_up_through,omitempty"`
+	// This area's word is taken for versions that the backup cannot verify.
+	BelievedArea string `protobuf:"bytes,2,opt,name=believed_area,json=believedArea,proto3" json:"believed_area,omitempty"`
+	// The backup is the right one, although the other groups know another founding, of which they have no version.
+	Refounded     bool `protobuf:"varint,3,opt,name=refounded,proto3" json:"refounded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreOrders) Reset() {
+	*x = RestoreOrders{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreOrders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreOrders) ProtoMessage() {}
+
+func (x *RestoreOrders) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreOrders.ProtoReflect.Descriptor instead.
+func (*RestoreOrders) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RestoreOrders) GetGiveUpThrough() uint64 {
+	if x != nil {
+		return x.GiveUpThrough
+	}
+	return 0
+}
+
+func (x *RestoreOrders) GetBelievedArea() string {
+	if x != nil {
+		return x.BelievedArea
+	}
+	return ""
+}
+
+func (x *RestoreOrders) GetRefounded() bool {
+	if x != nil {
+		return x.Refounded
+	}
+	return false
+}
+
 // Checkpoint lets a new leader of the coordinator resume a negotiation.
 type Checkpoint struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -545,7 +626,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +638,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +651,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Checkpoint) GetBaseVersion() uint64 {
@@ -618,7 +699,7 @@ type TracePage struct {
 
 func (x *TracePage) Reset() {
 	*x = TracePage{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +711,7 @@ func (x *TracePage) String() string {
 func (*TracePage) ProtoMessage() {}
 
 func (x *TracePage) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +724,7 @@ func (x *TracePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TracePage.ProtoReflect.Descriptor instead.
 func (*TracePage) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TracePage) GetSamples() []*v1.Progress_Sample {
@@ -669,7 +750,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +762,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +775,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Login) GetCertificatesDer() [][]byte {
@@ -740,7 +821,7 @@ type Inputs struct {
 
 func (x *Inputs) Reset() {
 	*x = Inputs{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +833,7 @@ func (x *Inputs) String() string {
 func (*Inputs) ProtoMessage() {}
 
 func (x *Inputs) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +846,7 @@ func (x *Inputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inputs.ProtoReflect.Descriptor instead.
 func (*Inputs) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Inputs) GetAreaGzip() []byte {
@@ -806,7 +887,7 @@ type WhatIfStarts struct {
 
 func (x *WhatIfStarts) Reset() {
 	*x = WhatIfStarts{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +899,7 @@ func (x *WhatIfStarts) String() string {
 func (*WhatIfStarts) ProtoMessage() {}
 
 func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +912,7 @@ func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhatIfStarts.ProtoReflect.Descriptor instead.
 func (*WhatIfStarts) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WhatIfStarts) GetUnixMs() []int64 {
@@ -858,7 +939,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +951,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +964,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetJob() string {
@@ -946,7 +1027,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1039,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1052,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Prepared) GetHolding() *v1.Holding {
@@ -1005,7 +1086,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1098,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1111,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answer) GetRequest() []byte {
@@ -1074,7 +1155,7 @@ type Carried_Tie struct {
 
 func (x *Carried_Tie) Reset() {
 	*x = Carried_Tie{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1167,7 @@ func (x *Carried_Tie) String() string {
 func (*Carried_Tie) ProtoMessage() {}
 
 func (x *Carried_Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1248,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
 	"\ato_area\x18\x03 \x01(\tR\x06toArea\x12\x0e\n" +
-	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\xec\x02\n" +
+	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\xd0\x03\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
@@ -1179,7 +1260,13 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"noGapBound\x12\x19\n" +
 	"\bwide_gap\x18\v \x01(\bR\awideGap\x12)\n" +
 	"\x06secret\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
-	"\x06signer\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\x06signer\"\xb6\x01\n" +
+	"\x06signer\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\x06signer\x129\n" +
+	"\vcertificate\x18\x17 \x01(\v2\x17.tieline.v1.CertificateR\vcertificate\x12'\n" +
+	"\x05salts\x18\x18 \x03(\v2\x11.tieline.v1.TokenR\x05salts\"z\n" +
+	"\rRestoreOrders\x12&\n" +
+	"\x0fgive_up_through\x18\x01 \x01(\x04R\rgiveUpThrough\x12#\n" +
+	"\rbelieved_area\x18\x02 \x01(\tR\fbelievedArea\x12\x1c\n" +
+	"\trefounded\x18\x03 \x01(\bR\trefounded\"\xb6\x01\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
@@ -1235,7 +1322,7 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 	return file_tieline_records_v1_records_proto_rawDescData
 }
 
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Counter)(nil),               // 0: tieline.records.v1.Counter
 	(*Presence)(nil),              // 1: tieline.records.v1.Presence
@@ -1244,59 +1331,63 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Basis)(nil),                 // 4: tieline.records.v1.Basis
 	(*Carried)(nil),               // 5: tieline.records.v1.Carried
 	(*Proposal)(nil),              // 6: tieline.records.v1.Proposal
-	(*Checkpoint)(nil),            // 7: tieline.records.v1.Checkpoint
-	(*TracePage)(nil),             // 8: tieline.records.v1.TracePage
-	(*Login)(nil),                 // 9: tieline.records.v1.Login
-	(*Inputs)(nil),                // 10: tieline.records.v1.Inputs
-	(*WhatIfStarts)(nil),          // 11: tieline.records.v1.WhatIfStarts
-	(*Result)(nil),                // 12: tieline.records.v1.Result
-	(*Prepared)(nil),              // 13: tieline.records.v1.Prepared
-	(*Answer)(nil),                // 14: tieline.records.v1.Answer
-	(*Carried_Tie)(nil),           // 15: tieline.records.v1.Carried.Tie
-	(*v1.Run)(nil),                // 16: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 17: tieline.v1.PlanKey
-	(*v1.Token)(nil),              // 18: tieline.v1.Token
-	(*v1.Timetable)(nil),          // 19: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 21: tieline.v1.Grid
-	(*v1.Price)(nil),              // 22: tieline.v1.Price
-	(*v1.Flow)(nil),               // 23: tieline.v1.Flow
-	(*v1.Progress)(nil),           // 24: tieline.v1.Progress
-	(*v1.Progress_Sample)(nil),    // 25: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 26: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 27: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 28: tieline.v1.Holding
+	(*RestoreOrders)(nil),         // 7: tieline.records.v1.RestoreOrders
+	(*Checkpoint)(nil),            // 8: tieline.records.v1.Checkpoint
+	(*TracePage)(nil),             // 9: tieline.records.v1.TracePage
+	(*Login)(nil),                 // 10: tieline.records.v1.Login
+	(*Inputs)(nil),                // 11: tieline.records.v1.Inputs
+	(*WhatIfStarts)(nil),          // 12: tieline.records.v1.WhatIfStarts
+	(*Result)(nil),                // 13: tieline.records.v1.Result
+	(*Prepared)(nil),              // 14: tieline.records.v1.Prepared
+	(*Answer)(nil),                // 15: tieline.records.v1.Answer
+	(*Carried_Tie)(nil),           // 16: tieline.records.v1.Carried.Tie
+	(*v1.Run)(nil),                // 17: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 18: tieline.v1.PlanKey
+	(*v1.Token)(nil),              // 19: tieline.v1.Token
+	(*v1.Timetable)(nil),          // 20: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 22: tieline.v1.Grid
+	(*v1.Price)(nil),              // 23: tieline.v1.Price
+	(*v1.Flow)(nil),               // 24: tieline.v1.Flow
+	(*v1.Progress)(nil),           // 25: tieline.v1.Progress
+	(*v1.Certificate)(nil),        // 26: tieline.v1.Certificate
+	(*v1.Progress_Sample)(nil),    // 27: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 28: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 29: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 30: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	16, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	17, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	18, // 2: tieline.records.v1.Run.secret:type_name -> tieline.v1.Token
-	18, // 3: tieline.records.v1.Run.voucher:type_name -> tieline.v1.Token
-	19, // 4: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	20, // 5: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	21, // 6: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	22, // 7: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	23, // 8: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
-	23, // 9: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
+	17, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	18, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	19, // 2: tieline.records.v1.Run.secret:type_name -> tieline.v1.Token
+	19, // 3: tieline.records.v1.Run.voucher:type_name -> tieline.v1.Token
+	20, // 4: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	21, // 5: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	22, // 6: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	23, // 7: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	24, // 8: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	24, // 9: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
 	5,  // 10: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	15, // 11: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	17, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	23, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	16, // 11: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	18, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	24, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
 	4,  // 14: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	24, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	18, // 16: tieline.records.v1.Proposal.secret:type_name -> tieline.v1.Token
-	18, // 17: tieline.records.v1.Proposal.signer:type_name -> tieline.v1.Token
-	24, // 18: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	25, // 19: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	20, // 20: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	26, // 21: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	27, // 22: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	28, // 23: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	19, // 16: tieline.records.v1.Proposal.secret:type_name -> tieline.v1.Token
+	19, // 17: tieline.records.v1.Proposal.signer:type_name -> tieline.v1.Token
+	26, // 18: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
+	19, // 19: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
+	25, // 20: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	27, // 21: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	21, // 22: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	28, // 23: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	29, // 24: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	30, // 25: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -1310,7 +1401,7 @@ func file_tieline_records_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

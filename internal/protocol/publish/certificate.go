@@ -1,0 +1,92 @@
+package publish
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+)
+
+// A certificate is drafted with the proposal, and signed with the decision. Every area stores it with its own ties, so a
+// restored coordinator can put the version together again, and can tell a true part from any other.
+
+// Draft completes a proposal that would follow `latest` with its salts, its certificate and its key's digest. No other
+// process may know the seed, and no two proposals may have the same key.
+func (s Secret) Draft(proposal *records.Proposal, service string, latest *pb.Version, seed string) {
+	grid, fresh := proposal.Basis.GetGrid(), fmt.Sprintf("%q %q ", seed, preparedKey(proposal.Key))
+	certificate := &pb.Certificate{
+		Service: ServiceToken(service), Previous: link(latest), Areas: grid.GetAreas(), Periods: grid.GetPeriods(),
+		Scenario: proposal.Basis.GetScenario(), Nonce: hash("nonce", []byte(fresh)), Signer: s.signer(),
+	}
+	proposal.Salts = nil
+	for _, flow := range proposal.Flows {
+		salt := hash("salt", []byte(fresh+flow.Tie))
+		proposal.Salts = append(proposal.Salts, salt)
+		certificate.TieHashes = append(certificate.TieHashes, piece{tieNamed(grid.GetTies(), flow.Tie), flow, salt}.hash())
+	}
+	slices.SortFunc(certificate.TieHashes, func(a, b *pb.Token) int { return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low)) })
+	proposal.Certificate, proposal.Key.Digest = certificate, digestOf(certificate)
+}
+
+// sign gives a version a signed copy of a certificate.
+func (s Secret) sign(version *pb.Version, certificate *pb.Certificate) *pb.Version {
+	version.Certificate = proto.CloneOf(certificate)
+	version.Certificate.Signer = s.signer()
+	version.Certificate.Signature = toWords(ed25519.Sign(s.key(), signedText(version)))
+	return version
+}
+
+// isSigned reports whether a version is as the signer that its certificate names has signed it.
+func isSigned(version *pb.Version) bool {
+	signer := fromWords(version.GetCertificate().GetSigner())
+	return len(signer) == ed25519.PublicKeySize && ed25519.Verify(signer, signedText(version), fromWords(version.Certificate.Signature))
+}
+
+// digestOf is what a PlanKey has of a certificate.
+func digestOf(certificate *pb.Certificate) uint64 {
+	return hash("digest", encode(unsigned(certificate))).High
+}
+
+// link is what the next certificate has of a version.
+func link(version *pb.Version) *pb.Token { return hash("link", signedText(version)) }
+
+func signedText(version *pb.Version) []byte {
+	text := heading(version)
+	if version.Certificate != nil { // Without one, a restore may have lost the origin.
+		text.Origin, text.Certificate = version.Origin, unsigned(version.Certificate)
+	}
+	return encode(text)
+}
+
+func unsigned(certificate *pb.Certificate) *pb.Certificate {
+	certificate = proto.CloneOf(certificate)
+	certificate.Signature = nil
+	return certificate
+}
+
+// encode covers every field that a message has or will have. A test pins the encoding, on which old certificates depend.
+func encode(message proto.Message) []byte { return store.Record("", message).Value }
+
+// piece is all that a version has of one tie. Only the coordinator and the tie's two ends know it.
+type piece struct {
+	tie  *pb.Tie
+	flow *pb.Flow
+	salt *pb.Token
+}
+
+func (p piece) hash() *pb.Token {
+	return hash("tie", encode(&pb.Version{Ties: []*pb.Tie{p.tie}, Flows: []*pb.Flow{p.flow}, Salts: []*pb.Token{p.salt}}))
+}
+
+func tieNamed(ties []*pb.Tie, name string) *pb.Tie {
+	if i := slices.IndexFunc(ties, func(tie *pb.Tie) bool { return tie.Name == name }); i >= 0 {
+		return ties[i]
+	}
+	return nil
+}
