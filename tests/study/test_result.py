@@ -93,3 +93,13 @@ def test_a_copy_of_a_plan_under_another_name_stays(
     copy.write_bytes(plan.read_bytes())
     write_result(tmp_path, Result(2, {}, {"b": b"{}"}))
     assert {path.name for path in copy.parent.iterdir()} == {"approved.json", "b.json"}
+
+
+@pytest.mark.parametrize(("before", "after"), [(None, 0o600), (0o644, 0o600), (0o640, 0o640)])
+def test_a_plan_is_never_written_readable_by_all(tmp_path, before, after):
+    plan = tmp_path / "dispatch/a.json"
+    if before:
+        write_result(tmp_path, Result(1, {}, {"a": b"{}"}))
+        plan.chmod(before)
+    write_result(tmp_path, Result(2, {}, {"a": b"{}"}))
+    assert plan.stat().st_mode & 0o777 == after

@@ -13,6 +13,9 @@ import (
 	"reflect"
 	"sync"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"tieline/internal/platform/identity"
 )
 
@@ -58,7 +61,7 @@ type TLS struct {
 // Load reads and checks a node's file and the certificates that it names.
 // Relative paths start from the file's folder. Errors name the file and field.
 func Load(path string) (*Node, error) {
-	text, err := os.ReadFile(path)
+	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +74,16 @@ func Load(path string) (*Node, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return node, nil
+}
+
+// readText reads a file that a person may have edited. Windows programs begin it with a mark of its encoding.
+func readText(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return text, err
 }
 
 func parse(text []byte, folder string) (*Node, error) {

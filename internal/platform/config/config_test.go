@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
 	"tieline/internal/platform/identity/identitytest"
@@ -40,6 +42,13 @@ func TestLoad(t *testing.T) {
 	}
 	if node.DataDir != filepath.Join(filepath.Dir(path), "data") || node.Credentials.Self != self {
 		t.Errorf("loaded %+v", node)
+	}
+
+	inUTF16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(valid)
+	for _, saved := range []string{"\ufeff" + valid, inUTF16} {
+		if same, err := load(saved); err != nil || same.DataDir != node.DataDir {
+			t.Errorf("a file as Windows saves it: %v", err)
+		}
 	}
 
 	another := `{"name": "h", "api": "h:1", "peer": "h:2"}, `

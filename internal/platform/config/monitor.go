@@ -3,7 +3,6 @@ package config
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"strings"
 )
 
@@ -30,7 +29,7 @@ func (m *Monitor) loadToken() error {
 	if m == nil {
 		return nil
 	}
-	text, err := os.ReadFile(m.TokenFile)
+	text, err := readText(m.TokenFile)
 	if err != nil {
 		return fmt.Errorf("monitor.token_file: %w", err)
 	}

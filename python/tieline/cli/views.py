@@ -142,7 +142,7 @@ def report(
     area = client.access.own_area(area)
     found = client.report(_fetch(client, which), area)
     if plan:
-        with replacing_output(plan) as partial:
+        with replacing_output(plan, private=True) as partial:
             partial.write_text(found.to_csv(), encoding="utf-8")
     if alone:
         os.nice(_BACKGROUND_NICENESS)  # so as not to delay any workers on this machine

@@ -4,7 +4,7 @@ import fcntl
 import json
 import os
 import secrets
-import shutil
+import stat
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
@@ -55,13 +55,18 @@ def locked_folder(folder: Path) -> Iterator[None]:
 
 
 @contextmanager
-def replacing(path: Path) -> Iterator[Path]:
-    """Gives a name to write to. That file takes the place of `path` once it is complete."""
+def replacing(path: Path, *, private: bool = False) -> Iterator[Path]:
+    """Gives a name to write to. That file takes the place of `path` once it is complete.
+
+    It keeps the old file's permissions, unless it is private and they would let everybody read it.
+    """
     partial = path.with_name(f".{secrets.token_hex(8)}.partial")
     try:
-        partial.touch()
+        partial.touch(0o600 if private else 0o666)
         with suppress(FileNotFoundError):
-            shutil.copymode(path, partial)
+            mode = stat.S_IMODE(path.stat().st_mode)
+            if not (private and mode & stat.S_IROTH):
+                partial.chmod(mode)
         yield partial
         partial.replace(path)
         changed.note()
@@ -71,9 +76,9 @@ def replacing(path: Path) -> Iterator[Path]:
         partial.unlink(missing_ok=True)
 
 
-def replacing_output(path: Path) -> AbstractContextManager[Path]:
+def replacing_output(path: Path, *, private: bool = False) -> AbstractContextManager[Path]:
     """The same for a file that an option names, which may be a link, a pipe or a terminal."""
     is_stream = str(path).startswith(("/dev/std", "/dev/fd/", "/proc/"))
     if is_stream or (path.exists() and not path.is_file()):
         return nullcontext(path)
-    return replacing(path.resolve())
+    return replacing(path.resolve(), private=private)

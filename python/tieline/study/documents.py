@@ -1,5 +1,6 @@
 """JSON documents: strict reading, merge patches, and errors that name the right file."""
 
+import codecs
 import json
 import math
 from collections.abc import Callable
@@ -27,8 +28,9 @@ class Source:
 
     @classmethod
     def read(cls, path: Path) -> Self:
+        """Windows programs begin UTF-8 with a mark, which is no part of the document."""
         try:
-            return cls(str(path), path.read_bytes())
+            return cls(str(path), path.read_bytes().removeprefix(codecs.BOM_UTF8))
         except OSError as error:
             raise InputError(str(path), "", f"cannot be read: {error.strerror}") from None
 
@@ -51,17 +53,24 @@ class Source:
             return found
 
         try:
-            text = self.content.decode()
+            text = self.content.decode("utf-8-sig")
             document = json.loads(text, parse_constant=constant, object_pairs_hook=members)
             if suspect:
                 _raise_at_fault(document)
         except FieldError as error:
             raise InputError(self.name, dotted(error.path), str(error)) from None
+        except UnicodeDecodeError as error:
+            raise InputError(self.name, "", not_utf8(error)) from None
         except (ValueError, RecursionError) as error:
             raise InputError(self.name, "", f"is not valid JSON: {error}") from None
         if not isinstance(document, dict):
             raise InputError(self.name, "", "must hold a JSON object")
         return document
+
+
+def not_utf8(error: UnicodeDecodeError) -> str:
+    line = 1 + error.object.count(b"\n", 0, error.start)
+    return f"is not UTF-8 text (line {line}): save it with that encoding"
 
 
 def merge_patch(target: Any, patch: Any) -> Any:

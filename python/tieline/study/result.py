@@ -57,7 +57,8 @@ def write_result(folder: Path, result: Result) -> None:
         # All is written before anything is replaced, and is then moved in the opposite order.
         whole = {"schedule.json": json.dumps(schedule, allow_nan=False).encode()} | documents
         for file, document in whole.items():
-            replacements.enter_context(replacing(folder / file)).write_bytes(document + b"\n")
+            replacement = replacing(folder / file, private=file in documents)
+            replacements.enter_context(replacement).write_bytes(document + b"\n")
         # The schedule goes first and comes back last, so a folder that has one is whole.
         for old in [folder / "schedule.json", *filter(_is_plan, folder.glob("dispatch/*.json"))]:
             with suppress(FileNotFoundError):

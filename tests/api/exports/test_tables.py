@@ -49,3 +49,12 @@ def test_a_tie_whose_ends_were_swapped_is_compared_in_one_direction() -> None:
     ties = {**first.ties, "cable": Tie(from_area=EAST, to_area=FAR)}
     second = schedule(ties=ties, flows_mw={**first.flows_mw, "cable": [-1, -2, -3, 4]})
     assert [change.change_mw for change in compare(first, second).changes] == [[0, 0, 0, 8]]
+
+
+@pytest.mark.parametrize("name", ["=1+2", "+north", "-A1", "@west", " =A1", "\t=A1", "'s-Heer"])
+def test_a_name_is_never_a_formula(name):
+    ties = {name: Tie(from_area=name, to_area=EAST)}
+    text = schedule(ties=ties, flows_mw={name: [-1.0, 2, 3, 4]}).to_csv()
+    first = pd.read_csv(StringIO(text)).iloc[0]
+    assert (first.tie, first.from_area, first.to_area) == (f"'{name}", f"'{name}", EAST)
+    assert first.mw == -1

@@ -41,6 +41,9 @@ def _read(name: str, packed: str) -> tuple[Draft, Matrix]:
         content = unpack(packed).removeprefix(codecs.BOM_UTF8)
     except (ValueError, zlib.error):
         raise FieldError("is damaged: load the area's file again", "packed_model") from None
+    if b"\0" in content:  # Latin-1 would take any bytes.
+        reason = f"{name} is not UTF-8 or Latin-1 text: save it with one of those encodings"
+        raise FieldError(reason, "model_file")
     lines = list(map(_decoded, content.rstrip().splitlines())) or [""]
     try:
         draft = (read_lp if name.endswith(".lp") else read_mps)(lines)

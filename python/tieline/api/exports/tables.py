@@ -14,6 +14,8 @@ if TYPE_CHECKING:
 SCHEDULE_COLUMNS = "version", "tie", "from_area", "to_area", "period", "start", "mw", "price"
 PLAN_COLUMNS = "version", "kind", "name", "period", "start", "mw", "on", "reserve_mw"
 
+_FORMULA_SIGNS = "=", "+", "-", "@", "'"
+
 Row = tuple[object, ...]
 
 
@@ -62,5 +64,14 @@ def _csv(columns: tuple[str, ...], rows: Iterable[Row]) -> str:
     text = io.StringIO()
     writer = csv.DictWriter(text, columns, lineterminator="\n")
     writer.writeheader()
-    writer.writerows(dict(zip(columns, row, strict=False)) for row in rows)
+    writer.writerows(dict(zip(columns, map(_cell, row), strict=False)) for row in rows)
     return text.getvalue()
+
+
+def _cell(value: object) -> object:
+    """A leading apostrophe keeps a spreadsheet from running a name as a formula.
+
+    A name that begins with an apostrophe gets one too, so that a program can always take it off.
+    """
+    is_formula = isinstance(value, str) and value.lstrip().startswith(_FORMULA_SIGNS)
+    return f"'{value}" if is_formula else value

@@ -87,7 +87,7 @@ def serve(config: Monitor, obstacle: Callable[[], str | None]) -> None:
 
 def _read_token(config: Monitor) -> str:
     try:
-        token = config.token_file.read_text().strip()
+        token = config.token_file.read_text("utf-8-sig").strip()
     except (OSError, ValueError) as error:
         raise BadRequestError(f"monitor.token_file: {error}") from None
     if not token:

@@ -104,7 +104,9 @@ def _message(card: Card) -> bytes:
 
 def _read(path: Path, shape: type[T]) -> T:
     try:
-        return TypeAdapter(shape).validate_json(path.read_bytes())
+        return TypeAdapter(shape).validate_json(path.read_text("utf-8-sig"))
+    except UnicodeDecodeError:
+        raise BadRequestError(f"{path}: is not UTF-8 text: save it with that encoding") from None
     except ValidationError as errors:
         first = errors.errors()[0]
         field = ".".join(map(str, first["loc"])) or "the document"
