@@ -35,7 +35,7 @@ def cost_alone(study: Study) -> float | None:
 
 def test_an_mps_file_that_maximises_and_counts_from_one_is_the_same_area(tmp_path: Path) -> None:
     assert cost_alone(valley(tmp_path)) == pytest.approx(ALONE_COST)
-    highs = highspy.Highs()  # type: ignore[no-untyped-call]
+    highs = highspy.Highs()
     highs.readModel(str(tmp_path / "areas" / "valley.lp"))
     lp = highs.getLp()
     lp.col_names_ = [f"x[{int(name[-1]) + 1},{name[:-2]}]" for name in lp.col_names_]

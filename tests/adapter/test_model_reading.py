@@ -144,7 +144,7 @@ def test_names_in_the_encoding_of_cplex_stay_apart(text: str) -> None:
 @pytest.mark.parametrize("suffix", [".lp", ".mps"])
 @pytest.mark.parametrize("seed", range(5))
 def test_what_highs_writes_is_read_back(suffix: str, seed: int, tmp_path: Path) -> None:
-    random, highs = np.random.default_rng(seed), highspy.Highs()  # type: ignore[no-untyped-call]
+    random, highs = np.random.default_rng(seed), highspy.Highs()
     highs.silent()
     ranges = [(0, inf), (-inf, inf), (-inf, 3), (-2, 7), (0, 1), (4, 4), (-5, -1), (2, inf)]
     lower, upper = random.choice(ranges, 12).T

@@ -2,8 +2,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from scipy.io import savemat
 from tieline.generate.public import matpower_study, rts_gmlc_study
 from tieline.generate.public.case import read_case
+from tieline.generate.public.tables import read_tables
 from tieline.reference.central import relax_central
 from tieline.study import InputError, load_study
 
@@ -63,7 +65,7 @@ def test_an_awkward_case_becomes_a_feasible_study(tmp_path: Path) -> None:
     curve = [(point["mw"], point["cost"]) for point in unit["piecewise_production"]]
     assert curve == [(10, 300), (20, 600), (50, 1500), (80, 3000), (100, 4000)]
     assert unit["startup"][0]["cost"] == 500
-    assert [remark.split()[0] for remark in remarks] == ["Buses", "Buses", "Phase"]
+    assert [remark.split()[0] for remark in remarks] == ["Buses", "Buses", "Negative", "Phase"]
     study.write(tmp_path)
     assert relax_central(load_study(tmp_path)).bound is not None
 
@@ -87,7 +89,25 @@ def test_an_awkward_case_becomes_a_feasible_study(tmp_path: Path) -> None:
         ("mpc.dcline", "mpc.gen = [1 0 0 0 0 1 100 1 9 0];\nmpc.dcline", "line 32: is code"),
         ("];\nmpc.gen =", "] * 2;\nmpc.gen =", "line 4: is code"),
         ("100 1 100  10;", "100 1 100;", "mpc.gen: row 2 has 9 numbers, but row 1 has 10"),
-        ("100 1 100  10;", "100 1 Inf  10;", "mpc.gen: row 2 has no finite PMAX"),
+        ("100 1 100  10;", "100 1 NaN  10;", "mpc.gen: row 2 has nothing between its PMIN"),
+        ("100 1 100  10;", "100 1 100 110;", "mpc.gen: row 2 has nothing between its PMIN"),
+        ("100 1 100  10;", "100 1   0  10;", "mpc.gen: row 2 has nothing between its PMIN"),
+        ("1 -20 30", "1 40 30", "mpc.dcline: row 1 has nothing between its PMIN"),
+        ("0  60 0", "0 -60 0", "mpc.branch: row 3 has a RATE_A that is negative"),
+        ("60 0 0 0   0 1 -30 30", "60 0 0 0 0 1 30 -30", "row 3 has nothing between its ANGMIN"),
+        ("60 0 0 0   0 1 -30 30", "60 0 0 0 0 1 20 30", "row 3 has no flow within both"),
+        ("5 1 -30 30", "5 1 -2 30", "mpc.branch: row 2 limits the angle more in one direction"),
+        ("mpc.baseMVA = 100;", "", "mpc.baseMVA: must be a positive number"),
+        ("3 1  90 0 0 0 2 ", "3 1 90 0 0 0 2.5 ", "row 3 has a BUS_AREA that is not a whole"),
+        ("50 1500", "50 2500", "mpc.gencost: row 2 is not convex"),
+        ("3 0.01 20", "3 -0.04 20", "mpc.gencost: row 1 is not convex"),
+        ("    2 0 0 2 1 0 0 0 0 0;\n", "", "mpc.gencost: has 2 rows, but mpc.gen has 3"),
+        ("mpc.dcline", "mpc.dclinecost = [2 0 0 2 35 0];\nmpc.dcline", "row 1 gives a link a cost"),
+        ("mpc.dcline", "mpc.if.map = [1 3];\nmpc.dcline", "mpc.if: gives the case limits on"),
+        ("mpc.dcline", "mpc.A = sparse(1, 2, 1);\nmpc.dcline", "mpc.A: gives the case constr"),
+        ("mpc.dcline", "mpc.reserves.req = 10;\nmpc.dcline", "mpc.reserves: gives the case"),
+        ("mpc.dcline", "on = 1;\nif on\nmpc.gen(1, 9) = 0;\nend\nmpc.dcline", "is code"),
+        ("mpc.dcline", "on = 0;\nif on\nelse\nmpc.gen(1, 9) = 0;\nend\nmpc.dcline", "is code"),
         ("3 1  90", "3 1 NaN", "mpc.bus: row 3 has no finite PD"),
         ("3 1  90", "3 1 9/3", "mpc.bus: row 3 has '9/3', which is not a number"),
         ("6 1  99", "5 1  99", "mpc.bus: has a bus number twice"),
@@ -108,6 +128,9 @@ def test_a_bad_case_is_named(tmp_path: Path, old: str, new: str, message: str) -
         ("mpc.gen =", "%{\nmpc.gen = [\n1 0 0 0 0 1 100 1 9 0;\n];\n%}\nmpc.gen ="),
         ("200 -20;", "200 -20; % as in [3];"),
         ("200 -20;\n", "200 -20;"),
+        ("mpc.dcline", "on = 0;\nif on\n  mpc.gen(1, 9) = 0;\nend\nmpc.dcline"),
+        ("mpc.dcline", "mpc.A = [];\nmpc.dclinecost = [2 0 0 2 0 0];\nmpc.dcline"),
+        ("function", "\ufeff% Zürich\r\nfunction"),
         ("1 200 -20;", "1, ... MW\n 200, -20;"),
     ],
 )
@@ -119,10 +142,63 @@ def test_comments_and_layout_do_not_change_a_case(tmp_path: Path, old: str, new:
     assert read(AWKWARD.replace(old, new)) == read(AWKWARD)
 
 
-def test_a_dispatchable_load_is_not_left_out_in_silence(tmp_path: Path) -> None:
-    (case := tmp_path / "case.m").write_text(AWKWARD.replace("100 0 100  10", "100 1 0 -40"))
-    _, remarks = matpower_study(str(case), None, None, "2015-07-01", 2, reactances=False)
-    assert "Dispatchable loads, left out: 1." in remarks
+def imported(folder, old, new, reactances=False):
+    assert old in AWKWARD
+    (case := folder / "case.m").write_text(AWKWARD.replace(old, new))
+    return matpower_study(str(case), None, None, "2015-07-01", 2, reactances=reactances)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "remark"),
+    [
+        ("100 0 100  10", "100 1 0 -40", "Dispatchable loads, left out: 1."),
+        ("1 500 0 3", "1 500 90 3", "Shut-down costs, left out: 1."),
+        ("30 0 0 0 0 0 0;", "30 0 0 0 0 0 0.01;", "HVDC links with losses, taken as lossless: 1."),
+    ],
+)
+def test_nothing_is_simplified_in_silence(tmp_path, old, new, remark):
+    assert remark in imported(tmp_path, old, new)[1]
+
+
+@pytest.mark.parametrize(
+    ("branch", "limits_mw"),
+    [
+        ("0.2 0 60 0 0 0 0 1 -2 4", (34.907, 17.453)),
+        ("0.2 0 60 0 0 2 0 1 -2 4", (17.453, 8.727)),
+        ("-0.2 0 60 0 0 0 0 1 -2 4", (17.453, 34.907)),
+        ("0.2 0 60 0 0 0 0 1 0 360", (60, 0)),
+        ("0.2 0 60 0 0 0 0 1 0 0", (60, 60)),
+    ],
+)
+def test_limits_on_the_angle_limit_the_flow(tmp_path, branch, limits_mw):
+    tie = imported(tmp_path, "0.2  0  60 0 0 0   0 1 -30 30", branch)[0].grid["ties"]["l3"]
+    found = tie["limit_mw"], tie.get("reverse_limit_mw", tie["limit_mw"])
+    assert found == pytest.approx(limits_mw, abs=1e-3)
+
+
+def test_a_generator_without_limits_can_supply_the_whole_load(tmp_path):
+    study, _ = imported(tmp_path, "200 -20", "Inf -Inf")
+    unit = study.areas["area-1"]["thermal_generators"]["g1"]
+    assert (unit["power_output_minimum"], unit["power_output_maximum"]) == (0, 259)
+
+
+def test_a_mat_file_is_the_same_case(tmp_path):
+    (text := tmp_path / "case.m").write_text(AWKWARD)
+    tables = read_tables("case.m", text)
+    savemat(binary := tmp_path / "case.mat", {"mpc": tables | {"version": "2", "A": []}})
+    assert repr(read_case(str(binary))) == repr(read_case(str(text)))
+    savemat(binary, {"mpc": tables | {"if": {"map": [1, 3]}}})
+    with pytest.raises(InputError, match=r"mpc\.if: gives the case limits"):
+        read_case(str(binary))
+
+
+def test_reactances_must_be_chosen_where_they_change_the_flows(tmp_path):
+    radial, _ = imported(tmp_path, "", "", reactances=None)
+    assert "reactance" not in radial.grid["ties"]["l3"]
+    with pytest.raises(InputError, match=r"form loops.*--no-reactances"):
+        imported(tmp_path, "0   0 0 -30 30", "0   0 1 -30 30", reactances=None)
+    with pytest.raises(InputError, match="form loops"):
+        rts_gmlc_study("2020-01-27", reactances=None)
 
 
 def test_zones_are_merged_into_connected_areas(tmp_path: Path) -> None:

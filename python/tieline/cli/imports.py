@@ -7,17 +7,25 @@ from typer import Argument, Option
 
 from tieline.cli import options
 from tieline.cli.exits import tell
-from tieline.cli.studies import Reactances
 
 if TYPE_CHECKING:
     from tieline.generate import GeneratedStudy
 
 Folder = Annotated[Path, Argument(metavar="OUT", help="The folder to write.")]
+Reactances = Annotated[
+    bool | None,
+    Option(
+        "--reactances/--no-reactances",
+        help="Have the AC ties obey Kirchhoff's laws, with every area's consent, or take them for "
+        "scheduled exchanges. You must choose if they form a loop.",
+    ),
+]
 
 
 def import_matpower(
     case: Annotated[
-        str, Argument(metavar="CASE", help="A .m file, or a case of pglib-opf like case793_goc.")
+        str,
+        Argument(metavar="CASE", help="A .m or .mat file, or a pglib-opf case like case793_goc."),
     ],
     out: Folder,
     by: Annotated[
@@ -34,7 +42,7 @@ def import_matpower(
         str, Option(help="The day in pglib-uc's FERC data whose load profile is used.")
     ] = "2015-07-01",
     periods: Annotated[int, Option(help="Hours in the horizon.")] = 48,
-    reactances: Reactances = False,
+    reactances: Reactances = None,
     as_json: options.Json = False,
 ) -> None:
     """Write a study from a MATPOWER case whose buses have area or zone labels."""
@@ -49,7 +57,7 @@ def import_rts_gmlc(
     date: Annotated[
         str, Option(help="The first day: one of the twelve in pglib-uc.")
     ] = "2020-07-06",
-    reactances: Reactances = False,
+    reactances: Reactances = None,
     as_json: options.Json = False,
 ) -> None:
     """Write two days of the RTS-GMLC test system as a study of three areas."""

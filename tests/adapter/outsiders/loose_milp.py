@@ -22,7 +22,7 @@ class LooseMilp(Engine):
 
     def plan(self, call: Call) -> Result | None:
         file, n = self.area.file, self.area.periods
-        lp = Highs()  # type: ignore[no-untyped-call]
+        lp = Highs()
         lp.silent()
         lp.setOptionValue("time_limit", call.time_limit_s)
         lp.setOptionValue("mip_rel_gap", file["gap"])

@@ -71,7 +71,7 @@ def write_study(
 
 
 def _new_model() -> Highs:
-    model = Highs()  # type: ignore[no-untyped-call]
+    model = Highs()
     model.silent()
     return model
 

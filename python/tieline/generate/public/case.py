@@ -1,6 +1,8 @@
 """What a DC model needs of a MATPOWER case: the parts that are in service."""
 
+import math
 import warnings
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -9,18 +11,14 @@ import numpy as np
 
 from tieline.common.arrays import Floats, Ints
 from tieline.generate.pglib import pglib_folder
+from tieline.generate.public.costs import cost_curve
+from tieline.generate.public.rows import Row, rows_of
 from tieline.generate.public.tables import read_tables
 from tieline.study import InputError
 
-ISOLATED, PIECEWISE, POLYNOMIAL = 4, 1, 2  # MATPOWER's codes for a kind of bus, and of cost
+ISOLATED = 4  # MATPOWER's code for a kind of bus
 LEAST_REACTANCE = 1e-5  # per unit; a switch has none at all, which a power flow cannot take
-COST_POINTS = 4  # on a polynomial
-# The columns that must be finite. A branch's limit may be infinite.
-_FINITE = {
-    "bus": ("BUS_I", "PD", "GS", "BUS_AREA", "ZONE"),
-    "gen": ("PMAX",),
-    "branch": ("BR_X", "TAP"),
-}
+FULL_TURN = 360  # degrees; a limit on an angle that reaches it is none
 
 
 @dataclass(frozen=True)
@@ -55,8 +53,7 @@ class Case:
     load_mw: Floats
     branches: list[Branch]
     generators: list[Generator]
-    phase_shifters: int
-    dispatchable_loads: int
+    simplified: Counter[str]  # how often each of the documented simplifications applied
 
 
 def read_case(name: str) -> Case:
@@ -72,93 +69,124 @@ def read_case(name: str) -> Case:
     if not path.is_file():
         raise InputError(name, "", "is neither a file nor a case of pglib-opf")
     try:
-        tables = read_tables(name, path.read_text(encoding="utf-8", errors="replace"))
-        # It warns of mixed cost models, which matter only to its names for their columns.
+        tables = read_tables(name, path)
+        # It names the columns. It warns of mixed cost models, whose columns are read by number.
         with warnings.catch_warnings(action="ignore"):
-            return _case(name, CaseFrames(tables))
+            frames = CaseFrames({key: tables[key] for key in _NAMED if key in tables})
+        return _Reader(name, frames, tables).case()
     except InputError:
         raise
     except (OSError, ValueError, AttributeError, LookupError, TypeError) as error:
         raise InputError(name, "", f"is not a MATPOWER case of version 2: {error}") from None
 
 
-def _case(file: str, frames: Any) -> Case:
-    _check(file, frames)
-    buses = frames.bus[frames.bus.BUS_TYPE != ISOLATED]
-    index = {int(number): bus for bus, number in enumerate(buses.BUS_I)}
+_NAMED = "bus", "gen", "branch", "dcline"
 
-    def in_service(table: str, status: str, *ends: str) -> list[tuple[int, Any]]:
-        rows = getattr(frames, table).to_dict("records") if table in frames.attributes else []
-        for number, row in enumerate(rows, 1):
+
+class _Reader:
+    """Imports whatever bears on a DC dispatch, counts it as simplified, or refuses its row."""
+
+    def __init__(self, file: str, frames: Any, tables: dict[str, Floats]) -> None:
+        for table in ("bus", "gen", "gencost", "branch"):
+            if table not in tables:
+                raise InputError(file, f"mpc.{table}", "is missing")
+        self._file, self._frames, self._tables = file, frames, tables
+        self._simplified = Counter[str]()
+        buses = rows_of(file, frames, "bus")
+        self._numbers = {bus.whole("BUS_I") for bus in buses}
+        if len(self._numbers) < len(buses):
+            raise InputError(file, "mpc.bus", "has a bus number twice")
+        self._buses = [bus for bus in buses if bus.whole("BUS_TYPE") != ISOLATED]
+        self._index = {bus.whole("BUS_I"): index for index, bus in enumerate(self._buses)}
+        self._load_mw = np.array([bus.finite("PD") + bus.finite("GS") for bus in self._buses])
+        self._ample_mw = float(np.ceil(np.abs(self._load_mw).sum()))  # stands for "no limit"
+
+    def case(self) -> Case:
+        units = self._in_service("gen", "GEN_STATUS", "GEN_BUS")
+        generators = [generator for row in units if (generator := self._generator(row))]
+        branches = [
+            read(row)
+            for table, read in (("branch", self._line), ("dcline", self._link))
+            for row in self._in_service(table, "BR_STATUS", "F_BUS", "T_BUS")
+        ]
+        columns = {"area": "BUS_AREA", "zone": "ZONE"}
+        return Case(
+            numbers=np.array(list(self._index)),
+            labels={
+                by: np.array([bus.whole(c) for bus in self._buses]) for by, c in columns.items()
+            },
+            load_mw=self._load_mw,
+            branches=[branch for branch in branches if branch.start != branch.end],
+            generators=generators,
+            simplified=+self._simplified,
+        )
+
+    def _in_service(self, table: str, status: str, *ends: str) -> list[Row]:
+        rows = rows_of(self._file, self._frames, table)
+        for row in rows:
             for end in ends:
-                if row[end] not in index and row[end] not in frames.bus.BUS_I.to_numpy():
-                    raise InputError(file, f"mpc.{table}", f"row {number} has an unknown {end}")
-        is_used = (row[status] > 0 and all(row[end] in index for end in ends) for row in rows)
-        return [each for each, used in zip(enumerate(rows, 1), is_used, strict=True) if used]
+                if row.whole(end) not in self._numbers:
+                    raise row.error(f"has an unknown {end}")
+        on = (row for row in rows if row.finite(status) > 0)
+        return [row for row in on if all(row.whole(end) in self._index for end in ends)]
 
-    costs, units = frames.gencost.to_numpy(float), in_service("gen", "GEN_STATUS", "GEN_BUS")
-    for n, row in units:
-        if row["PMAX"] > 0 and not (n <= len(costs) and _is_cost_curve(costs[n - 1])):
-            raise InputError(file, "mpc.gencost", f"row {n} is not a cost curve")
-    generators = [
-        _generator(f"g{n}", index[row["GEN_BUS"]], row, costs[n - 1])
-        for n, row in units
-        if row["PMAX"] > 0
-    ]
-    load_mw = (buses.PD + buses.GS).to_numpy(float)
-    ample_mw = float(np.ceil(np.abs(load_mw).sum()))  # stands for "no limit"
-    branches, lines = [], in_service("branch", "BR_STATUS", "F_BUS", "T_BUS")
-    for n, row in lines:
-        ends, limit_mw = (index[row["F_BUS"]], index[row["T_BUS"]]), row["RATE_A"] or ample_mw
-        reactance = row["BR_X"] * (row["TAP"] or 1) or LEAST_REACTANCE
-        branches.append(Branch(f"l{n}", *ends, reactance, *[min(limit_mw, ample_mw)] * 2))
-    for n, row in in_service("dcline", "BR_STATUS", "F_BUS", "T_BUS"):
-        ends = index[row["F_BUS"]], index[row["T_BUS"]]
-        limits_mw = min(row["PMAX"], ample_mw), min(-row["PMIN"], ample_mw)
-        branches.append(Branch(f"dc{n}", *ends, None, *limits_mw))
-    return Case(
-        numbers=np.array(list(index)),
-        labels={"area": buses.BUS_AREA.to_numpy(int), "zone": buses.ZONE.to_numpy(int)},
-        load_mw=load_mw,
-        branches=[branch for branch in branches if branch.start != branch.end],
-        generators=generators,
-        phase_shifters=sum(row["SHIFT"] != 0 for _, row in lines),
-        dispatchable_loads=sum(row["PMIN"] < 0 and row["PMAX"] <= 0 for _, row in units),
-    )
+    def _generator(self, row: Row) -> Generator | None:
+        low, high = row.range("PMIN", "PMAX")
+        if high <= 0:
+            self._simplified["Dispatchable loads, left out"] += low < 0
+            return None
+        self._simplified["Negative minimum outputs, taken as 0"] += low < 0
+        low = max(low, 0)
+        high = max(self._ample_mw, low, 1) if math.isinf(high) else high
+        cost_row, gencost = self._cost_row("gencost", row, kinds=(1, 2))  # also of reactive power
+        output_mw, cost = cost_curve(cost_row, gencost, low, high)
+        self._simplified["Shut-down costs, left out"] += bool(gencost[2])
+        has_ramp = any(row.get(column) for column in ("RAMP_AGC", "RAMP_10", "RAMP_30"))
+        self._simplified["Ramp rates for reserves, replaced by hourly ones"] += has_ramp
+        bus = self._index[row.whole("GEN_BUS")]
+        return Generator(f"g{row.number}", bus, output_mw, cost, gencost[1])
 
+    def _line(self, row: Row) -> Branch:
+        reactance = row.finite("BR_X") * (row.finite("TAP") or 1) or LEAST_REACTANCE
+        if not row.get("RATE_A") >= 0:
+            raise row.error("has a RATE_A that is negative or not a number")
+        rating_mw = min(row.get("RATE_A") or math.inf, self._ample_mw)
+        low_mw, high_mw = self._flows_within_angles(row, reactance)
+        limits_mw = min(high_mw, rating_mw), min(-low_mw, rating_mw)
+        if sum(limits_mw) < 0:
+            raise row.error("has no flow within both RATE_A and its limits on the angle")
+        self._simplified["Phase shifters, taken as plain transformers"] += bool(row.finite("SHIFT"))
+        return Branch(f"l{row.number}", *self._ends(row), reactance, *limits_mw)
 
-def _check(file: str, frames: Any) -> None:
-    for table in ("bus", "gen", "gencost", "branch"):
-        if table not in frames.attributes:
-            raise InputError(file, f"mpc.{table}", "is missing")
-        for column in _FINITE.get(table, ()):
-            for row in np.flatnonzero(~np.isfinite(getattr(frames, table)[column])):
-                raise InputError(file, f"mpc.{table}", f"row {row + 1} has no finite {column}")
-    if not frames.bus.BUS_I.is_unique:
-        raise InputError(file, "mpc.bus", "has a bus number twice")
+    def _flows_within_angles(self, row: Row, reactance: float) -> list[float]:
+        """In a DC power flow, the angle across a branch is its flow times its reactance."""
+        low, high = row.range("ANGMIN", "ANGMAX")
+        if low == high == 0 or (low <= -FULL_TURN and high >= FULL_TURN):
+            return [-math.inf, math.inf]
+        base_mva = self._tables.get("baseMVA", np.zeros(1)).flat[0]
+        if not 0 < base_mva < math.inf:
+            raise InputError(self._file, "mpc.baseMVA", "must be a positive number")
+        angles = (a * math.inf if abs(a) >= FULL_TURN else math.radians(a) for a in (low, high))
+        return sorted(float(base_mva * angle / reactance) for angle in angles)
 
+    def _link(self, row: Row) -> Branch:
+        low, high = row.range("PMIN", "PMAX")
+        low, high = min(max(low, -self._ample_mw), high), max(min(high, self._ample_mw), low)
+        if "dclinecost" in self._tables:
+            cost_row, gencost = self._cost_row("dclinecost", row, kinds=(1,))
+            if np.ptp(cost_curve(cost_row, gencost, low, high)[1]):
+                raise cost_row.error("gives a link a cost, which a tie cannot have")
+        has_losses = bool(row.get("LOSS0") or row.get("LOSS1"))
+        self._simplified["HVDC links with losses, taken as lossless"] += has_losses
+        return Branch(f"dc{row.number}", *self._ends(row), None, high, -low)
 
-def _is_cost_curve(gencost: Floats) -> bool:
-    model, count, numbers = gencost[0], gencost[3], gencost[4:]
-    if not np.isfinite(gencost).all():
-        return False
-    if model == POLYNOMIAL:
-        return bool(0 <= count <= len(numbers))
-    rises = (np.diff(numbers[: 2 * int(count) : 2]) > 0).all()
-    return bool(model == PIECEWISE and 2 <= count <= len(numbers) // 2 and rises)
+    def _ends(self, row: Row) -> tuple[int, int]:
+        return self._index[row.whole("F_BUS")], self._index[row.whole("T_BUS")]
 
-
-def _generator(name: str, bus: int, row: Any, gencost: Floats) -> Generator:
-    """A negative minimum, as of a pump, becomes 0."""
-    low, high = min(max(row["PMIN"], 0), row["PMAX"]), row["PMAX"]
-    model, startup_cost, _, count = gencost[:4]
-    if model == POLYNOMIAL:
-        terms = gencost[4 : 4 + int(count)]
-        output_mw = np.unique(np.linspace(low, high, COST_POINTS if terms[:-2].any() else 2))
-        return Generator(name, bus, output_mw, np.polyval(terms, output_mw), startup_cost)
-    mw, cost = gencost[4 : 4 + 2 * int(count)].reshape(-1, 2).T
-    output_mw = np.unique(np.clip([low, *mw, high], low, high))
-    slopes = np.diff(cost) / np.diff(mw)
-    # MATPOWER's cost is the highest of its segments' lines, which also extends the outer ones.
-    along = cost[:-1] + slopes * (output_mw[:, None] - mw[:-1])
-    return Generator(name, bus, output_mw, along.max(axis=1), startup_cost)
+    def _cost_row(self, table: str, priced: Row, kinds: tuple[int, ...]) -> tuple[Row, Floats]:
+        """A table of costs has a block of rows for each kind of power, the active kind first."""
+        costs, wanted = self._tables[table], len(self._tables[priced.table])
+        if len(costs) not in (wanted * blocks for blocks in kinds):
+            reason = f"has {len(costs)} rows, but mpc.{priced.table} has {wanted}"
+            raise InputError(self._file, f"mpc.{table}", reason)
+        return Row(self._file, table, priced.number, {}), costs[priced.number - 1]

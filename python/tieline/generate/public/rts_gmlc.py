@@ -16,7 +16,7 @@ from tieline.generate.public.split import SystemDay, split
 HVDC_BUSES, HVDC_MW = (113, 316), 100.0  # the one link, which pglib-opf leaves out
 
 
-def rts_gmlc_study(date: str, *, reactances: bool) -> GeneratedStudy:
+def rts_gmlc_study(date: str, *, reactances: bool | None) -> GeneratedStudy:
     """pglib-uc has only the total demand and reserve, so each area takes a third."""
     instance, case = pglib_day("rts_gmlc", date, "--date"), read_case("case73_ieee_rts")
     index = {number: bus for bus, number in enumerate(case.numbers.tolist())}

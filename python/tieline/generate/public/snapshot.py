@@ -23,7 +23,13 @@ ROUNDING_MW = 1e-3
 
 
 def matpower_study(
-    name: str, by: str | None, areas: int | None, date: str, periods: int, *, reactances: bool
+    name: str,
+    by: str | None,
+    areas: int | None,
+    date: str,
+    periods: int,
+    *,
+    reactances: bool | None,
 ) -> tuple[GeneratedStudy, list[str]]:
     """Return the study, and a sentence on each thing in the case that it changes or leaves out."""
     if areas is not None and areas < 1:
@@ -36,6 +42,7 @@ def matpower_study(
     if not np.ptp(labels) or labels.min() < 0:
         raise InputError(name, "mpc.bus", f"needs at least two {by} numbers, none negative")
     area = partition(case, labels, areas)
+    _check_lines(name, case, area)
 
     shape = np.resize(instance["demand"], periods) / np.max(instance["demand"])
     models = list(instance["thermal_generators"].values())
@@ -54,14 +61,22 @@ def matpower_study(
     return split(case, area, day, reactances=reactances), _remarks(case, labels, area)
 
 
+def _check_lines(file: str, case: Case, area: Ints) -> None:
+    """A line has one limit for both directions, although a tie has two."""
+    for line in case.branches:
+        is_inside = line.reactance and area[line.start] == area[line.end] != NO_AREA
+        if is_inside and line.limit_mw != line.reverse_limit_mw:
+            reason = "limits the angle more in one direction, which only a tie can do"
+            raise InputError(file, "mpc.branch", f"row {line.name.removeprefix('l')} {reason}")
+
+
 def _remarks(case: Case, labels: Ints, area: Ints) -> list[str]:
     links = [b for b in case.branches if not b.reactance and area[b.start] == area[b.end]]
     strays = np.isin(labels, area) & (area != labels) & (area != NO_AREA)
     counts = {
         "Buses on islands, left out with their load and generators": (area == NO_AREA).sum(),
         "Buses that are cut off from the rest of their area, given to a neighbour": strays.sum(),
-        "Phase shifters, taken as plain transformers": case.phase_shifters,
-        "Dispatchable loads, left out": case.dispatchable_loads,
+        **case.simplified,
         "HVDC links inside an area, left out": len(links),
     }
     return [f"{text}: {count}." for text, count in counts.items() if count]

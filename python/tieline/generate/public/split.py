@@ -4,13 +4,19 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from scipy.cluster.hierarchy import DisjointSet
 
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.generate.files import Document, GeneratedStudy
 from tieline.generate.public.case import Branch, Case
 from tieline.generate.public.partition import NO_AREA
+from tieline.study import InputError
 
 MOST_RESERVE = 0.15  # of the range of an area's units, which may be few
+_MUST_CHOOSE = (
+    "the case's AC ties form loops. Give --reactances for flows that obey Kirchhoff's laws, or "
+    "--no-reactances for scheduled exchanges, whose physical flows may overload lines"
+)
 
 
 @dataclass(frozen=True)
@@ -24,14 +30,20 @@ class SystemDay:
     bus: dict[str, int]  # of each generator
 
 
-def split(case: Case, area: Ints, day: SystemDay, *, reactances: bool) -> GeneratedStudy:
-    """Branches between areas become ties. An HVDC link inside one area is left out."""
+def split(case: Case, area: Ints, day: SystemDay, *, reactances: bool | None) -> GeneratedStudy:
+    """Branches between areas become ties. An HVDC link inside one area is left out.
+
+    `reactances` may be None only if it makes no difference to the flows.
+    """
     labels = [int(label) for label in np.unique(area) if label != NO_AREA]
     ties = [
         branch
         for branch in case.branches
         if len({area[branch.start], area[branch.end]} - {NO_AREA}) == 2
     ]
+    if reactances is None and _has_loop(area, ties):
+        raise InputError("", "--reactances", _MUST_CHOOSE)
+    reactances = bool(reactances)
     grid = {
         "periods": len(day.load_shape),
         "period_minutes": 60,
@@ -41,6 +53,13 @@ def split(case: Case, area: Ints, day: SystemDay, *, reactances: bool) -> Genera
     consent = {"share_market_flows": True} if reactances else {}
     areas = {_name(label): _area(case, area == label, ties, day) | consent for label in labels}
     return GeneratedStudy(grid, areas, {}, {})
+
+
+def _has_loop(area: Ints, ties: list[Branch]) -> bool:
+    """Without a loop, the areas' net exports fix every AC tie's flow."""
+    joined = DisjointSet(area.tolist())
+    ends = (area[[tie.start, tie.end]].tolist() for tie in ties if tie.reactance)
+    return not all(joined.merge(*areas) for areas in ends)
 
 
 def _name(label: int) -> str:
