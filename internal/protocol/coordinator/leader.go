@@ -105,6 +105,7 @@ func (l *Leader) Tick() {
 	}
 	l.admit()
 	l.saveWhatIf()
+	l.reportProgress()
 	if !l.Host.Now().Before(l.nextAgenda) {
 		l.announce()
 	}

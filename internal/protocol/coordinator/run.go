@@ -84,6 +84,7 @@ type run struct {
 	unsaved bool
 	saved   time.Time
 	saving  machine.Periodic
+	reporting
 }
 
 func newRun(record *pb.Run) *run {
@@ -368,20 +369,21 @@ func missedDeadline(progress *pb.Progress, stuck string) string {
 
 // save checkpoints the run if it has moved on and a checkpoint is due. It returns how much it is writing.
 func (l *Leader) save(r *run, interval time.Duration) (bytes int) {
-	if !r.unsaved || len(r.unrecalled) > 0 || !r.saving.Due(l.Host.Now()) {
+	if !r.unsaved || r.storing || len(r.unrecalled) > 0 || !r.saving.Due(l.Host.Now()) {
 		return 0
 	}
 	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier, Held: r.held}
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
 	progress, page := r.progress, nextPage(r.progress.GetHistory(), r.pagedLines)
 	checkpoint.PagedLines, r.unsaved = max(r.pagedLines, lastLine(page)), false
+	stored := r.beginStoring(l.Host.Now())
 	r.saving.Start(l.Host, interval, l.guarded(r, func(ctx context.Context) func() {
 		err := l.Ledger.Save(ctx, r.Id, checkpoint, progress, page)
 		if err != nil {
 			l.Log.Warn("cannot save a checkpoint", "run", r.Id, "error", err)
-			return func() { r.unsaved = true }
+			return func() { stored(err); r.unsaved = true }
 		}
-		return func() { r.pagedLines = checkpoint.PagedLines }
+		return func() { stored(nil); r.pagedLines = checkpoint.PagedLines }
 	}))
 	return len(checkpoint.Negotiation)
 }

@@ -153,7 +153,7 @@ func (l Ledger) Run(ctx context.Context, id string) (*pb.Run, error) {
 func (l Ledger) record(ctx context.Context, id string) (*records.Run, error) {
 	var record *records.Run
 	var progress *pb.Progress
-	err := store.Read(ctx, l.Store, store.One(runPrefix+id, &record), store.One(progressKey(id), &progress))
+	err := store.Read(ctx, l.Store, append(latestProgress(id, &progress), store.One(runPrefix+id, &record))...)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +171,7 @@ func (l Ledger) runsByID(ctx context.Context, ids []string) ([]*pb.Run, error) {
 	found, progress := make([]*records.Run, len(ids)), make([]*pb.Progress, len(ids))
 	var queries []store.Query
 	for i, id := range ids {
-		queries = append(queries, store.One(runPrefix+id, &found[i]), store.One(progressKey(id), &progress[i]))
+		queries = append(append(queries, store.One(runPrefix+id, &found[i])), latestProgress(id, &progress[i])...)
 	}
 	if err := store.Read(ctx, l.Store, queries...); err != nil {
 		return nil, err
@@ -197,7 +197,7 @@ func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
 	for i, record := range found {
 		runs[i] = record.Run
 		if record.Run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
-			progresses = append(progresses, store.One(progressKey(record.Run.Id), &record.Run.Progress))
+			progresses = append(progresses, latestProgress(record.Run.Id, &record.Run.Progress)...)
 		}
 	}
 	if err := store.Read(ctx, l.Store, progresses...); err != nil {
@@ -264,6 +264,9 @@ func workQueries(ids []string) (found []storedWork, queries []store.Query) {
 // ForResuming returns a ledger that answers Undecided and Resume for the runs from one snapshot. See store.Prefetch.
 func (l Ledger) ForResuming(ctx context.Context, ids []string) (_ Ledger, err error) {
 	_, queries := workQueries(ids)
+	for _, id := range ids {
+		queries = append(queries, latestProgress(id, new(*pb.Progress))...)
+	}
 	l.Store, err = store.Prefetch(ctx, l.Store, queries...)
 	return l, err
 }
@@ -310,28 +313,6 @@ func (l Ledger) UpdateGrid(ctx context.Context, work *Work, grid *pb.Grid, revis
 func (l Ledger) Suspect(ctx context.Context, id string) error {
 	_, err := l.Store.Write(ctx, store.Change{If: []store.Condition{store.Exists(OpenKey(id))}, Put: []store.Entry{{Key: suspectKey(id)}}})
 	return err
-}
-
-// Save stores where a run stands, with the next page of its trace if one is due, unless it has been decided.
-// The saves are counted, so that one which timed out cannot land after a later one and undo it.
-func (l Ledger) Save(ctx context.Context, id string, checkpoint *records.Checkpoint, progress *pb.Progress, page []*pb.Progress_Sample) error {
-	for savesKey := workPrefix(id) + "saves"; ; {
-		var open bool
-		var saves uint64
-		if err := store.Read(ctx, l.Store, store.Has(OpenKey(id), &open), store.Count(savesKey, &saves)); err != nil || !open {
-			return err
-		}
-		change := store.Change{
-			If:  []store.Condition{store.Exists(OpenKey(id)), store.CounterAt(savesKey, saves)},
-			Put: []store.Entry{store.Record(checkpointKey(id), checkpoint), store.Record(progressKey(id), progress), store.Counter(savesKey, saves+1)},
-		}
-		if len(page) > 0 {
-			change.Put = append(change.Put, pageEntry(id, page))
-		}
-		if saved, err := l.Store.Write(ctx, change); saved || err != nil {
-			return err
-		}
-	}
 }
 
 // Prune forgets all but the last `keep` of the runs that ended without a version. A run that
