@@ -98,7 +98,10 @@ func (b Base) PricesIn(h Horizon) (prices []*pb.Price) {
 	if shift, leadsIn := b.Shift(h); leadsIn {
 		for _, price := range b.Basis.GetPrices() {
 			rolled := func(series []float64) []float64 { return series[min(shift, len(series)):] }
-			prices = append(prices, &pb.Price{Tie: price.Tie, PerMwh: rolled(price.PerMwh), SpreadPerMwh: rolled(price.SpreadPerMwh)})
+			prices = append(prices, &pb.Price{
+				Tie: price.Tie, PerMwh: rolled(price.PerMwh), SpreadPerMwh: rolled(price.SpreadPerMwh),
+				FromPerMwh: rolled(price.FromPerMwh), ToPerMwh: rolled(price.ToPerMwh), Agreed: price.Agreed[min(shift, len(price.Agreed)):],
+			})
 		}
 	}
 	return prices
