@@ -9,7 +9,8 @@ import json
 import math
 import sys
 import time
-from itertools import zip_longest
+from copy import deepcopy
+from itertools import pairwise, zip_longest
 from pathlib import Path
 
 from egret.data.model_data import ModelData
@@ -18,7 +19,7 @@ from egret.models.unit_commitment import create_tight_unit_commitment_model
 from egret.parsers.pglib_uc_parser import create_model_data_dict
 from pyomo.contrib.appsi.base import TerminationCondition
 from pyomo.contrib.appsi.solvers import Highs
-from pyomo.environ import Reals, Var, value
+from pyomo.environ import ConstraintList, Reals, Var, value
 
 GAP = 1e-3
 ONE_BUS = {"load_share": {"copperplate": 1}, "lines": {}, "generator_bus": {}, "tie_bus": {}}
@@ -45,12 +46,18 @@ def split_at_trips(file, network):
                 network["generator_bus"][twin] = network["generator_bus"][name]
 
 
-def forbid_switches(unit, periods):
-    """Egret rejects a limit below the minimum, which in pglib-uc forbids a start or a stop."""
-    for limit, state in (("startup", "down"), ("shutdown", "up")):
-        if unit[f"ramp_{limit}_limit"] < unit["power_output_minimum"]:
-            unit[f"ramp_{limit}_limit"] = unit["power_output_minimum"]
-            unit[f"time_{state}_minimum"] = unit[f"time_{state}_t0"] + periods
+def forbid_switches(model, units):
+    """In pglib-uc a limit below the minimum forbids a start or a stop. But a unit whose minimum
+    has been raised may still be within its shut-down limit, and so stop at once."""
+    model.ForbiddenSwitches = rules = ConstraintList()
+    for name, unit in units.items():
+        on = [unit["unit_on_t0"], *(model.UnitOn[f"{name}_T", t] for t in model.TimePeriods)]
+        for t, (before, now) in enumerate(pairwise(on)):
+            least_mw = unit["power_output_minimum"] if t else unit["power_output_t0"]
+            if unit["ramp_startup_limit"] < unit["power_output_minimum"]:
+                rules.add(now <= before)
+            if unit["ramp_shutdown_limit"] < least_mw and not name.endswith(TWIN):
+                rules.add(now >= before)
 
 
 def rising_startups(unit):
@@ -121,9 +128,10 @@ def plan(request, folder):
     started, file, bids = time.monotonic(), request["file"], request["bids"]
     network = file.get("network", ONE_BUS)
     split_at_trips(file, network)
-    for name, unit in file["thermal_generators"].items():
-        if not name.endswith(TWIN):
-            forbid_switches(unit, len(file["demand"]))
+    stated = deepcopy(file["thermal_generators"])
+    for unit in file["thermal_generators"].values():
+        for limit in ("ramp_startup_limit", "ramp_shutdown_limit"):  # Egret rejects a lower one.
+            unit[limit] = max(unit[limit], unit["power_output_minimum"])
         unit["startup"] = rising_startups(unit)
     (folder / "area.json").write_text(json.dumps(file))
     data = create_model_data_dict(folder / "area.json")
@@ -137,18 +145,43 @@ def plan(request, folder):
     )
     if any(file["reserves"]):
         model.ReserveShortfall.fix(0)
+    forbid_switches(model, stated)
 
     highs = Highs()
     highs.config.mip_gap, highs.config.load_solution = GAP, False
-    highs.config.time_limit = max(request["time_limit_s"] - (time.monotonic() - started), 1)
     highs.highs_options = {"threads": 1}
+    if "warm_start" in request:
+        start_from(model, highs, stated, request["warm_start"]["plan"])
+    highs.config.time_limit = max(request["time_limit_s"] - (time.monotonic() - started), 1)
     results = highs.solve(model)
     if results.termination_condition == TerminationCondition.infeasible:
         return {"infeasible": True}
+    timed_out = results.termination_condition == TerminationCondition.maxTimeLimit
+    if (best := results.best_feasible_objective) is None:
+        return {"timed_out": timed_out}
+    # This model is stricter than the area's file, so its bound would prove nothing.
+    gap = (best - results.best_objective_bound) / max(abs(best), 1)
+    ending = {"timed_out": timed_out, "relative_gap": gap if math.isfinite(gap) else None}
     results.solution_loader.load_vars()
     duals = dispatch(model, highs)
     prices = {tie: [price(model, duals, buses[tie], t) for t in model.TimePeriods] for tie in bids}
-    return answer(model, file, bids, steps) | {"prices": prices}
+    return answer(model, file, bids, steps) | {"prices": prices} | ending
+
+
+def start_from(model, highs, units, plan):
+    """Dispatch an earlier plan's commitment, which gives every variable a value to start from."""
+    model.WarmStart = ConstraintList()
+    for name, unit in units.items():
+        for t, fixed in enumerate(unit["fixed_on"]):
+            if fixed is None:
+                model.WarmStart.add(
+                    model.UnitOn[f"{name}_T", t + 1] == round(plan[f"thermal/{name}/on"][t])
+                )
+    results = highs.solve(model)
+    if results.best_feasible_objective is not None:
+        results.solution_loader.load_vars()
+        highs.config.warmstart = True
+    model.WarmStart.deactivate()
 
 
 def dispatch(model, highs):

@@ -124,9 +124,6 @@ def test_a_unit_that_cannot_start_may_still_trip() -> None:
 
 
 @pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue B71: the example keeps such a unit on"
-)
 def test_a_unit_below_its_raised_minimum_may_stop_at_once() -> None:
     state = {"unit_on_t0": 1, "power_output_t0": 10, "time_up_t0": 9, "time_down_t0": 0}
     unit = unit_document(20, 100, 200) | state | {"ramp_shutdown_limit": 10}
@@ -135,3 +132,16 @@ def test_a_unit_below_its_raised_minimum_may_stop_at_once() -> None:
     no_bids = np.zeros((*planner.terms.shape, 2))
     made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
     assert not made.thermal["g"].on.any()
+    assert validate(area, made).valid
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+def test_it_says_how_its_search_ended_and_goes_on_from_a_warm_start() -> None:
+    area = with_outage({"time_up_minimum": 20, "ramp_down_limit": 5}, kept=1)
+    planner = OwnPlanner(replace(area, program=ExternalProgram(command=shlex.split(COMMAND))))
+    no_bids = np.zeros((*planner.terms.shape, 2))
+    first = planner.plan(bids := Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60)
+    again = planner.plan(bids, 120, first)
+    assert again.timed_out is False
+    assert again.relative_gap == pytest.approx(0, abs=1e-3)
+    assert validate(area, again.plan).cost == pytest.approx(validate(area, first.plan).cost)

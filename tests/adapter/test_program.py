@@ -65,7 +65,7 @@ def test_the_published_schema_is_current_and_requests_fit_it(tmp_path: Path) -> 
     assert json.loads((ROOT / "docs/engine.schema.json").read_text()) == json.loads(schema())
     answer_of(shell("cp $2 request.json", tmp_path).as_solver())
     text = (tmp_path / "request.json").read_text()
-    assert PlanRequest.model_validate_json(text).model_dump() == json.loads(text)
+    assert PlanRequest.model_validate_json(text).model_dump(exclude_unset=True) == json.loads(text)
 
 
 @pytest.mark.parametrize(

@@ -9,32 +9,16 @@ from dataclasses import dataclass, replace
 from itertools import chain
 from typing import Self
 
-import highspy
 import numpy as np
 from scipy import sparse
 
+from tieline.adapter.search import Found, Search
 from tieline.common.arrays import Floats, Ints
 from tieline.common.solver_interface import Charge, Request, Solution
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit
-from tieline.solvers.program import (
-    INFEASIBLE,
-    InfeasibleError,
-    Program,
-    SolverError,
-    as_highs_indices,
-    load_highs,
-    run_highs,
-)
+from tieline.solvers.program import InfeasibleError, Program
 
-# HiGHS closes most areas' searches ten times sooner without these, so they get the second try.
-_THOROUGH = (
-    "mip_allow_restart",
-    "mip_heuristic_run_feasibility_jump",
-    "mip_heuristic_run_rens",
-    "mip_heuristic_run_rins",
-    "mip_heuristic_run_root_reduced_cost",
-)
 ABSENT = -1  # in a series, a variable that the model leaves out, and which counts as zero
 # The most by which a row gives way to the past's rounding: for each unit of its coefficients, and
 # in all. The checks allow 0.005.
@@ -74,9 +58,7 @@ class MatrixArea:
     exports: Mapping[str, Ints]
     series: Mapping[str, Ints]
     typical_price: float
-    # A search for whole numbers ends at this proven relative gap, or after this time.
-    mip_gap: float
-    time_limit_s: float
+    mip_gap: float  # a search for whole numbers ends at this proven relative gap
     has_past: bool = False  # whether some of its numbers come from a published plan
 
 
@@ -123,7 +105,7 @@ class MatrixModel:
         found = MatrixModel(replace(area, matrix=elastic))._optimum(replace(request, charges=free))
         if found is None:
             return None
-        below, above = found[0][size : size + 2 * count].reshape(2, count).clip(min=0)
+        below, above = found.values[size : size + 2 * count].reshape(2, count).clip(min=0)
         return replace(
             matrix, row_lower=matrix.row_lower - below, row_upper=matrix.row_upper + above
         )
@@ -131,16 +113,16 @@ class MatrixModel:
     def _solve(self, request: Request) -> Solution | None:
         if (found := self._optimum(request)) is None:
             return None
-        values = np.append(found[0][: len(self._matrix.costs)], 0)  # the last is for ABSENT
+        values = np.append(found.values[: len(self._matrix.costs)], 0)  # the last is for ABSENT
         return Solution(
             exports_mw={tie: values[row] for tie, row in self._area.exports.items()},
             plan={name: values[row] for name, row in self._area.series.items()},
             cost=float(self._matrix.costs @ values[:-1]),
-            gap=found[1],
+            gap=found.gap,
+            timed_out=found.timed_out,
         )
 
-    def _optimum(self, request: Request) -> tuple[Floats, float] | None:
-        """Every variable's value, and the gap."""
+    def _optimum(self, request: Request) -> Found | None:
         # The optimum at plain prices is far from that near the targets, so each keeps its basis.
         plain = all(len({price for *_, price in charge.blocks}) <= 1 for charge in request.charges)
         if plain not in self._programs or not self._programs[plain].fits(request.charges):
@@ -148,8 +130,10 @@ class MatrixModel:
         program = self._programs[plain].with_numbers(request.charges)
         try:
             self._fix(program, request)
-            searches = request.whole and self._matrix.integers.size
-            return self._search(program) if searches else (program.solve().values, 0)
+            if not (request.whole and self._matrix.integers.size):
+                return Found(program.solve().values, 0, timed_out=False)
+            search = Search(program, self._matrix.integers, self._area.mip_gap)
+            return search.run(request.time_limit_s, self._start(request))
         except InfeasibleError:
             return None
 
@@ -163,34 +147,14 @@ class MatrixModel:
             lower[variable] = upper[variable] = state
         program.set_bounds(integers, lower[integers], upper[integers])
 
-    def _search(self, program: Program) -> tuple[Floats, float]:
-        """Branch and bound, on a copy so that the linear programme keeps its basis."""
-        highs, integers = load_highs(program.highs.getLp()), self._matrix.integers
-        kinds = np.full(len(integers), highspy.HighsVarType.kInteger)
-        highs.changeColsIntegrality(len(kinds), as_highs_indices(integers), kinds)
-        highs.setOptionValue("mip_rel_gap", self._area.mip_gap)
-        highs.setOptionValue("time_limit", self._area.time_limit_s / 2)
-        for thorough in (False, True):
-            for option in _THOROUGH:
-                highs.setOptionValue(option, thorough)
-            run_highs(highs)
-            if highs.getModelStatus() != highspy.HighsModelStatus.kTimeLimit:
-                break
-        if highs.getModelStatus() in INFEASIBLE:
-            raise InfeasibleError
-        if not highs.getSolution().value_valid:  # a late commitment is better than none
-            highs.setOptionValue("time_limit", np.inf)
-            highs.setOptionValue("mip_max_improving_sols", 1)
-            run_highs(highs)
-        if not highs.getSolution().value_valid:
-            raise SolverError(f"HiGHS ended with {highs.getModelStatus().name}")
-        info = highs.getInfo()
-        # A search that was stopped may not even have proved what the relaxation does.
-        bound = info.mip_dual_bound
-        if highs.getModelStatus() != highspy.HighsModelStatus.kOptimal:
-            bound = max(bound, program.solve().objective / program.money_unit)
-        gap = max(info.objective_function_value - bound, 0)
-        return np.array(highs.getSolution().col_value), gap * program.money_unit
+    def _start(self, request: Request) -> Floats | None:
+        """The whole numbers of the request's warm start."""
+        if request.warm_start is None:
+            return None
+        values = np.zeros(len(self._matrix.costs) + 1)
+        for name, row in self._area.series.items():
+            values[row] = request.warm_start.plan[name]
+        return values[self._matrix.integers].round()
 
 
 class _ChargedProgram:

@@ -5,6 +5,7 @@ An `Engine` takes bids and returns a whole plan. A `Solver` is an engine that ca
 Every series covers the open periods only, those that the run may change, numbered from 0.
 """
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -74,11 +75,24 @@ class Bid(NamedTuple):
 
 
 @dataclass(frozen=True)
+class Dispatch:
+    """A whole plan, as it would be published."""
+
+    exports_mw: Mapping[str, Floats]
+    plan: Mapping[str, Floats]
+
+
+class OutOfTimeError(Exception):
+    """Raise this if time ran out before there was any plan. The call is repeated with more."""
+
+
+@dataclass(frozen=True)
 class Call:
     """Minimise the area's own cost, plus what it pays for steps, less what it is paid for them."""
 
     bids: Mapping[str, Sequence[Bid]]  # by tie, one for each open period
     time_limit_s: float  # return the best plan found by then
+    warm_start: Dispatch | None = None  # the plan with which this same call ran out of time
 
 
 @dataclass(frozen=True)
@@ -90,6 +104,9 @@ class Result:
     # By tie: what one more MW for one period would cost at its bus, with the commitment fixed.
     prices: Mapping[str, ArrayLike] | None = None
     bound: float | None = None  # proven: no plan gives less of what the call minimises
+    # Whether the time limit ended the search. Such a plan is used only within 2% of its `bound`.
+    timed_out: bool | None = None
+    relative_gap: float | None = None  # the search's own, such as 0.01, if there is no `bound`
 
 
 class Charge(NamedTuple):
@@ -144,6 +161,8 @@ class Request:
     market_flows: Mapping[str, WeightedSum] = field(default_factory=dict)
     # Only for a solver that `can_ignore_costs`: minimise the blocks' costs alone.
     ignore_costs: bool = False
+    time_limit_s: float = math.inf  # return the best solution found by then
+    warm_start: Dispatch | None = None  # the plan with which this same request ran out of time
 
 
 @dataclass(frozen=True)
@@ -154,14 +173,8 @@ class Solution:
     plan: Mapping[str, ArrayLike]  # any named series, the decisions among them
     cost: float  # the area's own, without the charges
     gap: float  # proven: no solution's cost and charges are lower by more than this; 0 for an LP
-
-
-@dataclass(frozen=True)
-class Dispatch:
-    """A whole plan, as it would be published."""
-
-    exports_mw: Mapping[str, Floats]
-    plan: Mapping[str, Floats]
+    # Whether the time limit ended the search. Such a plan is used only if its gap is within 2%.
+    timed_out: bool | None = None
 
 
 class Engine(ABC):
@@ -174,7 +187,10 @@ class Engine(ABC):
     """False if all ties land on one bus, so that only the sum of the exports matters."""
 
     time_limit_s: float = 60.0
-    """The most that a call of `plan` is given. After twice as long it is taken to hang."""
+    """The most that a call is given at first. After twice as long it is taken to hang."""
+
+    search_limit_s: float = math.inf
+    """A shorter first limit, for an engine that spends much of a call on other things."""
 
     decisions: Sequence[str] = ()
     """The series of the plan that must be 0 or 1. Only a Solver has to name them."""
@@ -203,7 +219,7 @@ class Engine(ABC):
 class Solver(Engine):
     """An engine that is convex once its `decisions` are fixed or relaxed, and can do either."""
 
-    time_limit_s = 300.0  # a Request carries none, so this only says when it is taken to hang
+    time_limit_s = 300.0
 
     can_relax: bool = True
     """If False, only whole plans are asked for, as of any other engine."""
@@ -232,11 +248,14 @@ class Solver(Engine):
             for period, bid in enumerate(bids)
         ]
         whole = bool(self.decisions) or not self.can_relax
-        solution = self.solve(Request(charges, fixed=[], whole=whole))
-        if solution is None:
+        request = Request(
+            charges, [], whole, time_limit_s=call.time_limit_s, warm_start=call.warm_start
+        )
+        if (solution := self.solve(request)) is None:
             return None
         bound = solution.cost - earnings(call, solution.exports_mw) - solution.gap
-        return Result(solution.exports_mw, solution.plan, None, bound if bound > -np.inf else None)
+        proven = bound if bound > -np.inf else None
+        return Result(solution.exports_mw, solution.plan, None, proven, solution.timed_out)
 
 
 def earnings(call: Call, exports_mw: Mapping[str, ArrayLike]) -> float:

@@ -10,7 +10,15 @@ from pydantic_core import to_json
 
 from tieline.common.engine_error import EngineError
 from tieline.common.known_fields import dotted
-from tieline.common.solver_interface import Area, Bid, Call, Dispatch, Engine, Result
+from tieline.common.solver_interface import (
+    Area,
+    Bid,
+    Call,
+    Dispatch,
+    Engine,
+    OutOfTimeError,
+    Result,
+)
 from tieline.external.messages import CheckAnswer, PlanAnswer
 from tieline.external.program import ExternalProgram
 
@@ -38,10 +46,13 @@ class ProgramEngine(Engine):
 
     def plan(self, call: Call) -> Result | None:
         bids = {tie: list(map(_bid, row)) for tie, row in call.bids.items()}
-        answer = self._ask("plan", PlanAnswer, bids=bids, time_limit_s=call.time_limit_s)
+        start = {"warm_start": _tables(call.warm_start)} if call.warm_start else {}
+        answer = self._ask("plan", PlanAnswer, bids=bids, time_limit_s=call.time_limit_s, **start)
+        if answer.timed_out and not (answer.exports_mw or answer.plan):
+            raise OutOfTimeError
         if answer.infeasible:
             return None
-        return Result(answer.exports_mw, answer.plan, answer.prices, answer.bound)
+        return Result(**answer.model_dump(exclude={"infeasible"}))
 
     def violations(self, dispatch: Dispatch) -> list[str]:
         return self._check(dispatch).violations
@@ -50,7 +61,7 @@ class ProgramEngine(Engine):
         return self._check(dispatch).cost
 
     def _check(self, dispatch: Dispatch) -> CheckAnswer:
-        tables = {"exports_mw": _table(dispatch.exports_mw), "plan": _table(dispatch.plan)}
+        tables = _tables(dispatch)
         if not self._checked or self._checked[0] != tables:
             self._checked = tables, self._ask("check", CheckAnswer, **tables)
         return self._checked[1]
@@ -84,6 +95,10 @@ def _bid(bid: Bid) -> dict[str, object]:
         "above": [step._asdict() for step in bid.above],
         "below": [step._asdict() for step in bid.below],
     }
+
+
+def _tables(dispatch: Dispatch) -> dict[str, dict[str, list[float]]]:
+    return {"exports_mw": _table(dispatch.exports_mw), "plan": _table(dispatch.plan)}
 
 
 def _table(series: Mapping[str, ArrayLike]) -> dict[str, list[float]]:

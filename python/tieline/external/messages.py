@@ -52,6 +52,13 @@ class _Request(_Message):
     """The published plan's series before the first open period. The last number is the latest."""
 
 
+class Dispatch(_Message):
+    """A whole plan with its exports."""
+
+    exports_mw: Table
+    plan: Table
+
+
 class PlanRequest(_Request):
     """Minimise the area's cost, plus what it pays for steps, less what it is paid for them."""
 
@@ -59,10 +66,12 @@ class PlanRequest(_Request):
     """By tie, one for each open period."""
     time_limit_s: float
     """Answer by then with the best plan found."""
+    warm_start: Dispatch | None = None
+    """Only in a request that is repeated with more time: the answer that ran out of time."""
 
 
 class PlanAnswer(_Message):
-    """A whole plan with its exports, or else infeasible: true."""
+    """A whole plan with its exports, or else only infeasible: true or timed_out: true."""
 
     model_config = ConfigDict(extra="forbid")
 
@@ -74,6 +83,10 @@ class PlanAnswer(_Message):
     """By tie: what one more MW for one period would cost at its bus, with the commitment fixed."""
     bound: Number | None = None
     """Proven: no plan gives less of what the request minimises."""
+    timed_out: bool | None = None
+    """Whether the time limit ended the search. Such a plan is used only within 2% of its bound."""
+    relative_gap: Number | None = None
+    """The search's own, such as 0.01, from a program that gives no bound."""
     infeasible: bool = False
     """No plan exists within the bids' limits."""
 

@@ -59,6 +59,7 @@ class ModelFileSolver(Solver):
         file, self.typical_price = self._file, self._file.typical_price
         self.has_network = not file.single_bus
         self.time_limit_s = max(self.time_limit_s, file.time_limit_s)
+        self.search_limit_s = file.time_limit_s
         self._named = read_model(file.model_file, file.packed_model, file.period_pattern)
         numbers, horizon = self._numbers(), area.from_period + area.periods
         # A file with a `start` is first read before anybody knows which horizon it is for.
@@ -269,10 +270,11 @@ class ModelFileSolver(Solver):
 
     @cached_property
     def _model(self) -> MatrixModel:
-        searches = self._file.mip_gap, self._file.time_limit_s
         carried = {name: np.full(self._area.periods, v) for name, v in self._binding_past.items()}
         series = self._open | carried
-        area = MatrixArea(self._matrix, self._exports, series, self.typical_price, *searches)
+        area = MatrixArea(
+            self._matrix, self._exports, series, self.typical_price, self._file.mip_gap
+        )
         return MatrixModel(replace(area, has_past=self._area.from_period > 0))
 
     def _values(self, dispatch: Dispatch) -> Floats:

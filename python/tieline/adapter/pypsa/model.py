@@ -52,8 +52,7 @@ def matrix_area(
         row_upper=np.where(matrices.sense == ">", np.inf, matrices.b),
         integers=np.array(statuses, dtype=np.int64).ravel(),
     )
-    searches = file.mip_gap, file.time_limit_s
-    return MatrixArea(matrix, exports, series, typical_price, *searches, bool(area.past))
+    return MatrixArea(matrix, exports, series, typical_price, file.mip_gap, bool(area.past))
 
 
 def _exporter(tie: str) -> str:

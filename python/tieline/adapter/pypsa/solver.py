@@ -29,6 +29,8 @@ class PypsaSolver(Solver):
         self._area, self._file = area, NetworkFile.read(area)
         self._history = History(self._file, area)
         self.has_network = len(self._file.buses) > 1
+        self.search_limit_s = self._file.time_limit_s
+        self.time_limit_s = max(self.time_limit_s, self.search_limit_s)
         self._model: MatrixModel | None = None
         generators = self._file.generators
         self.decisions = [f"generators/{n}/status" for n, g in generators.items() if g.committable]

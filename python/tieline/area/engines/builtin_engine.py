@@ -121,7 +121,8 @@ class BuiltinEngine:
             )
         elif task.polish and not diver.large:
             node = polish(diver, node)
-        return node.fixings, self._optimum(terms, node.solution)
+        optimum = self._optimum(terms, node.solution)
+        return node.fixings, replace(optimum, timed_out=not diver.left_s)
 
     def reverse(self, terms: Terms, fixings: Fixings, on: Bools, seed: int) -> Fixings:
         return reverse_one(self._diver(terms, seed, np.inf), fixings, on, seed)
@@ -150,7 +151,7 @@ class BuiltinEngine:
         if (missed := _worth_a_search(diver, node, task)).any():
             search = _search_large_network if diver.has_large_network else _search
             node = search(diver, node, missed, task)
-        return self._optimum(terms, node.solution)
+        return replace(self._optimum(terms, node.solution), timed_out=not diver.left_s)
 
     @cached_property
     def _solver(self) -> Relaxation:

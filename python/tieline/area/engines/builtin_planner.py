@@ -18,15 +18,16 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.solvers.backed import BackedRelaxation
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import TieEnd
-from tieline.solvers.relaxation import FREE, Solution, Terms, prices_only
+from tieline.solvers.relaxation import FREE, Fixings, Solution, Terms, prices_only
 from tieline.v1.border_pb2 import ConfirmTask, Task
 
-_MOST_SEARCH_S = 35.0
 _MARGIN_PERIODS = 2  # around those in which a dive did badly, and that are searched again
 
 
 class DivingPlanner:
     """Dives afresh in every call. It gives the prices at its ties' buses, and proves no bound."""
+
+    first_limit_s = np.inf
 
     def __init__(self, inputs: AreaInputs, settings: SearchSettings) -> None:
         self._inputs, self._settings, problem = inputs, settings, build_problem(inputs)
@@ -36,22 +37,36 @@ class DivingPlanner:
         self._problem = replace(problem, ties=tuple(map(without_ramps, problem.ties)))
         self._solver = BackedRelaxation(self._problem)
 
-    def plan(self, bids: Bids, time_limit_s: float) -> WholePlan:
-        return self._whole_plan(self._dive(self._terms_of(bids), time_limit_s).solution)
+    def plan(self, bids: Bids, time_limit_s: float, start: WholePlan | None = None) -> WholePlan:
+        diver = self._diver(bids, time_limit_s)
+        root, node = self._dive(diver, start)
+        lowest = _from_base(root.objective, diver.terms, bids)
+        return replace(
+            self._whole_plan(node.solution), timed_out=not diver.left_s, own_bound=lowest
+        )
 
-    def _dive(self, terms: Terms, time_limit_s: float) -> Node:
-        diver = Diver(self._solver, self._problem, terms, 0, time_limit_s, self._settings)
+    def _diver(self, bids: Bids, time_limit_s: float) -> Diver:
+        terms = self._terms_of(bids)
+        return Diver(self._solver, self._problem, terms, 0, time_limit_s, self._settings)
+
+    def _dive(self, diver: Diver, start: WholePlan | None) -> tuple[Node, Node]:
+        """The relaxation, and the best commitment found."""
         root = diver.solve(
             np.full((len(self._problem.units), self._problem.periods), FREE, np.int8)
         )
-        node = polish(diver, diver.advance(root))
+        node = polish(diver, diver.solve(self._commitment(start)) if start else diver.advance(root))
         if node.has_shortfall:
             released = to_release(node.solution.shortfall_mw > NOISE_MW, _MARGIN_PERIODS)
             node = recommit(diver, node, released, thorough=not diver.large)
         if node.has_shortfall and not root.has_shortfall and diver.left_s:
             on = recommit_exactly(diver, node.solution, released, seed=0)
             node = diver.solve(on.astype(np.int8))
-        return node
+        return root, node
+
+    def _commitment(self, found: WholePlan) -> Fixings:
+        units, periods = self._problem.units, self._problem.periods
+        on = [found.plan.thermal[unit.name].on[-periods:] for unit in units]
+        return np.reshape(on, (len(units), periods)).astype(np.int8)
 
     def _terms_of(self, bids: Bids) -> Terms:
         dearest = Task(confirm=ConfirmTask(premiums=[np.abs(bids.prices).max(initial=0)]))
@@ -76,20 +91,29 @@ class BranchingPlanner(DivingPlanner):
     It starts from a dive, because with hundreds of units HiGHS may find no plan in the time.
     """
 
+    first_limit_s = 35.0
+
     def __init__(self, inputs: AreaInputs, settings: SearchSettings) -> None:
         super().__init__(inputs, settings)
         self._model = PlainRelaxation(self._problem)
 
-    def plan(self, bids: Bids, time_limit_s: float) -> WholePlan:
-        terms = self._terms_of(bids)
-        free = np.full((len(self._problem.units), self._problem.periods), FREE, np.int8)
-        start, gap = (
-            self._dive(terms, time_limit_s).solution.on > 0.5,
-            self._settings.engine_gap_share,
-        )
-        found = self._model.commit(terms, free, min(time_limit_s, _MOST_SEARCH_S), gap, start)
-        bound = found.bound - float(np.vdot(terms.multipliers, bids.base_mw))
+    def plan(self, bids: Bids, time_limit_s: float, start: WholePlan | None = None) -> WholePlan:
+        diver, gap = self._diver(bids, time_limit_s), self._settings.engine_gap_share
+        root, node = self._dive(diver, start)
+        terms, dived = diver.terms, node.solution.on > 0.5
+        limit_s = time_limit_s if time_limit_s < np.inf else self.first_limit_s
+        found = self._model.commit(terms, root.fixings, limit_s, gap, dived)
+        bound = _from_base(found.bound, terms, bids)
         solution = self._solver.solve(
-            terms, (start if found.on is None else found.on).astype(np.int8)
+            terms, (dived if found.on is None else found.on).astype(np.int8)
         )
-        return self._whole_plan(solution, bound if np.isfinite(bound) else None)
+        return replace(
+            self._whole_plan(solution, bound if np.isfinite(bound) else None),
+            timed_out=found.timed_out,
+            own_bound=max(bound, _from_base(root.objective, terms, bids)),
+        )
+
+
+def _from_base(objective: float, terms: Terms, bids: Bids) -> float:
+    """The solvers count payments from an export of zero, and a bid from its base."""
+    return objective - float(np.vdot(terms.multipliers, bids.base_mw))

@@ -25,6 +25,7 @@ class Optimum:
     shortfall: Bools  # [period]
     plan: Callable[[], Plan]  # only for an integral optimum
     price_noise: float = 0.0  # a multiplier that is smaller than this may as well be zero
+    timed_out: bool = False  # the task's time ended a search that could have gone on
 
     @property
     def integral(self) -> bool:

@@ -9,7 +9,7 @@ import numpy as np
 from tieline.area.engines.terms import TermsReader
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Bools, Floats
-from tieline.common.solver_interface import Bid, Call, Step
+from tieline.common.solver_interface import Bid, Call, Dispatch, Step
 from tieline.solvers.problem import TieEnd
 
 
@@ -31,7 +31,9 @@ class Bids:
         """What the area is paid for going from `base_mw` to these exports."""
         return float(np.vdot(self.prices, self._within(exports_mw) - self._within(self.base_mw)))
 
-    def call(self, ties: Sequence[TieEnd], time_limit_s: float) -> Call:
+    def call(
+        self, ties: Sequence[TieEnd], time_limit_s: float, warm_start: Dispatch | None = None
+    ) -> Call:
         """The same bids as an operator's engine gets them, without the empty steps."""
         base_mw = self._within(self.base_mw)
         above_mw, below_mw = self.edges_mw[..., 1:] - base_mw, base_mw - self.edges_mw[..., :-1]
@@ -42,7 +44,7 @@ class Bids:
 
         periods = range(self.base_mw.shape[1])
         bids = {tie.name: [bid((row, t)) for t in periods] for row, tie in enumerate(ties)}
-        return Call(bids, time_limit_s)
+        return Call(bids, time_limit_s, warm_start)
 
     def _within(self, mw: Floats) -> Floats:
         """For each step, its point that is nearest to `mw`."""
@@ -63,6 +65,10 @@ class WholePlan:
     prices: Floats | None = None  # [tie, period], at the ties' buses
     bound: float | None = None  # proven: no plan's cost less its earnings is lower
     shortfall: Bools | None = None  # [period]. Only the built-in solvers' plans may have one.
+    timed_out: bool | None = None  # None if the engine does not say
+    own_bound: float | None = None  # what the engine measures its gap from, proven or not
+    relative_gap: float | None = None  # as it states that gap, if it has no such bound
+    dispatch: Dispatch | None = None  # the plan in the engine's own terms, for a warm start
 
 
 class Planner(Protocol):
@@ -71,10 +77,12 @@ class Planner(Protocol):
     ties: Sequence[TieEnd]
     terms: TermsReader
     has_network: bool
+    first_limit_s: float
+    """The most time that a call gets until it has given up."""
 
-    def plan(self, bids: Bids, time_limit_s: float) -> WholePlan:
+    def plan(self, bids: Bids, time_limit_s: float, start: WholePlan | None = None) -> WholePlan:
         """Raise NoSolutionError if the engine says that no plan lies within the bids' limits.
 
-        Any other exception is the engine's failure. The engine's own time limit may be shorter.
+        Raise OutOfTimeError if it has found none yet. Any other exception is the engine's failure.
         """
         ...

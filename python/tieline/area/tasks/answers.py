@@ -10,6 +10,7 @@ import numpy as np
 from tieline.area.engines.engine import NOISE_MW, Engine, Optimum
 from tieline.area.engines.own.engine import NoPlanError
 from tieline.area.engines.own.model import NoSolutionError
+from tieline.area.engines.patience import Attempt, relative_gap, until_good
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
@@ -126,11 +127,23 @@ class Tasks:
         fixings = _released(state, task.fix) if task.fix.release else state.fixings
         if task.fix.reverse:
             fixings = self._engine.reverse(terms, fixings, state.on, task.fix.seed)
-        fixings, optimum = self._engine.fix(terms, fixings, task.fix, task.search_seconds or np.inf)
+        fixings, optimum = self._fixed(task, state, terms, fixings, task.fix)
         state = _after(replace(state, fixings=fixings), optimum)
         answer = _answer(optimum)
         answer.residual = round_up(state.residual())
         return solved(state, answer)
+
+    def _fixed(
+        self, task: Task, state: State, terms: Terms, fixings: Fixings, fix: FixTask
+    ) -> tuple[Fixings, Optimum]:
+        def search(
+            limit_s: float, start: tuple[Fixings, Optimum] | None
+        ) -> Attempt[tuple[Fixings, Optimum]]:
+            more, found = self._engine.fix(terms, start[0] if start else fixings, fix, limit_s)
+            timed_out = found.timed_out and found.integral
+            return Attempt((more, found), timed_out, _gap(task, state, found))
+
+        return until_good(search, task.search_seconds or np.inf)
 
     def _offer(self, task: Task, state: State) -> FinishJobRequest:
         offer = self._engine.offer(task, state.on)
@@ -146,8 +159,14 @@ class Tasks:
     def _confirm(self, task: Task, state: State) -> FinishJobRequest:
         if task.confirm.from_base:
             state = self._from_base(task, task.confirm.bound_multipliers, state)
-        terms, search_s = self._terms.exact(task), task.search_seconds or np.inf
-        optimum = self._engine.nearest_plan(terms, state.on, task.confirm, search_s)
+        terms = self._terms.exact(task)
+
+        def search(limit_s: float, start: Optimum | None) -> Attempt[Optimum]:
+            on = start.on > 0.5 if start else state.on
+            found = self._engine.nearest_plan(terms, on, task.confirm, limit_s)
+            return Attempt(found, found.timed_out, _gap(task, state, found))
+
+        optimum = until_good(search, task.search_seconds or np.inf)
         reply = self._validated(state, optimum, remember=state.plan.size > 0)
         reply.answer.no_prices = bool(self._inputs.own)
         return reply
@@ -161,12 +180,11 @@ class Tasks:
             multipliers, bound = state.bound_multipliers, state.bound
         elif bound > -np.inf:
             bound = self._with_bound(task, multipliers, state, bound).bound
-        search_s = task.search_seconds or np.inf
+        state = replace(state, bound=bound, bound_multipliers=multipliers)
         # The area gets no other turn to polish, so it takes one now.
-        fixings, optimum = self._engine.fix(
-            terms, _nothing_fixed(state), FixTask(share=1, polish=True), search_s
-        )
-        state = replace(state, fixings=fixings, bound=bound, bound_multipliers=multipliers)
+        whole = FixTask(share=1, polish=True)
+        fixings, optimum = self._fixed(task, state, terms, _nothing_fixed(state), whole)
+        state = replace(state, fixings=fixings)
         reply = self._validated(state, replace(optimum, multipliers=multipliers), remember=True)
         reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
         reply.answer.bounded = bound > -np.inf
@@ -285,6 +303,14 @@ def kept(
 def round_up(residual: float) -> float:
     """Round up to two digits, which keeps the gap bound valid and blurs the exact costs."""
     return float(Context(2, ROUND_CEILING).create_decimal(max(residual, 0.0)))
+
+
+def _gap(task: Task, state: State, found: Optimum) -> float | None:
+    """Against the area's proven bound, since another relaxation can take minutes."""
+    if state.bound == -np.inf:
+        return None
+    after = _after(state, found)
+    return relative_gap(after.residual(), found.cost, after.value(), task.typical_price or 1)
 
 
 def _nothing_fixed(state: State) -> Fixings:

@@ -9,6 +9,7 @@ from tieline.area.engines.bidding import Bidding, limits_mw, without_ramps
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.own.rents import held_by_ramp
+from tieline.area.engines.patience import Attempt, relative_gap, until_good
 from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.probing import probed_prices
 from tieline.area.engines.search_settings import SearchSettings
@@ -16,9 +17,10 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import kept, round_up, solved
 from tieline.area.tasks.standing import standing_plan
 from tieline.area.tasks.state import State
-from tieline.area.validator import validate
+from tieline.area.validator import Verdict, validate
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
+from tieline.common.solver_interface import OutOfTimeError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import Terms
 from tieline.v1.border_pb2 import Answer, Task
@@ -86,10 +88,9 @@ class PlansOnlyTasks:
     def _planned(self, task: Task, terms: Terms, state: PlanState) -> FinishJobRequest:
         ties = [without_ramps(tie) if task.plan.exploring else tie for tie in self._planner.ties]
         bidding = Bidding(ties, terms, task.typical_price, self._settings)
-        found = _call(self._planner, task, bidding.bids, state)
+        found, verdict = self._good_plan(task, bidding.bids, state)
         prices = bidding.prices(found, has_network=self._planner.has_network)
         answer = Answer(exports_mw=found.exports_mw.flat, multipliers=(-prices).flat)
-        verdict = validate(self._inputs, found.plan)
         state = replace(state, exports_mw=found.exports_mw, proves=found.bound is not None)
         state = replace(state, lacks_prices=found.prices is None)
         if verdict.cost is not None:
@@ -108,6 +109,20 @@ class PlansOnlyTasks:
         reply.failure = "\n".join(map(str, verdict.violations))
         return reply
 
+    def _good_plan(self, task: Task, bids: Bids, state: PlanState) -> tuple[WholePlan, Verdict]:
+        def search(
+            limit_s: float, start: tuple[WholePlan, Verdict] | None
+        ) -> Attempt[tuple[WholePlan, Verdict]]:
+            found = _call(self._planner, bids, limit_s, state, start[0] if start else None)
+            verdict, gap = validate(self._inputs, found.plan), found.relative_gap
+            if verdict.cost is not None and found.own_bound is not None:
+                objective = verdict.cost - bids.earnings(found.exports_mw)
+                price = self._reader.own_price or 1
+                gap = relative_gap(objective - found.own_bound, verdict.cost, objective, price)
+            return Attempt((found, verdict), found.timed_out, gap)
+
+        return until_good(search, _limit_s(self._planner, task))
+
     def _bound(self, task: Task, state: PlanState) -> FinishJobRequest:
         """Only a call at prices alone proves anything. If the engine cannot, its latest plan takes
         the place of the bound, so that a later plan's residual says how much dearer that is."""
@@ -119,7 +134,7 @@ class PlansOnlyTasks:
         answer.no_prices = bool(state.lacks_prices)
         if state.lacks_prices and task.bound.HasField("terms"):
             answer.no_solver_call = False
-            with suppress(EngineError, NoSolutionError):  # The run can do without these prices.
+            with suppress(EngineError, NoSolutionError, OutOfTimeError):  # It can do without them.
                 answer.multipliers[:] = (-self._probed_prices(task, state)).flat
         return solved(state, answer)
 
@@ -129,7 +144,7 @@ class PlansOnlyTasks:
         limits = limits_mw(ties, self._reader.shape[1])
         guess = -self._reader.table(task.bound.terms.multipliers)
         prices = probed_prices(
-            lambda bids: self._planner.plan(bids, task.search_seconds or np.inf),
+            lambda bids: self._planner.plan(bids, _limit_s(self._planner, task)),
             mw,
             limits,
             guess,
@@ -172,7 +187,10 @@ class PlansOnlyTasks:
         limits_mw = self._limits_mw()
         base_mw = state.exports_mw.clip(limits_mw[..., 0], limits_mw[..., 1])
         bids = Bids(limits_mw, -multipliers[..., None], base_mw)
-        bound = _call(self._prover, task, bids, state).bound
+        try:
+            bound = _call(self._prover, bids, _limit_s(self._prover, task), state).bound
+        except OutOfTimeError:
+            return None
         return None if bound is None else bound + float(np.vdot(multipliers, base_mw))
 
     def _limits_mw(self) -> Floats:
@@ -180,13 +198,19 @@ class PlansOnlyTasks:
         return np.moveaxis(limits_mw(self._prover.ties, self._reader.shape[1]), 0, -1)
 
 
-def _call(planner: Planner, task: Task, bids: Bids, state: PlanState) -> WholePlan:
+def _limit_s(planner: Planner, task: Task) -> float:
+    return min(task.search_seconds or np.inf, planner.first_limit_s)
+
+
+def _call(
+    planner: Planner, bids: Bids, limit_s: float, state: PlanState, start: WholePlan | None = None
+) -> WholePlan:
     try:
-        return planner.plan(bids, task.search_seconds or np.inf)
+        return planner.plan(bids, limit_s, start)
     except NoSolutionError:  # Every bid spans all the flows that its tie allows.
         if state.cost < np.inf:  # A heuristic may give up, but there is a plan.
             raise EngineError("the engine finds no plan, though it has found one") from None
     try:  # Nothing contradicts it yet, but one lapse must not have the run refused.
-        return planner.plan(bids, task.search_seconds or np.inf)
+        return planner.plan(bids, limit_s, start)
     except NoSolutionError:
         raise InfeasibleAreaError("its engine finds no plan at any flows") from None

@@ -15,6 +15,7 @@ import time
 from contextlib import suppress
 from multiprocessing.connection import Connection
 
+from tieline.area.worker.logs import log_as_json
 from tieline.area.worker.priority import Priority, assume
 from tieline.common import time_limit
 
@@ -36,6 +37,7 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     from tieline.area.tasks.recent_models import RecentModels
     from tieline.area.tasks.responder import Responder
 
+    log_as_json()
     # A worker whose solver cannot be loaded must never say that it is ready.
     load_solver(solver)
     # Or each full collection would spend a tenth of a second on what has been imported.

@@ -35,6 +35,7 @@ class Commitment:
     on: Bools | None  # [unit, period]; None if it found none
     objective: float  # infinite if it found none
     bound: float  # proven; minus infinity if it had no time to prove any
+    timed_out: bool = False
 
 
 def search(
@@ -80,8 +81,10 @@ def _read(highs: highspy.Highs, on: Ints, money_unit: float) -> Commitment:
         raise InfeasibleError
     if status not in (Status.kOptimal, Status.kTimeLimit):
         raise SolverError(f"HiGHS ended its search with {status.name}")
-    bound = info.mip_dual_bound * money_unit
+    bound, timed_out = info.mip_dual_bound * money_unit, status == Status.kTimeLimit
     if info.primal_solution_status != highspy.SolutionStatus.kSolutionStatusFeasible:
-        return Commitment(None, np.inf, bound)
+        return Commitment(None, np.inf, bound, timed_out)
     values = np.array(highs.getSolution().col_value)
-    return Commitment(values[on] > 0.5, info.objective_function_value * money_unit, bound)
+    return Commitment(
+        values[on] > 0.5, info.objective_function_value * money_unit, bound, timed_out
+    )

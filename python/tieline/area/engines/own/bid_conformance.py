@@ -75,6 +75,10 @@ class BidConformance(Examination):
         taken = [call.seconds for call in self._calls]
         return {"relaxed": None, "whole": float(np.median(taken)) if taken else None}
 
+    @property
+    def _limit_s(self) -> float:
+        return min(_TIME_LIMIT_S, self._planner.first_limit_s)
+
     def _widest_gap(self) -> float | None:
         shares = [
             (call.objective_of(call) - bound) / max(call.stake(), self._price)
@@ -102,7 +106,7 @@ class BidConformance(Examination):
             return self._at(price).plan
         bids, start = self._flat(price), later.brief.from_period
         bids = Bids(bids.edges_mw[:, start:], bids.prices[:, start:], bids.base_mw[:, start:])
-        return OwnPlanner(later).plan(bids, _TIME_LIMIT_S).plan
+        return OwnPlanner(later).plan(bids, self._limit_s).plan
 
     def _answers(self) -> Iterator[str]:
         for price in (BUYING, 1.0, SELLING):
@@ -190,7 +194,7 @@ class BidConformance(Examination):
 
     def _ask(self, bids: Bids) -> WholePlan:
         started = time.monotonic()
-        answer = self._planner.plan(bids, _TIME_LIMIT_S)
+        answer = self._planner.plan(bids, self._limit_s)
         seconds = time.monotonic() - started
         self._calls.append(_Call(bids, answer, validate(self._inputs, answer.plan), seconds))
         return answer

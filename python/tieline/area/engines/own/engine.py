@@ -7,18 +7,21 @@ notion of shortfall. journal/own-solver.md has the measurements.
 
 from contextlib import suppress
 from functools import partial
+from typing import Any
 
 import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
 from tieline.area.engines.own.model import NoSolutionError, OwnAnswer, OwnModel
 from tieline.area.engines.own.rents import rents_at_limits
+from tieline.area.engines.patience import Attempt, relative_gap, until_good
 from tieline.area.engines.recommit import fixed_except, to_release
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.stretch import fractional
 from tieline.common.arrays import Bools, Floats
 from tieline.common.engine_error import EngineError
+from tieline.common.solver_interface import OutOfTimeError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
@@ -79,9 +82,10 @@ class OwnEngine:
         """Pricing can do no better than the solver's own relaxed answers, so it is held against
         one of those. Only the bound on the final gap must be proven."""
         found, gap = self._lowest(multipliers, integral=False)
-        whole, whole_gap = (
-            self._lowest(multipliers, integral=True) if self.decisions else (found, gap)
-        )
+        whole, whole_gap = found, gap
+        if self.decisions:
+            with suppress(OutOfTimeError):
+                whole, whole_gap = self._lowest(multipliers, integral=True)
         return Bounds(found, max(found - gap, whole - whole_gap))
 
     def least_exports(self, direction: Floats, shortfall_price: float) -> float:
@@ -97,7 +101,7 @@ class OwnEngine:
         terms = prices_only(shortfall_price * direction, 0)
         found = least(shortfall_price, self._solve(terms, fixings))
         # Its typical price may say little of its dearest. Not every solver copes with this one.
-        with suppress(EngineError, NoSolutionError):
+        with suppress(EngineError, NoSolutionError, OutOfTimeError):
             terms = prices_only((price := _DEARER_STILL * shortfall_price) * direction, 0)
             found = min(found, least(price, self._model.solve(terms, fixings)))
         return found
@@ -145,10 +149,13 @@ class OwnEngine:
         return self._optimum(terms, answer)
 
     def _lowest(self, multipliers: Floats, *, integral: bool) -> tuple[float, float]:
-        """The least cost + multipliers * exports that the solver finds, and its gap."""
-        answer = self._solve(
-            prices_only(multipliers, 0), self._model.nothing_fixed(), integral=integral
-        )
+        """The least cost + multipliers * exports that the solver finds, and its gap.
+
+        Only the bound of a whole solution is used, so it does not matter how poor that is.
+        """
+        terms, fixings = prices_only(multipliers, 0), self._model.nothing_fixed()
+        solve = partial(self._ask, integral=True) if integral else self._solve
+        answer = solve(terms, fixings)
         return answer.cost + float(np.vdot(multipliers, answer.exports_mw)), answer.gap
 
     def _dive(self, terms: Terms, fixings: Fixings, share: float) -> tuple[Fixings, OwnAnswer]:
@@ -180,9 +187,23 @@ class OwnEngine:
     def _solve(
         self, terms: Terms, fixings: Fixings, *, integral: bool = False, ignore_costs: bool = False
     ) -> OwnAnswer:
-        solve = partial(
-            self._model.solve, terms, fixings, integral=integral, ignore_costs=ignore_costs
-        )
+        def search(limit_s: float, start: OwnAnswer | None) -> Attempt[OwnAnswer]:
+            found = self._ask(
+                terms,
+                fixings,
+                integral=integral,
+                ignore_costs=ignore_costs,
+                limit_s=limit_s,
+                start=start,
+            )
+            price = self._model.solver.typical_price
+            gap = found.gap and relative_gap(found.gap, found.cost, found.objective, price)
+            return Attempt(found, found.timed_out, gap if gap < np.inf else None)
+
+        return until_good(search, self._model.first_limit_s)
+
+    def _ask(self, terms: Terms, fixings: Fixings, *, integral: bool, **options: Any) -> OwnAnswer:
+        solve = partial(self._model.solve, terms, fixings, integral=integral, **options)
         try:
             answer = solve()
         except NoSolutionError:

@@ -16,7 +16,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
-from tieline.common.solver_interface import Charge, Request, Solver
+from tieline.common.solver_interface import Charge, Dispatch, Request, Solver
 from tieline.common.time_limit import interrupted_if_hung
 from tieline.solvers.relaxation import FREE, Fixings, Terms
 from tieline.study.times import start_of
@@ -44,6 +44,7 @@ class OwnAnswer:
     cost: float
     gap: float
     charges: Callable[[], Floats]  # what is due under the request's; most answers never need it
+    timed_out: bool | None = None
 
     @cached_property
     def objective(self) -> float:
@@ -60,6 +61,7 @@ class OwnModel:
         self.solver = solver
         self.periods = inputs.brief.periods - inputs.brief.from_period
         self.ties = [tie_end(inputs, tie) for tie in inputs.brief.ties]
+        self.first_limit_s = min(solver.time_limit_s, solver.search_limit_s)
         price = self.solver.typical_price
         self._market_flows = market_flow_sums(inputs)
         prices, flows = (price, DEAREST_IN_TYPICAL_PRICES * price), len(self._market_flows)
@@ -79,6 +81,8 @@ class OwnModel:
         integral: bool = False,
         ignore_costs: bool = False,
         curves: list[Charge] | None = None,
+        limit_s: float | None = None,
+        start: OwnAnswer | None = None,
     ) -> OwnAnswer:
         """Any `curves` replace those of the terms."""
         decisions, ties = list(self.solver.decisions), [tie.name for tie in self.ties]
@@ -88,12 +92,18 @@ class OwnModel:
         ]
         curves = curves or self.curves(terms)
         whole = integral and len(fixed) < fixings.size
-        request = Request(curves, fixed, whole, self._market_flows, ignore_costs)
-        with interrupted_if_hung(self.solver.time_limit_s):
+        limit_s, warm_start = limit_s or self.first_limit_s, None
+        if start:
+            warm_start = Dispatch(dict(zip(ties, start.exports_mw, strict=False)), start.plan)
+        request = Request(
+            curves, fixed, whole, self._market_flows, ignore_costs, limit_s, warm_start
+        )
+        with interrupted_if_hung(max(self.solver.time_limit_s, limit_s)):
             solution = self.solver.solve(request)
         if solution is None:
             raise NoSolutionError("solve returned None")
-        if not (np.isfinite(solution.cost) and 0 <= solution.gap < np.inf):
+        has_gap = solution.gap < np.inf or solution.timed_out
+        if not (np.isfinite(solution.cost) and solution.gap >= 0 and has_gap):
             raise FaultySolutionError("cost and gap must be finite, and gap not negative")
         exports_mw = table_of("exports_mw", solution.exports_mw, ties, self.periods)
         series = table_of("plan", solution.plan, list(solution.plan), self.periods)
@@ -116,6 +126,7 @@ class OwnModel:
             cost=float(solution.cost),
             charges=partial(amount_due, curves, by_tie),
             gap=float(solution.gap),
+            timed_out=solution.timed_out,
         )
 
     def plan(self, answer: OwnAnswer) -> Plan:

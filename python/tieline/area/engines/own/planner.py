@@ -21,7 +21,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
-from tieline.common.solver_interface import Solver
+from tieline.common.solver_interface import Dispatch, Solver
 from tieline.common.time_limit import interrupted_if_hung
 from tieline.external.engine import ProgramEngine
 from tieline.solvers.problem import TieEnd
@@ -51,12 +51,14 @@ class OwnPlanner:
         self.ties: Sequence[TieEnd] = [tie_end(inputs, tie) for tie in inputs.brief.ties]
         price, self.has_network = self._engine.typical_price, self._engine.has_network
         self.typical_price = price
+        self.first_limit_s = min(self._engine.time_limit_s, self._engine.search_limit_s)
         self.terms = TermsReader(self.ties, self._periods, price, DEAREST_IN_TYPICAL_PRICES * price)
 
-    def plan(self, bids: Bids, time_limit_s: float) -> WholePlan:
-        most_s = self._engine.time_limit_s
-        with interrupted_if_hung(most_s):
-            result = self._engine.plan(bids.call(self.ties, min(time_limit_s, most_s)))
+    def plan(self, bids: Bids, time_limit_s: float, start: WholePlan | None = None) -> WholePlan:
+        limit_s = time_limit_s if time_limit_s < np.inf else self.first_limit_s
+        call = bids.call(self.ties, limit_s, start.dispatch if start else None)
+        with interrupted_if_hung(max(self._engine.time_limit_s, limit_s)):
+            result = self._engine.plan(call)
         if result is None:
             raise NoSolutionError("the engine finds no plan within the bids' limits")
         ties, periods, prices = [tie.name for tie in self.ties], self._periods, None
@@ -73,7 +75,16 @@ class OwnPlanner:
             near = np.abs(series[name] - whole) <= INTEGER_TOLERANCE
             series[name] = np.where(near, whole, series[name])
         bound = None if result.bound is None else result.bound - self._overcharge
-        return WholePlan(self._to_plan(exports_mw, series), exports_mw, prices, bound)
+        return WholePlan(
+            self._to_plan(exports_mw, series),
+            exports_mw,
+            prices,
+            bound,
+            timed_out=result.timed_out,
+            own_bound=result.bound,
+            relative_gap=result.relative_gap,
+            dispatch=Dispatch(dict(zip(ties, exports_mw, strict=True)), series),
+        )
 
     def _check_limits(self, bids: Bids, exports_mw: Floats) -> None:
         excess_mw = np.maximum(

@@ -1,0 +1,74 @@
+"""The rule that no plan comes from a solver that gave up. See journal/a-solver-that-gave-up.md.
+
+Every search that can end in a plan goes through `until_good`, so the tasks never see a poor one.
+It does not know the deadline: when that passes, the run is refused for the area's open call.
+"""
+
+import logging
+import math
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from tieline.common.engine_error import EngineError
+from tieline.common.solver_interface import OutOfTimeError
+
+log = logging.getLogger(__name__)
+Found = TypeVar("Found")
+
+WIDEST_GAP = 0.02  # at which a plan from a search that ran out of time is used
+# An engine that does not say why it stopped ran out of time if it took this share of its limit.
+_ALL_THE_TIME = 0.9
+# So it did if its gap is wider than anybody's tolerance, since it may have a limit of its own.
+# But a gap far beyond its whole cost is how a heuristic says that it proves nothing.
+_WIDEST_TOLERANCE, _NO_PROOF = 0.1, 2.0
+# Only an engine that does not use its time gets this far before the deadline.
+_LONGEST_LIMIT_S = 86_400.0
+
+
+@dataclass(frozen=True)
+class Attempt(Generic[Found]):
+    """What one search found, and how it ended."""
+
+    found: Found
+    timed_out: bool | None  # None if the engine does not say
+    gap: float | None  # from `relative_gap`, or None if it is unknown
+
+    def gave_up(self, time_share: float) -> bool:
+        """`time_share` is how much of its time limit the search took."""
+        if self.gap is None or math.isnan(self.gap):
+            return bool(self.timed_out)
+        if self.timed_out is None and time_share < _ALL_THE_TIME:
+            return _WIDEST_TOLERANCE < self.gap < _NO_PROOF
+        return self.timed_out is not False and self.gap > WIDEST_GAP
+
+
+def relative_gap(gap: float, cost: float, objective: float, typical_price: float) -> float:
+    """Payments can cancel an area's cost, and an area may have none, so the larger counts."""
+    return gap / max(abs(cost), abs(objective), typical_price)
+
+
+def until_good(search: Callable[[float, Found | None], Attempt[Found]], limit_s: float) -> Found:
+    """Search with a time limit and a start. While it gives up, go on with twice the time."""
+    start: Found | None = None
+    while True:
+        began_s = time.monotonic()
+        try:
+            attempt = search(limit_s, start)
+        except OutOfTimeError:
+            outcome = "no plan"
+        else:
+            if not attempt.gave_up((time.monotonic() - began_s) / limit_s):
+                return attempt.found
+            start, gap = attempt.found, attempt.gap
+            outcome = "an unknown gap" if gap is None else f"a gap of {gap:.1%}"
+        if limit_s >= _LONGEST_LIMIT_S:
+            raise EngineError(
+                f"the solver stops with {outcome} however long it is given. It must use the call's "
+                "time_limit_s, and say with timed_out whether that is why it stopped"
+            )
+        log.warning(
+            "the solver gave up with %s at a limit of %.3g s: trying again", outcome, limit_s
+        )
+        limit_s *= 2

@@ -1,0 +1,168 @@
+"""No plan is confirmed that a solver returned at its time limit with a wide or unknown gap."""
+
+import json
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+from harbour import Harbour
+from tieline.adapter import Call, OutOfTimeError, Request, Result, Solution
+from tieline.adapter.search import Search
+from tieline.area.engines import patience
+from tieline.area.engines.patience import Attempt
+from tieline.area.tasks.responder import Responder
+from tieline.study import load_study
+from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, PlanTask, Task, Terms
+from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
+from valley import Valley
+
+from tests.adapter.example import ENGINES, EXAMPLE, engines_study
+from tests.adapter.test_program import IDLE, answer_of, shell, writes
+
+
+def task_of(kind: str, size: int) -> Task:
+    targets: Any = {"targets_mw": [0] * size, "multipliers": [-60] * size}
+    terms = Terms(**targets, tie_weights=[1] * size, net_weights=[0] * 8)
+    return {
+        "plan": Task(plan=PlanTask(terms=terms, premiums=[0] * size)),
+        "confirm": Task(confirm=ConfirmTask(**targets, premiums=[1e4] * size)),
+        "fix": Task(fix=FixTask(terms=terms, share=1, polish=True)),
+    }[kind]
+
+
+def answer(folder: Path, area: str, solver: str, kind: str, **fields: Any) -> FinishJobRequest:
+    study = load_study(folder, only=[area])
+    inputs = GetInputsResponse(area=area, brief=study.brief(area), area_json=study.area_json[area])
+    task = Task(typical_price=55, **fields)
+    task.MergeFrom(task_of(kind, 8 * len(inputs.brief.ties)))
+    return Responder(inputs, solver).answer(Job(task=task))
+
+
+@pytest.mark.parametrize(
+    ("timed_out", "gap", "time_share", "gave_up"),
+    [
+        (True, 0.021, 0.1, True),
+        (True, 0.019, 1, False),
+        (True, None, 0.1, True),
+        (False, 9, 1, False),
+        (None, None, 1, False),
+        (None, 0.05, 0.5, False),
+        (None, 0.05, 1, True),
+        (None, 0.01, 1, False),
+        (None, 0.9, 0.1, True),
+        (None, 1e5, 0.1, False),
+        (None, 1e5, 1, True),
+    ],
+)
+def test_who_has_given_up(
+    timed_out: bool | None, gap: float | None, time_share: float, gave_up: bool
+) -> None:
+    assert Attempt(None, timed_out, gap).gave_up(time_share) == gave_up
+
+
+@pytest.mark.parametrize("kind", ["plan", "confirm"])
+@pytest.mark.parametrize("says", ["limit and gap", "limit", "gap", "share", "no plan"])
+def test_an_engine_gets_more_time_and_its_last_plan(
+    kind: str, says: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    plan, calls = Harbour.plan, list[Call]()
+
+    def slow(self: Harbour, call: Call) -> Result | None:
+        calls.append(call)
+        found = plan(self, call)
+        assert found
+        if call.time_limit_s >= 200:
+            return found
+        if says == "no plan":
+            raise OutOfTimeError
+        found = replace(found, relative_gap=0.5 if says == "share" else None)
+        bound, timed_out = (0 if "gap" in says else None), "limit" in says or None
+        return replace(
+            found, plan={**found.plan, "poor": [1] * 8}, bound=bound, timed_out=timed_out
+        )
+
+    monkeypatch.setattr(Harbour, "plan", slow)
+    reply = answer(ENGINES, "harbour", "harbour:Harbour", kind)
+    assert set(json.loads(reply.plan_json)["series"]) == {"on", "mw"}
+    assert [call.time_limit_s for call in calls] == [60, 120, 240]
+    starts = [bool(call.warm_start and "poor" in call.warm_start.plan) for call in calls]
+    assert starts == [False, says != "no plan", says != "no plan"]
+
+
+@pytest.mark.parametrize("can_relax", [True, False])
+@pytest.mark.parametrize("kind", ["plan", "confirm", "fix"])
+@pytest.mark.parametrize(("timed_out", "gap"), [(True, 3e3), (True, np.inf), (None, 8e3)])
+def test_a_solver_that_always_gives_up_has_no_plan(
+    can_relax: bool, kind: str, timed_out: bool | None, gap: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    solve = Valley.solve
+
+    def give_up(self: Valley, request: Request) -> Solution | None:
+        found = solve(self, request)
+        return replace(found, gap=gap, timed_out=timed_out) if found and request.whole else found
+
+    monkeypatch.setattr(Valley, "can_relax", can_relax)
+    monkeypatch.setattr(Valley, "solve", give_up)
+    reply = answer(EXAMPLE, "valley", "valley:Valley", kind)
+    assert not reply.plan_json
+    if can_relax or kind != "fix":
+        assert reply.answer.status == Answer.STATUS_SOLVER_FAILED
+        assert "however long it is given" in reply.failure
+
+
+@pytest.mark.parametrize("first", [{"timed_out": True}, IDLE | {"timed_out": True}])
+def test_a_program_is_run_again(first: dict[str, Any], tmp_path: Path) -> None:
+    check, last = writes({"violations": [], "cost": 1}), IDLE | {"plan": {"good": [0] * 8}}
+    script = (
+        f"if [ $1 = check ]; then {check}; elif [ -e tried ]; then cp $2 again; {writes(last)}; "
+        f"else touch tried; {writes(first)}; fi"
+    )
+    reply = answer_of(shell(script, tmp_path).as_solver())
+    assert list(json.loads(reply.plan_json)["series"]) == ["good"]
+    again = json.loads((tmp_path / "again").read_text())
+    assert again["time_limit_s"] == 120
+    assert again.get("warm_start") == (IDLE if "plan" in first else None)
+
+
+def test_a_model_file_is_searched_beyond_its_time_limit(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    run, searches = Search.run, list[tuple[float, bool]]()
+
+    def slow(self: Search, limit_s: float, start: Any) -> Any:
+        searches.append((limit_s, start is not None))
+        found = run(self, limit_s, start)
+        return found if limit_s > 10 else found._replace(gap=1e6, timed_out=True)
+
+    monkeypatch.setattr(Search, "run", slow)
+    assert answer(ENGINES, "valley", "default", "plan").plan_json
+    assert searches == [(10, False), (20, True)]
+
+
+def test_a_model_file_without_any_time_still_gets_its_optimum(tmp_path: Path) -> None:
+    def cost(folder: Path) -> float:
+        series = json.loads(answer(folder, "valley", "default", "plan").plan_json)["series"]
+        return float(55 * sum(series["gas_{t}"]) + 900 * sum(series["on_{t}"]))
+
+    hurried = engines_study(tmp_path, "valley", time_limit_s=1e-9)
+    assert cost(hurried) == pytest.approx(cost(ENGINES), rel=0.1)
+
+
+@pytest.mark.parametrize("solver", ["default", "plain", "bids-only", "bids-only-milp"])
+@pytest.mark.parametrize("kind", ["plan", "confirm"])
+def test_a_built_in_search_goes_on_while_it_is_cut_short_and_far_from_its_bound(
+    solver: str, kind: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    gave_up, verdicts = Attempt.gave_up, list[bool]()
+
+    def noted(self: Attempt[Any], time_share: float) -> bool:
+        verdicts.append(gave_up(self, time_share))
+        return verdicts[-1]
+
+    monkeypatch.setattr(patience, "WIDEST_GAP", -np.inf)
+    monkeypatch.setattr(Attempt, "gave_up", noted)
+    assert answer(ENGINES, "town", solver, kind, search_seconds=1e-6).plan_json
+    assert verdicts[0]
+    assert not verdicts[-1]
