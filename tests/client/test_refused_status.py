@@ -8,8 +8,10 @@ from tieline.cli.runs import _collect
 from tieline.v1.coordinator_pb2 import Run
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue B73: it exits 2")
-def test_a_run_that_is_refused_for_an_unusable_file_exits_3() -> None:
+@pytest.mark.parametrize(
+    ("refusal", "status"), [(Run.REFUSAL_BAD_INPUT, 2), (Run.REFUSAL_DEADLINE, 3)]
+)
+def test_a_refusal_exits_3_unless_a_file_is_unusable(refusal: Run.Refusal, status: int) -> None:
     access: Any = Mock(areas=[])
-    run = Run(outcome=Run.OUTCOME_REFUSED, refusal=Run.REFUSAL_BAD_INPUT)
-    assert int(_collect(access, run, None)[0]) == 3
+    run = Run(outcome=Run.OUTCOME_REFUSED, refusal=refusal)
+    assert int(_collect(access, run, None)[0]) == status

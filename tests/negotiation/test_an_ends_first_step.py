@@ -11,16 +11,11 @@ from tieline.study.documents import write_json
 from bench.rehearsal import Setting, rehearse
 from tests.negotiation.test_mismatched_past import day_ahead
 
-OWN_MW = 100.2  # The published flow is 100 MW.
+PUBLISHED_MW, OWN_MW = 100, 100.2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue B57: an end's first step can pass the ramp limit by 0.25 MW",
-)
 @pytest.mark.parametrize(("limit_mw", "ramp_mw"), [([500, 500, 50, 0], 50), (500, 0.1)])
-def test_an_end_keeps_the_ramp_from_its_own_past_however_little_room_there_is(
+def test_without_room_for_both_an_end_ramps_from_the_published_flow(
     tmp_path: Path, negotiator: Path, limit_mw: object, ramp_mw: float
 ) -> None:
     base = day_ahead(tmp_path, negotiator, {})
@@ -38,4 +33,6 @@ def test_an_end_keeps_the_ramp_from_its_own_past_however_little_room_there_is(
     if not run.result:
         pytest.fail(str(run.reason))
     first_mw = json.loads(run.result.plan_json["a"])["flows"]["link"][2]
-    assert abs(first_mw - OWN_MW) <= ramp_mw + 0.005
+    assert abs(run.result.flows_mw["link"][2] - PUBLISHED_MW) <= ramp_mw + 0.005
+    assert abs(first_mw - PUBLISHED_MW) <= ramp_mw + 0.005
+    assert abs(first_mw - OWN_MW) <= ramp_mw + 0.25

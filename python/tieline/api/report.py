@@ -41,7 +41,7 @@ class Report:
     """Money and energy count from the run's `from_period` on: the past was not open to it."""
 
     def __init__(self, schedule: Schedule, held: GetPlanResponse) -> None:
-        self._inputs = AreaInputs.from_message(held.inputs)
+        self._inputs = AreaInputs.from_message(held.inputs, stored=True)
         self.area = self._inputs.name
         self.from_period = self._inputs.brief.from_period
         self.schedule = schedule.of_area(self.area)

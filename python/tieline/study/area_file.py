@@ -33,6 +33,7 @@ from tieline.study.meshed import check_consent, check_single_bus
 from tieline.study.network import Network
 from tieline.study.own_file import OwnFile, Start, closed_ties
 from tieline.study.own_network import own_network
+from tieline.study.plannable import check_curve, check_zero_limits
 from tieline.v1 import border_pb2
 
 
@@ -157,6 +158,14 @@ class AreaFile(Model):
             raise FieldError("is not one of thermal_generators", "outages", name)
         return self
 
+    def check_plannable(self) -> None:
+        for name, unit in self.thermal_generators.items():
+            if unit.power_output_maximum > 0:
+                first_mw = min(point.mw for point in unit.piecewise_production)
+                check_curve(name, first_mw, unit.power_output_minimum)
+        if self.network:
+            check_zero_limits(self.network)
+
     def own_start(self) -> datetime | None:
         """The file's start, even if a scenario has removed it."""
         return self.start or self._removed_start
@@ -209,17 +218,27 @@ def parse_area(
     area_json: bytes,
     patch_json: bytes = b"",
     only_solver: str | None = None,
+    *,
+    stored: bool = False,
 ) -> AreaFile | OwnFile:
     """Read an area's file, and its patch for the brief's scenario unless that is empty."""
     file = f"areas/{name}.json"
     patch = Source(f"scenarios/{brief.scenario}/{file}", patch_json) if patch_json else None
-    return parse_area_sources(brief, Source(file, area_json), patch, only_solver)
+    return parse_area_sources(brief, Source(file, area_json), patch, only_solver, stored=stored)
 
 
 def parse_area_sources(
-    brief: border_pb2.Brief, source: Source, patch: Source | None, only_solver: str | None = None
+    brief: border_pb2.Brief,
+    source: Source,
+    patch: Source | None,
+    only_solver: str | None = None,
+    *,
+    stored: bool = False,
 ) -> AreaFile | OwnFile:
-    """Read an area's file and patch, and check them against the horizon and the area's ties."""
+    """Read an area's file and patch, and check them against the horizon and the area's ties.
+
+    `stored` says that they were accepted before, and that nothing new is to be planned with them.
+    """
     tie_names, closed = [tie.name for tie in brief.ties], closed_ties(brief)
 
     def validate(document: dict[str, Any]) -> AreaFile | OwnFile:
@@ -235,6 +254,8 @@ def parse_area_sources(
         timed = document.get("start") is not None
         periods = _Length.model_validate(document).time_periods if timed else brief.periods
         area = AreaFile.model_validate(document, context={"periods": periods})
+        if not stored:
+            area.check_plannable()
         if area.network is not None:
             area.network.check_placed("generator_bus", area.thermal_generators)
             area.network.check_placed("generator_bus", area.renewable_generators)

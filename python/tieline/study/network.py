@@ -77,22 +77,28 @@ class Network(Model):
         ends = [(index[line.from_bus], index[line.to_bus]) for line in self.lines.values()]
         return PowerFlow(len(index), ends, [line.reactance for line in self.lines.values()])
 
+    def is_on_a_loop(self, name: str) -> bool:
+        return not self._cut_off(line for other, line in self.lines.items() if other != name)
+
     def _check_bus(self, bus: str, *path: str) -> None:
         if bus not in self.load_share:
             raise FieldError(f"{bus!r} is not a bus of load_share", *path)
 
     def _check_connected(self) -> None:
+        for island in self._cut_off(self.lines.values()):
+            first = next(iter(self.load_share))
+            raise FieldError(f"are not connected: no path from {first!r} to {island!r}", "lines")
+
+    def _cut_off(self, lines: Iterable[Line]) -> list[str]:
+        """The buses that these lines do not join to the first."""
         neighbours: dict[str, set[str]] = {bus: set() for bus in self.load_share}
-        for line in self.lines.values():
+        for line in lines:
             neighbours[line.from_bus].add(line.to_bus)
             neighbours[line.to_bus].add(line.from_bus)
-        first = next(iter(neighbours))
-        frontier = [first]
+        frontier = [next(iter(neighbours))]
         while frontier:
             frontier.extend(neighbours.pop(frontier.pop(), ()))
-        if neighbours:
-            island = next(iter(neighbours))
-            raise FieldError(f"are not connected: no path from {first!r} to {island!r}", "lines")
+        return list(neighbours)
 
     def _check_solvable(self) -> None:
         """Where reactances cancel but for rounding, a MW drives a vast flow round their loop."""

@@ -250,11 +250,6 @@ def test_an_output_just_above_a_limit_for_stopping_may_rise_by_its_whole_ramp(li
     assert stated["power_output_t0"] + stated["ramp_up_limit"] == pytest.approx(60.0009, abs=1e-6)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W67: without times, a plan does not record how its units stood before it",
-)
 def test_an_intraday_run_without_times_starts_from_the_state_that_its_past_had() -> None:
     """The past was planned under a scenario in which the unit had long been off."""
     resting = {"time_down_minimum": 4}

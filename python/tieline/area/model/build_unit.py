@@ -67,7 +67,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
     if high < low:
         return None
 
-    curve_mw, curve_cost = _cost_curve(generator.piecewise_production, high - low)
+    curve_mw, curve_cost = _cost_curve(generator.piecewise_production, low, high)
     return Unit(
         name=name,
         bus=bus,
@@ -116,7 +116,7 @@ def _stays_off(generator: ThermalGenerator, state: _State) -> bool:
         return True
     if state.on:
         return state.output_mw > IDLE_MW
-    _, idle_cost = _cost_curve(generator.piecewise_production, 0)
+    _, idle_cost = _cost_curve(generator.piecewise_production, 0, 0)
     earns = min(idle_cost[0], *(category.cost for category in generator.startup)) < 0
     return generator.must_run or not earns
 
@@ -235,8 +235,8 @@ def _startups(
     return (*startups, Startup(coldest.cost, coldest.lag, coldest.lag, always, ~always))
 
 
-def _cost_curve(points: list[CurvePoint], span_mw: float) -> tuple[Floats, Floats]:
-    """The points' lower convex hull, (21)-(23), cut or extended to run from 0 to `span_mw`."""
+def _cost_curve(points: list[CurvePoint], low_mw: float, high_mw: float) -> tuple[Floats, Floats]:
+    """The points' lower convex hull, (21)-(23), over a unit's range, by MW above its minimum."""
     mw: list[float] = []
     cost: list[float] = []
     slopes: list[float] = []
@@ -249,7 +249,8 @@ def _cost_curve(points: list[CurvePoint], span_mw: float) -> tuple[Floats, Float
             slopes.append((point.cost - cost[-1]) / (point.mw - mw[-1]))
         mw.append(point.mw)
         cost.append(point.cost)
-    above = np.array(mw) - mw[0]
-    corners = np.append(above[above < span_mw - 1e-9], span_mw)
+    # A first point above the minimum, by rounding or in an unavailable unit, stands for it.
+    above, span_mw = np.array(mw) - max(mw[0], low_mw), high_mw - low_mw
+    corners = np.unique([0, *above[(above > 1e-9) & (above < span_mw - 1e-9)], span_mw])
     beyond = np.maximum(corners - above[-1], 0) * (slopes[-1] if slopes else 0.0)
     return corners, np.interp(corners, above, cost) + beyond

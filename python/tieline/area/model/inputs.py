@@ -39,7 +39,7 @@ class AreaInputs:
     content: AreaFile | OwnFile  # of the area's file, with the scenario's patch applied
     brief: border_pb2.Brief
     base: Plan | None = None  # the plan of the version that the run starts from
-    initial: Initial | None = None  # the true record, in a run with times
+    initial: Initial | None = None  # the true record
     program: ExternalProgram | None = None  # the area's engine, if its operator has named one
     keeps_own_ramps: bool = True  # see `as_published`
 
@@ -64,8 +64,8 @@ class AreaInputs:
         rolled = brief.rolled or bool(initial and initial.carried)
         if isinstance(file, AreaFile):
             file = place(name, file, brief, rolled=rolled)
-        if not brief.start_unix_ms:
-            return cls(name, file, brief, base)
+        if not (brief.start_unix_ms or brief.from_period):
+            initial = None  # Without times, a run from period 0 takes nothing from the past.
         record = initial_of(file, brief, initial)
         if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
             file = carry_units(file, record, brief.from_period)
@@ -74,11 +74,20 @@ class AreaInputs:
     @classmethod
     @overhead
     def from_message(
-        cls, inputs: worker_pb2.GetInputsResponse, only_solver: str | None = None
+        cls,
+        inputs: worker_pb2.GetInputsResponse,
+        only_solver: str | None = None,
+        *,
+        stored: bool = False,
     ) -> Self:
-        """Read what a worker gets from its gateway, or raise InputError."""
+        """Read what a worker gets from its gateway, or what a `stored` plan was made from.
+
+        Raise InputError if it is unusable.
+        """
         name, brief = inputs.area, inputs.brief
-        file = parse_area(name, brief, inputs.area_json, inputs.patch_json, only_solver)
+        file = parse_area(
+            name, brief, inputs.area_json, inputs.patch_json, only_solver, stored=stored
+        )
         try:
             held = inputs.base_plan_json
             base = _read_base_plan(name, brief.periods, held) if held else None

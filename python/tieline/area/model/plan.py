@@ -67,9 +67,8 @@ class Plan:
     thermal: Mapping[str, UnitPlan]
     renewable_mw: Mapping[str, Floats]
     series: Mapping[str, Floats] = field(default_factory=dict)  # from an area's own solver
-    # Both are None in a study without times.
-    start: datetime | None = None
-    initial: Initial | None = None
+    start: datetime | None = None  # None in a study without times
+    initial: Initial | None = None  # a stored plan without times may lack it
     shortage_mw: Mapping[str, Floats] = field(default_factory=dict)  # SHED and RESERVE_SHORT
 
     def shortage(self, name: str) -> Floats | float:
@@ -101,11 +100,13 @@ class Plan:
         }
         if self.series:
             document["series"] = {name: row.tolist() for name, row in self.series.items()}
-        if self.start and self.initial:
+        if self.start:
+            document["start"] = time_text(self.start)
+        if self.initial:
             initial = self.initial.model_dump()
             if initial.pop("aligned_to_day"):
                 initial[_ALIGNED] = True
-            document |= {"start": time_text(self.start), "initial": initial}
+            document["initial"] = initial
         return to_json(document)
 
     @staticmethod

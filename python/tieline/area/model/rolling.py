@@ -1,6 +1,6 @@
 """Carrying an area's units and ties from the base version into a run's horizon.
 
-A plan with a `start` records how everything stood before its period 0. When the horizon rolls, that
+Every plan records how everything stood before its period 0. When the horizon rolls, that
 and the periods that drop out give the new initial conditions, which take the place of the files'.
 The record is of what was committed. Whatever today's data call for is allowed on a working copy.
 """

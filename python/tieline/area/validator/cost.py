@@ -38,24 +38,23 @@ def _production(generator: ThermalGenerator, plan: UnitPlan, start: int) -> floa
         return 0.0
     points = tuple((point.mw, point.cost) for point in generator.piecewise_production)
     corners, costs, last_slope = _envelope(points)
-    above = outputs - generator.power_output_minimum
-    beyond = np.maximum(above - corners[-1], 0)  # a curve that ends short gives no free energy
-    return float((np.interp(above, corners, costs) + last_slope * beyond).sum())
+    # A first point above the minimum, by rounding or in an unavailable unit, stands for it.
+    along = outputs + max(corners[0] - generator.power_output_minimum, 0)
+    beyond = np.maximum(along - corners[-1], 0)  # a curve that ends short gives no free energy
+    return float((np.interp(along, corners, costs) + last_slope * beyond).sum())
 
 
 @lru_cache(maxsize=4096)  # Every plan of an area has the same units.
 def _envelope(points: tuple[tuple[float, float], ...]) -> tuple[Floats, Floats, float]:
     """(21)-(23) let a unit mix its points, so it pays their lower envelope: gift-wrap it.
 
-    Return its corners in MW above the minimum, their costs, and its last slope.
+    Return its corners in MW, their costs, and its last slope.
     """
     envelope = [min(points)]
     while ahead := [point for point in points if point[0] > envelope[-1][0]]:
         mw, cost = envelope[-1]
         envelope.append(min(((c - cost) / (x - mw), (x, c)) for x, c in ahead)[1])
     corners, costs = np.array(envelope).T.copy()
-    # The first point stands for the unit's minimum, whatever output it names.
-    corners -= corners[0]
     last_slope = (costs[-1] - costs[-2]) / (corners[-1] - corners[-2]) if len(costs) > 1 else 0.0
     return corners, costs, last_slope
 
