@@ -190,6 +190,7 @@ class Brief(_message.Message):
     ROLLED_FROM_VERSION_FIELD_NUMBER: _builtins.int
     ROLLED_FIELD_NUMBER: _builtins.int
     ALIGNED_TO_DAY_FIELD_NUMBER: _builtins.int
+    DAY_MS_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     scenario: _builtins.str
     """The scenario's name, or empty. Each area applies its own private patch, if it has one."""
@@ -208,7 +209,9 @@ class Brief(_message.Message):
     rolled: _builtins.bool
     """A version covered the period before the run's own horizon. An area that has lost its plans cannot tell."""
     aligned_to_day: _builtins.bool
-    """The timetable has begun a horizon of one day after midnight. Series without a start still begin at midnight."""
+    """Only in a stored brief without `day_ms`: series without a start began at midnight, and not with the horizon."""
+    day_ms: _builtins.int
+    """The time from one midnight UTC to the next, at which series without a start begin. Only a rehearsal shortens it."""
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own ties, sorted by name."""
@@ -241,10 +244,11 @@ class Brief(_message.Message):
         rolled_from_version: _builtins.int = ...,
         rolled: _builtins.bool = ...,
         aligned_to_day: _builtins.bool = ...,
+        day_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "from_period", b"from_period", "held", b"held", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "day_ms", b"day_ms", "from_period", b"from_period", "held", b"held", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

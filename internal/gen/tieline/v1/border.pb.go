@@ -640,8 +640,10 @@ type Brief struct {
 	RolledFromVersion uint64 `protobuf:"varint,22,opt,name=rolled_from_version,json=rolledFromVersion,proto3" json:"rolled_from_version,omitempty"`
 	// A version covered the period before the run's own horizon. An area that has lost its plans cannot tell.
 	Rolled bool `protobuf:"varint,23,opt,name=rolled,proto3" json:"rolled,omitempty"`
-	// The timetable has begun a horizon of one day after midnight. Series without a start still begin at midnight.
-	AlignedToDay  bool `protobuf:"varint,24,opt,name=aligned_to_day,json=alignedToDay,proto3" json:"aligned_to_day,omitempty"`
+	// Only in a stored brief without `day_ms`: series without a start began at midnight, and not with the horizon.
+	AlignedToDay bool `protobuf:"varint,24,opt,name=aligned_to_day,json=alignedToDay,proto3" json:"aligned_to_day,omitempty"`
+	// The time from one midnight UTC to the next, at which series without a start begin. Only a rehearsal shortens it.
+	DayMs         int64 `protobuf:"varint,70,opt,name=day_ms,json=dayMs,proto3" json:"day_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +781,13 @@ func (x *Brief) GetAlignedToDay() bool {
 		return x.AlignedToDay
 	}
 	return false
+}
+
+func (x *Brief) GetDayMs() int64 {
+	if x != nil {
+		return x.DayMs
+	}
+	return 0
 }
 
 // Task asks an area for one solver call at most.
@@ -4451,7 +4460,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"_reactance\"(\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
-	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\xf5\x03\n" +
+	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\x8c\x04\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -4468,7 +4477,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0estarting_flows\x18\x15 \x03(\v2\x10.tieline.v1.FlowR\rstartingFlows\x12.\n" +
 	"\x13rolled_from_version\x18\x16 \x01(\x04R\x11rolledFromVersion\x12\x16\n" +
 	"\x06rolled\x18\x17 \x01(\bR\x06rolled\x12$\n" +
-	"\x0ealigned_to_day\x18\x18 \x01(\bR\falignedToDay\"\xdb\x06\n" +
+	"\x0ealigned_to_day\x18\x18 \x01(\bR\falignedToDay\x12\x15\n" +
+	"\x06day_ms\x18F \x01(\x03R\x05dayMs\"\xdb\x06\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
