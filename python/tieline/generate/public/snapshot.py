@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 from scipy.optimize import linprog
 from scipy.sparse import block_array, csr_array, diags_array, eye_array
+from scipy.sparse.csgraph import connected_components
 
 from tieline.common.arrays import Floats, Ints
 from tieline.common.power_flow import incidence
@@ -126,7 +127,11 @@ def _dispatch_mw(case: Case, load_share: float) -> Floats:
     prices = np.array([unit.cost[-1] / unit.output_mw[-1] for unit in units])
     dearest = np.full(2 * buses, IMBALANCE_PRICE * np.abs(prices).max(initial=1))
     bounds = [(0.0, float(unit.output_mw[-1])) for unit in units] + [(0, np.inf)] * (2 * buses)
-    bounds += [(-b.reverse_limit_mw, b.limit_mw) for b in branches] + [(-np.inf, np.inf)] * buses
+    bounds += [(-b.reverse_limit_mw, b.limit_mw) for b in branches]
+    # Without a reference in each island, rounding can make the angles look unbounded.
+    island = connected_components(drops[1].T @ drops[1])[1]
+    references = set(np.unique(island, return_index=True)[1].tolist())
+    bounds += [(0, 0) if bus in references else (-np.inf, np.inf) for bus in range(buses)]
     costs = np.concatenate([prices, dearest, np.zeros(len(branches) + buses)])
     load_mw = np.pad(load_share * case.load_mw, (0, rows.shape[0] - buses))
     found = linprog(costs, A_eq=rows.tocsr(), b_eq=load_mw, bounds=bounds, method="highs-ipm")
