@@ -14,7 +14,6 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
-	"tieline/internal/platform/durable"
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/rejoin"
 )
@@ -23,7 +22,7 @@ import (
 func maintenanceCommands() []*cobra.Command {
 	return []*cobra.Command{
 		nodeCommand("init CONFIG", "Create an empty store. Do this only once, before a new group's first start", found),
-		withArchiveFlag(nodeCommand("backup CONFIG FILE", "Write a backup of the running group to a file", backup)),
+		withKeepFlag(withArchiveFlag(nodeCommand("backup CONFIG FILE", "Write a backup of the running group to a file, and keep the earlier ones beside it", backup))),
 		withArchiveFlag(nodeCommand("restore CONFIG FILE", "Restore a stopped group from a backup. Do this on one replica only", restore)),
 		nodeCommand("override CONFIG", "Let waiting replicas continue without members that are permanently lost", override),
 	}
@@ -61,16 +60,25 @@ func includesArchive(command *cobra.Command) bool {
 	return !without
 }
 
+// keep names the flag that bounds the space that earlier backups take. It is off because one of them may have the last
+// copy of a plan. Turn it on if backups are frequent, and older ones are kept elsewhere. See journal/backup-generations.md.
+const keep = "keep"
+
+func withKeepFlag(command *cobra.Command) *cobra.Command {
+	command.Flags().Uint16(keep, 0, "once the backup is written, delete all but the newest `N` earlier ones (default: delete none)")
+	return command
+}
+
 func found(_ *cobra.Command, node *config.Node, _ []string) error { return replica.Found(node) }
 
-// backup replaces the file only with a whole backup.
 func backup(command *cobra.Command, node *config.Node, args []string) error {
 	path, err := fileToReplace(args[0])
 	if err != nil {
 		return err
 	}
 	var source rejoin.Report
-	err = durable.Replace(path, func(file *os.File) (err error) {
+	generations := archive.Generations(path)
+	previous, err := generations.Add(node.DataDir, func(file *os.File) (err error) {
 		source, err = replica.Backup(command.Context(), node, file, func(copied store.Store) error {
 			if !includesArchive(command) {
 				return nil
@@ -78,7 +86,7 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 			if err := archive.Pack(command.Context(), copied, node, file); err != nil {
 				return fmt.Errorf("the archive: %w. To back up the store alone, add --%s", err, withoutArchive)
 			}
-			return archive.CheckReplacement(command.Context(), path, file, copied)
+			return nil
 		})
 		return err
 	})
@@ -88,6 +96,12 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 	command.Printf("Wrote %s from %s.\n", path, source.Member)
 	if source.State != rejoin.Leading {
 		command.Println("The group has no leader, so this may lack its latest writes.")
+	}
+	if kept, _ := command.Flags().GetUint16(keep); command.Flags().Changed(keep) {
+		return generations.Prune(int(kept))
+	}
+	if earlier, _ := generations.Earlier(); previous != "" {
+		command.Printf("The backup before it is now %s. Earlier backups kept: %d. To limit them, add --%s.\n", previous, len(earlier), keep)
 	}
 	return nil
 }

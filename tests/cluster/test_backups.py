@@ -71,6 +71,10 @@ def test_a_backup_goes_through_a_link_and_replaces_nothing_but_a_file(tmp_path: 
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
         replica = Cluster.open(rig.folder).replicas(None)[0]
         nodes.back_up(replica, link)
+        assert [file.read_text() for file in tmp_path.glob("stored.*")] == ["last week's backup"]
+        tielined, before = processes.program("tielined"), stored.read_bytes()
+        subprocess.run([tielined, "backup", "--keep", "1", replica.config, link], check=True)
+        assert [file.read_bytes() for file in tmp_path.glob("stored.*")] == [before]
         for path in (pipe, dangling):
             command = [str(processes.program("tielined")), "backup", str(replica.config), str(path)]
             done = subprocess.run(command, capture_output=True, text=True, check=False)
@@ -80,13 +84,8 @@ def test_a_backup_goes_through_a_link_and_replaces_nothing_but_a_file(tmp_path: 
     assert stored.read_bytes() != b"last week's backup"
 
 
-_IN_THE_STORE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue L31: only archived files are compared"
-)
-
-
-@pytest.mark.parametrize("was_archived", [True, pytest.param(False, marks=_IN_THE_STORE)])
-def test_a_backup_with_a_plan_that_the_archive_has_lost_is_not_replaced(
+@pytest.mark.parametrize("was_archived", [True, False])
+def test_a_backup_with_a_plan_that_the_archive_has_lost_outlives_the_next(
     tmp_path: Path, was_archived: bool
 ) -> None:
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
@@ -100,18 +99,21 @@ def test_a_backup_with_a_plan_that_the_archive_has_lost_is_not_replaced(
         eventually((archive / f"version/{second:012}.gz").exists)
         if was_archived:
             nodes.back_up(replica, backup)
-        whole = backup.read_bytes()
+        with Gateway(cluster.endpoint(NORTH)) as gateway:
+            whole, plan = backup.read_bytes(), gateway.plan(first)
 
         nodes.stop(replica)
         (archive / f"plan/{first:012}.gz").unlink()
         shutil.rmtree(replica.data_dir.with_suffix(".archive"), ignore_errors=True)
         rig.up()
-        command = [str(processes.program("tielined")), "backup", str(replica.config), str(backup)]
-        done = subprocess.run(command, capture_output=True, text=True, check=False)
-        assert done.returncode
-        assert f"plan/{first:012}" in done.stderr
-        assert backup.read_bytes() == whole
-        nodes.back_up(replica, tmp_path / "another")
+        nodes.back_up(replica, backup)
+        earlier = max(tmp_path.glob("backup.*"))
+        assert earlier.read_bytes() == whole
+
+        nodes.restore(replica, earlier)
+        rig.up()
+        with Gateway(cluster.endpoint(NORTH)) as gateway:
+            assert gateway.plan(first) == plan
 
 
 def test_the_archive_and_the_store_can_come_from_two_backups(rig: Rig) -> None:

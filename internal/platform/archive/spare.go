@@ -84,7 +84,7 @@ func (s spares) keep(keys []string) error {
 			toCopy, size = append(toCopy, key), size+source.Size()
 		}
 	}
-	if len(toCopy) > 0 && size > s.room()/2 { // Years of earlier files must leave some for the next.
+	if len(toCopy) > 0 && size > room(string(s.folder), s.dataDir)/2 { // Years of earlier files must leave some for the next.
 		return fmt.Errorf("%w for %d KiB of copies", errNoRoom, size>>10+1)
 	}
 	for _, key := range toCopy {
@@ -130,15 +130,15 @@ func (s spares) copy(key string) error {
 	})
 }
 
-// room is how many bytes copies may take. An archive is often on another disk because the store's is small.
-func (s spares) room() int64 {
+// room is how many bytes copies may take in a folder, which may be on the store's disk.
+func room(folder, dataDir string) int64 {
 	var system syscall.Statfs_t
-	if syscall.Statfs(string(s.folder), &system) != nil {
+	if syscall.Statfs(folder, &system) != nil {
 		return 0
 	}
 	room := int64(system.Bavail) * int64(system.Bsize)
-	if sameDevice(string(s.folder), s.dataDir) {
-		_ = fs.WalkDir(os.DirFS(s.dataDir), ".", func(_ string, entry fs.DirEntry, err error) error {
+	if sameDevice(folder, dataDir) {
+		_ = fs.WalkDir(os.DirFS(dataDir), ".", func(_ string, entry fs.DirEntry, err error) error {
 			if err == nil {
 				if file, err := entry.Info(); err == nil {
 					room -= reserve * file.Size()

@@ -1,0 +1,99 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+func add(g Generations, dataDir, text string, failure error) error {
+	_, err := g.Add(dataDir, func(file *os.File) error {
+		_, err := file.WriteString(text)
+		return errors.Join(err, failure)
+	})
+	return err
+}
+
+// contents returns those of every file in the backups' folder, by name.
+func contents(g Generations) (texts []string) {
+	files, _ := os.ReadDir(filepath.Dir(string(g)))
+	for _, file := range files {
+		text, _ := os.ReadFile(filepath.Join(filepath.Dir(string(g)), file.Name()))
+		texts = append(texts, string(text))
+	}
+	return texts
+}
+
+func expectContents(t *testing.T, g Generations, err error, want ...string) {
+	t.Helper()
+	if got := contents(g); err != nil || !slices.Equal(got, want) {
+		t.Fatalf("the folder has %q, want %q: %v", got, want, err)
+	}
+}
+
+func TestBackupsOfOneMomentAreAllKept(t *testing.T) {
+	g, moment := Generations(filepath.Join(t.TempDir(), "backup")), time.Now()
+	err := os.WriteFile(string(g), nil, 0o600) // as mktemp leaves it
+	for _, text := range []string{"first", "second", "third"} {
+		err = errors.Join(err, add(g, "", text, nil), os.Chtimes(string(g), moment, moment))
+	}
+	expectContents(t, g, err, "third", "first", "second")
+}
+
+func TestBackupsThatOverlapAreAllKept(t *testing.T) {
+	g, want := Generations(filepath.Join(t.TempDir(), "backup")), []string{}
+	var writers sync.WaitGroup
+	for i := range 8 {
+		want = append(want, fmt.Sprint(i))
+		writers.Go(func() {
+			if err := add(g, "", fmt.Sprint(i), nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+	if got := slices.Sorted(slices.Values(contents(g))); !slices.Equal(got, want) {
+		t.Errorf("the folder has %q", got)
+	}
+}
+
+func TestABackupThatFailsOrIsInterruptedLeavesNothingBehind(t *testing.T) {
+	folder, broken := t.TempDir(), errors.New("broken off")
+	g := Generations(filepath.Join(folder, "backup"))
+	err := add(g, "", "first", nil)
+	if failed := add(g, "", "half", broken); !errors.Is(failed, broken) {
+		t.Fatal(failed)
+	}
+	expectContents(t, g, err, "first")
+
+	// This is all that a backup leaves if it is killed just before its last step.
+	_, err = g.setAside()
+	err = errors.Join(err, os.WriteFile(filepath.Join(folder, ".backup.partial"), []byte("killed"), 0o600))
+	expectContents(t, g, errors.Join(err, add(g, "", "second", nil)), "second", "first")
+}
+
+func TestPruningTakesOnlyTheOldestOfItsOwnGenerations(t *testing.T) {
+	g := Generations(filepath.Join(t.TempDir(), "b[a]ckup"))
+	err := errors.Join(os.WriteFile(string(g)+".sha256", []byte("sum"), 0o600), os.WriteFile(string(g)+"2"+generationSuffix, []byte("another"), 0o600))
+	for _, text := range []string{"first", "second", "third"} {
+		err = errors.Join(err, add(g, "", text, nil))
+	}
+	expectContents(t, g, errors.Join(err, g.Prune(5), g.Prune(1)), "third", "second", "sum", "another")
+}
+
+func TestEarlierBackupsDoNotFillTheStoresDisk(t *testing.T) {
+	g, dataDir := Generations(filepath.Join(t.TempDir(), "backup")), t.TempDir()
+	database := filepath.Join(dataDir, "db") // It is sparse.
+	err := errors.Join(os.WriteFile(database, nil, 0o600), os.Truncate(database, room(dataDir, "")))
+	err = errors.Join(err, add(g, dataDir, "first", nil), add(g, dataDir, "second", nil))
+	if refused := add(g, dataDir, "third", nil); !errors.Is(refused, errNoRoom) || !strings.Contains(refused.Error(), "earlier backups") {
+		t.Error(refused)
+	}
+	expectContents(t, g, err, "second", "first")
+}
