@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,11 +11,7 @@ import (
 	"tieline/internal/platform/replica/disk"
 )
 
-const (
-	claimKey = "replica/claim"
-	// recentClaimKey has the epoch of the last claim by a release with protocol 4 or later.
-	recentClaimKey = "replica/recent-claim"
-)
+const claimKey = "replica/claim"
 
 // Claim records who began the latest term. Its epoch is above all earlier ones.
 type Claim struct {
@@ -73,12 +68,6 @@ func (t *Term) RaiseEpoch(ctx context.Context, above uint64) error {
 func (r *Replica) LatestClaim(ctx context.Context) (Claim, error) {
 	claim, _, err := r.readWithClaim(ctx, nil)
 	return claim, err
-}
-
-// LedByEarlierRelease reports whether the latest term is known to be that of a release before protocol 4.
-func (r *Replica) LedByEarlierRelease(ctx context.Context) bool {
-	claim, found, err := r.readWithClaim(ctx, []store.Span{store.Key(recentClaimKey)})
-	return err == nil && (len(found[0]) == 0 || !bytes.Equal(found[0][0].Value, store.Counter(recentClaimKey, claim.Epoch).Value))
 }
 
 func (r *Replica) readWithClaim(ctx context.Context, spans []store.Span) (Claim, [][]store.Entry, error) {
@@ -147,15 +136,12 @@ func (r *Replica) serveTerm(ctx context.Context, e *etcd, lead func(context.Cont
 }
 
 func (r *Replica) claim(ctx context.Context) (Claim, error) {
-	previous, found, err := r.readWithClaim(ctx, []store.Span{store.Key(disk.IdentityKey), store.Key(store.LatestKey)})
-	if err == nil {
-		err = r.beforeVersions(found[1]) // They were restored, or an earlier release stored them.
-	}
+	previous, found, err := r.readWithClaim(ctx, []store.Span{store.Key(disk.IdentityKey)})
 	if err != nil {
 		return Claim{}, err
 	}
 	claim := Claim{Epoch: previous.Epoch + 1, Leader: r.node.Name}
-	_, err = r.write(ctx, previous.stands(), store.Change{Put: append(r.naming(found[0]), claim.entry(), store.Counter(recentClaimKey, claim.Epoch))})
+	_, err = r.write(ctx, previous.stands(), store.Change{Put: append(r.naming(found[0]), claim.entry())})
 	if err == nil {
 		r.rememberIdentity()
 	}

@@ -23,9 +23,6 @@ func Found(node *config.Node) error {
 		return err
 	}
 	if err = dir.Found(); err == nil {
-		if node.Area == "" && len(node.Group()) == 1 && !hasNote(node) { // After an earlier founding this one may be a mistake.
-			dir.MarkUnpublished()
-		}
 		err = forgetIdentity(node)
 	}
 	return errors.Join(err, dir.Close())

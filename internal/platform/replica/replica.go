@@ -48,7 +48,6 @@ type Replica struct {
 	witness      witness
 	marker       marker
 	identity     atomic.Pointer[[]byte] // see storedIdentity
-	unpublished  atomic.Bool            // see Unpublished
 	foreign      error                  // what checkOwnDisk said, which is set before held
 	landmarks    atomic.Pointer[rejoin.Landmarks]
 	forked       atomic.Bool // see rejoin.Report
@@ -139,7 +138,6 @@ func (r *Replica) run(ctx context.Context) {
 	if e == nil {
 		return
 	}
-	r.unpublished.Store(r.dir.Unpublished())
 	background.Go(disk.SweepMarks)
 	background.Go(func() { r.watchDatabase(ctx, e) })
 	background.Go(func() { r.answerSuspicions(ctx, e) })
@@ -149,10 +147,6 @@ func (r *Replica) run(ctx context.Context) {
 	case <-e.server.ReadyNotify(): // a write of its own has been committed, and applied here
 		_ = r.node.Offer(r.readOwnCopy(ctx, trustKey)) // before it answers. keepTrust reports a failure.
 		r.node.OfferCard(r.readOwnCopy(ctx, cardKey))
-		// The mark must go before a version is served, which can be before the first term. If it cannot, no term begins.
-		if r.readOwnCopy(ctx, store.LatestKey) != nil {
-			_ = r.beforeVersions([]store.Entry{{Key: store.LatestKey}})
-		}
 		r.log.Info("caught up with the group")
 		r.measure(ctx, e)
 		close(r.caughtUp)

@@ -104,9 +104,6 @@ func (r *Replica) write(ctx context.Context, fence []store.Condition, change sto
 	if change.NewWork && r.Usage().Full() {
 		return false, r.errFull()
 	}
-	if err := r.beforeVersions(change.Put); err != nil {
-		return false, err
-	}
 	var response *clientv3.TxnResponse
 	err := r.call(ctx, func(ctx context.Context, e *etcd) (err error) {
 		ctx, cancel := e.whileLeaderStays(ctx)

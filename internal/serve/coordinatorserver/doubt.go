@@ -131,13 +131,11 @@ func (b *border) settleDoubt(s *session, ledger publish.Ledger) {
 		if len(members) == 0 {
 			members = b.node.Credentials.Areas()
 		}
-		// A store that has never had a version lacks none. Its areas are heard all the same, since founding it may have been a mistake.
-		unopposed := now.heardOut && latest == 0 && len(replies) > 0 && replies.Blank()
-		if replies.Confirm(latest, members) || unopposed && b.replica.Unpublished() && len(replies) >= attending {
+		if replies.Confirm(latest, members) {
 			b.doubt.settle()
 			return
 		}
-		b.doubt.unopposed.Store(unopposed)
+		b.doubt.unopposed.Store(now.heardOut && latest == 0 && len(replies) > 0 && replies.Blank())
 		s.loop.Do(func() {
 			for _, area := range members {
 				s.send(area, &pb.Instruction{Epoch: s.epoch, Body: &pb.Instruction_Recall{Recall: &pb.Recall{AfterVersion: latest}}})

@@ -80,8 +80,5 @@ func (s *Service) awaitHeard(ctx context.Context, version uint64) error {
 			s.heard.Store(version)
 			return nil
 		}
-		if s.replica.LedByEarlierRelease(ctx) { // It would never remove the key.
-			return nil
-		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -232,12 +231,6 @@ func TestANewLoneCoordinatorKnowsThatItHasNoVersionThoughAnAreaHasSinceGone(t *t
 	must(call(t.Context(), c.gateways["south"], atGateway.GetSchedule, &pb.GetScheduleRequest{}))(t)
 }
 
-func needMarks(t *testing.T) {
-	if memory := (unix.Statfs_t{}); unix.Statfs("/dev/shm", &memory) != nil || memory.Type != unix.TMPFS_MAGIC || unix.Access("/dev/shm", unix.W_OK) != nil {
-		t.Skip("this machine has no writable /dev/shm in memory")
-	}
-}
-
 // startWithout founds groups of one for two areas, and starts all but those of some.
 func startWithout(t *testing.T, absent ...string) loneGroups {
 	t.Parallel()
@@ -247,13 +240,16 @@ func startWithout(t *testing.T, absent ...string) loneGroups {
 	return c
 }
 
-func TestANewLoneCoordinatorDoesNotWaitForAnAreaThatHasNeverStarted(t *testing.T) {
-	needMarks(t)
+// A new disk looks like a copy from before version 1, which only the absent area might have.
+func TestANewLoneCoordinatorSaysThatItHasNoVersionOnceEveryAreaHasReplied(t *testing.T) {
 	c := startWithout(t, "north")
-	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t)
 	run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
-	if run.Outcome != pb.Run_OUTCOME_REFUSED || run.LatestVersionUnconfirmed {
+	if run.Outcome != pb.Run_OUTCOME_REFUSED || !run.LatestVersionUnconfirmed {
 		t.Errorf("it gives %v", run)
+	}
+	c.serve(replicatest.Gateway(t, c.authorities, 1, "north", []replicatest.Member{c.members[""]}), coordinator.ADMM, func(replicatest.Member) {})
+	if seen := must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t); seen.Schedule.Version != 0 {
+		t.Errorf("it gives %v", seen)
 	}
 }
 
@@ -293,23 +289,9 @@ func TestALoneCoordinatorThatOnlyLooksNewDoesNotSayThatThereIsNoVersion(t *testi
 	}
 }
 
-func TestALoneCoordinatorThatRestartsBeforeItsFirstRunDoesNotWaitForAnAreaThatIsDown(t *testing.T) {
-	needMarks(t)
-	c := startWithout(t)
-	c.halt("north")
-	c.halt("")
-	c.resume("")
-	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t)
-	run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
-	if run.Outcome != pb.Run_OUTCOME_REFUSED || run.LatestVersionUnconfirmed {
-		t.Errorf("it gives %v", run)
-	}
-}
-
 func TestALoneCoordinatorWithoutAVersionListsItsRunsThoughAnAreaHasNeverStarted(t *testing.T) {
 	c := startWithout(t, "north")
 	c.halt("")
-	c.moveDisk(t.TempDir()) // Its machine's memory has no mark for that folder, as after a reboot.
 	c.resume("")
 	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: durationpb.New(time.Second)}))
 	runs := must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.ListRuns, &pb.ListRunsRequest{}))(t).Runs
@@ -346,29 +328,9 @@ func leaveAndPublish(t *testing.T) (c loneGroups, left string) {
 }
 
 func TestALoneCoordinatorThatReturnsToItsFirstMachineDoesNotSayThatThereIsNoVersion(t *testing.T) {
-	needMarks(t)
 	c, left := leaveAndPublish(t)
 	c.members[""].DataDir = left
 	c.resume("")
-	if seen, err := call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}); err != nil || seen.Schedule.Version != 0 {
-		t.Fatalf("known issue W13a is gone: %v, %v", seen, err)
-	}
-	t.Skip("known issue W13a: a machine's memory does not know of a version that was committed on another")
-}
-
-func TestALoneCoordinatorThatHasFoundAVersionOnItsDiskNoLongerCountsAsNew(t *testing.T) {
-	older := t.TempDir()
-	c, left := leaveAndPublish(t)
-	must(0, os.CopyFS(older, os.DirFS(left)))(t)
-	must(0, os.RemoveAll(left))(t)
-	c.moveDisk(left)
-	c.resume("")
-	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{Version: 1}))(t)
-	c.awaitAnArea()
-	c.halt("")
-	c.rollBack("south") // It may have learnt of the version again.
-	c.copied = older
-	c.rollBack("")
 	c.awaitAnArea()
 	if seen, err := c.coordinator.clients[0].GetSchedule(t.Context(), &pb.GetScheduleRequest{}); err == nil || !strings.Contains(err.Error(), "older copy") {
 		t.Errorf("it gives %v and %v", seen, err)

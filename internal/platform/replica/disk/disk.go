@@ -54,8 +54,6 @@ type Image struct {
 type Dir struct {
 	folder *os.File
 	group  Group
-	// unpublished is nil unless Unpublished has found that mark.
-	unpublished *os.File
 }
 
 // Open locks a data directory, and completes an Install that a crash cut short. Otherwise it needs to
@@ -84,7 +82,6 @@ func Open(path string, group Group) (*Dir, error) {
 // Close releases the directory. Closing alone would not, while a child that has been forked but not
 // yet executed holds a copy of the descriptor.
 func (d *Dir) Close() error {
-	_ = d.unpublished.Close()
 	return errors.Join(syscall.Flock(int(d.folder.Fd()), syscall.LOCK_UN), d.folder.Close())
 }
 
