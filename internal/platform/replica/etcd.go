@@ -46,6 +46,7 @@ func (r *Replica) startEtcd(databaseBytes int64, opened func()) (*etcd, error) {
 		return nil, err
 	}
 	disk.Guard(server, r.fail)
+	disk.BoundLog(server)
 	disk.TimeLog(server, r.delays.begin)
 	disk.WatchLog(server, r.logWatcher())
 	opened()
@@ -88,8 +89,8 @@ func (r *Replica) etcdConfig(databaseBytes int64) etcdconfig.ServerConfig {
 	c.MaxRequestBytes = store.MaxChangeBytes
 	c.MaxTxnOps = 1 << 16
 	// Entries here are kilobytes to megabytes, so far fewer than etcd's
-	// thousands may stay in memory and in the log files.
-	c.SnapshotCount, c.SnapshotCatchUpEntries, c.MaxWALFiles = r.settings.snapshotEntries, 256, 2
+	// thousands may stay in memory. disk.BoundLog bounds the log's files.
+	c.SnapshotCount, c.SnapshotCatchUpEntries = r.settings.snapshotEntries, 256
 	// The log is what makes a write durable. The database is written by keepUp, with a manifest.
 	// etcd would commit in a goroutine that no guard covers, where a damaged page ends the process.
 	c.BackendBatchInterval = never

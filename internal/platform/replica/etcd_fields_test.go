@@ -35,6 +35,7 @@ func TestEtcdsPrivateFields(t *testing.T) {
 		{"routeEtcd", transport, "pipelineRt", "http.RoundTripper"},
 		{"routeEtcd", transport, "streamRt", "http.RoundTripper"},
 		{"boundBacklog", server, "r.Node", "raft.Node"},
+		{"disk.BoundLog", server, "consistIndex", "cindex.ConsistentIndexer"},
 		{"disk.TimeLog", server, "r.storage", "storage.Storage"},
 		{"disk.WatchLog", server, "r.raftStorage", "*raft.MemoryStorage"},
 		{"disk.Guard", server, "kv", "mvcc.WatchableKV"},

@@ -3,6 +3,8 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -104,4 +106,28 @@ func TestHistoryIsDroppedAndFollowersShrinkWithinOneTerm(t *testing.T) {
 	if _, err := get(t, term, "iterate"); err != nil {
 		t.Fatalf("upkeep disturbed the term: %v", err)
 	}
+}
+
+// The manual allows 100 MB beside the database, and a replica that starts writes a second copy of its log.
+func TestLargeEntriesKeepTheLogWithinItsAllowance(t *testing.T) {
+	g := startGroup(t, 1)
+	m, value := g.members[0], ""
+	for i := range 40 {
+		value = fmt.Sprint(i, strings.Repeat("x", 3<<20))
+		g.put("iterate", value)
+		files, err := os.ReadDir(filepath.Join(m.DataDir, "member/wal"))
+		must(t, err)
+		var size int64
+		for _, file := range files {
+			if info, err := file.Info(); err == nil { // It may just have been freed.
+				size += info.Size()
+			}
+		}
+		if size > 60e6 {
+			t.Fatalf("after %d entries the log has %d bytes", i+1, size)
+		}
+	}
+	g.crash(m)
+	g.start(m)
+	g.expect("iterate", value, m)
 }

@@ -116,7 +116,15 @@ func assemble(database string, log Log) (Image, error) {
 }
 
 // ReadLog returns the log since its newest snapshot. etcd may be running.
-func (d *Dir) ReadLog() (Log, error) { return readLog(d.path(live, logDir)) }
+func (d *Dir) ReadLog() (Log, error) {
+	for dir := d.path(live, logDir); ; {
+		before := segments(dir)
+		log, err := readLog(dir)
+		if err == nil || len(before) == 0 || exists(before[0]) { // Otherwise a snapshot has just freed its beginning.
+			return log, err
+		}
+	}
+}
 
 // Install makes an image the member's state. A crash leaves either the old state
 // or the new: were it ever neither, one power cut could blank a majority of good

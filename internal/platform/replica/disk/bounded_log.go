@@ -1,0 +1,97 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
+	"go.etcd.io/etcd/server/v3/storage"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// etcd moves the beginning of its log on after a number of entries, whatever their size, and deletes the files
+// before it only every 30 s. With entries of a megabyte that fills a disk.
+
+// snapshotBytes is how much is logged between two snapshots, give or take an entry.
+const snapshotBytes = 16 << 20
+
+// keptSegments is the least number of the log's files.
+const keptSegments = 2
+
+// BoundLog has a member, which has not been started yet, take snapshots by bytes, and free the log at each.
+func BoundLog(server *etcdserver.EtcdServer) {
+	fields := reflect.ValueOf(server).Elem()
+	files, indexer := settable(fields.FieldByName("r"), "storage"), settable(fields, "consistIndex")
+	log := &boundedLog{Storage: files.Interface().(storage.Storage), server: server}
+	files.Set(reflect.ValueOf(log))
+	indexer.Set(reflect.ValueOf(snapshottingIndexer{indexer.Interface().(cindex.ConsistentIndexer), log}))
+}
+
+type boundedLog struct {
+	storage.Storage
+	server *etcdserver.EtcdServer
+
+	mu    sync.Mutex
+	bytes int      // logged since the last of due
+	due   []uint64 // the entries that call for a snapshot once they have been applied
+}
+
+func (l *boundedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
+	l.mu.Lock()
+	for _, entry := range entries {
+		if l.bytes += len(entry.GetData()); l.bytes >= snapshotBytes {
+			l.bytes, l.due = 0, append(l.due, entry.GetIndex())
+		}
+	}
+	l.mu.Unlock()
+	return l.Storage.Save(state, entries)
+}
+
+// Release follows each snapshot, and unlocks the files that only have earlier entries.
+func (l *boundedLog) Release(snapshot *raftpb.Snapshot) error {
+	if err := l.Storage.Release(snapshot); err != nil {
+		return err
+	}
+	all := segments(l.server.Cfg.WALDir())
+	for _, path := range all[:max(0, len(all)-keptSegments)] {
+		file, err := fileutil.TryLockFile(path, os.O_WRONLY, fileutil.PrivateFileMode)
+		if err != nil || errors.Join(os.Remove(path), file.Close()) != nil {
+			break // The log must have no gap, and the next snapshot tries again.
+		}
+	}
+	return nil
+}
+
+// segments lists the files of a log, oldest first.
+func segments(dir string) (paths []string) {
+	files, _ := os.ReadDir(dir) // Whoever reads the log says what is wrong with it.
+	for _, file := range files {
+		if strings.HasSuffix(file.Name(), ".wal") {
+			paths = append(paths, filepath.Join(dir, file.Name()))
+		}
+	}
+	return paths
+}
+
+// snapshottingIndexer hears of each entry in the goroutine that applies it, where alone ForceSnapshot is safe.
+type snapshottingIndexer struct {
+	cindex.ConsistentIndexer
+	log *boundedLog
+}
+
+func (i snapshottingIndexer) SetConsistentApplyingIndex(index, term uint64) {
+	i.ConsistentIndexer.SetConsistentApplyingIndex(index, term)
+	i.log.mu.Lock()
+	defer i.log.mu.Unlock()
+	if later := slices.DeleteFunc(i.log.due, func(due uint64) bool { return due <= index }); len(later) < len(i.log.due) {
+		i.log.due = later
+		i.log.server.ForceSnapshot()
+	}
+}
