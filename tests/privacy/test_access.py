@@ -57,6 +57,7 @@ AT_COORDINATOR = {
     "ControlRoomService/GetOverview": VIEWERS,
     "ControlRoomService/ListVersions": VIEWERS,
     "ControlRoomService/GetDetail": VIEWERS,
+    "ControlRoomService/GetChanges": VIEWERS,
     "ControlRoomService/CreateLogin": VIEWERS,
     "ControlRoomService/GetHealth": VIEWERS | {"coordination/coordinator"},
     "TrustService/ExchangeTrust": READERS,
@@ -86,6 +87,7 @@ AT_GATEWAY = {
     for method in ("TakeJob", "GetInputs", "KeepJob", "FinishJob", "Probe")
 }
 AT_GATEWAY["ControlRoomService/CreateLogin"] = {"area/north/operator"}
+AT_GATEWAY["ControlRoomService/GetChanges"] = {"area/north/operator"}
 AT_GATEWAY["ControlRoomService/GetHealth"] = {"area/north/operator", "area/north/gateway"}
 AT_GATEWAY["TrustService/ExchangeTrust"] = {"area/north/operator", "area/north/worker"}
 # What a library might serve unasked, and other spellings of a private call.

@@ -1,6 +1,7 @@
 package controlroom
 
 import (
+	"context"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -25,11 +26,13 @@ type Replica struct {
 	Hung        func() error
 	Clock       *clock.Watch
 	StoreHealth func() *pb.StoreHealth
+	// Changes answers GetChanges at a gateway.
+	Changes func(context.Context) (*pb.GetChangesResponse, error)
 	// Attendance returns the replica's epoch if it leads and, at the coordinator, what it can see of each area.
 	Attendance func() (epoch uint64, areas []*pb.GetHealthResponse_Area)
 }
 
-// Group is the part of ControlRoomService that a gateway has too: logins, and the health of its replicas.
+// Group is the part of ControlRoomService that a gateway has too: logins, changes, and the health of its replicas.
 type Group struct {
 	api.UnimplementedControlRoomServiceHandler
 	Replica
@@ -53,6 +56,10 @@ func NewGroup(replica Replica) *Group {
 		}
 	}
 	return g
+}
+
+func (g *Group) GetChanges(ctx context.Context, _ *pb.GetChangesRequest) (*pb.GetChangesResponse, error) {
+	return g.Changes(ctx)
 }
 
 // API returns the path of a service, and a handler for callers whose certificate has been admitted.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/platform/identity"
 	"tieline/internal/serve/presence"
@@ -49,6 +51,7 @@ func (g *Group) GetHealth(ctx context.Context, _ *pb.GetHealthRequest) (*pb.GetH
 		}
 		health.Replicas = append(health.Replicas, replica)
 	}
+	health.Now = timestamppb.New(g.Clock.BestGuess())
 	return health, nil
 }
 

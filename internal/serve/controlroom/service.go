@@ -24,6 +24,7 @@ const (
 // Frontend is the part of coordinator.Frontend that only reads.
 type Frontend interface {
 	Grid(context.Context) (*pb.Grid, error)
+	Changes(context.Context) (*pb.GetChangesResponse, error)
 	Timetable(context.Context, *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error)
 }
 
@@ -47,6 +48,10 @@ func (s *Service) GetOverview(ctx context.Context, _ *pb.GetOverviewRequest) (*p
 	overview.MissedSlots = slices.DeleteFunc(timetable.Slots, func(slot *pb.Slot) bool { return slot.State != pb.Slot_STATE_MISSED })
 	overview.Now = timestamppb.New(s.Clock.BestGuess())
 	return overview, nil
+}
+
+func (s *Service) GetChanges(ctx context.Context, _ *pb.GetChangesRequest) (*pb.GetChangesResponse, error) {
+	return s.Frontend.Changes(ctx)
 }
 
 func (s *Service) ListVersions(ctx context.Context, request *pb.ListVersionsRequest) (*pb.ListVersionsResponse, error) {

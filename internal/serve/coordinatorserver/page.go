@@ -18,6 +18,7 @@ func (s *Service) Page() http.Handler {
 			api.ControlRoomServiceGetOverviewProcedure,
 			api.ControlRoomServiceListVersionsProcedure,
 			api.ControlRoomServiceGetDetailProcedure,
+			api.ControlRoomServiceGetChangesProcedure,
 			api.ControlRoomServiceGetHealthProcedure,
 			api.CoordinatorServiceGetTraceProcedure,
 			api.CoordinatorServiceListScenariosProcedure,
@@ -30,3 +31,5 @@ func (s *Service) Page() http.Handler {
 		},
 	})
 }
+
+func init() { policy[api.ControlRoomServiceGetChangesProcedure] = viewers }

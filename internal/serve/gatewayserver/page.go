@@ -1,6 +1,7 @@
 package gatewayserver
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 
@@ -16,6 +17,7 @@ func (s *Service) newRoom(log *slog.Logger) *controlroom.Group {
 	return controlroom.NewGroup(controlroom.Replica{
 		Node: s.node, Store: s.area.Store, Ready: s.replica.Ready, Hung: s.replica.Hung, Clock: clock.NewWatch(s.replica.Clocks(), log),
 		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(s.replica, s.leadership.keeper) },
+		Changes:     func(ctx context.Context) (*pb.GetChangesResponse, error) { return gateway.Changes(ctx, s.area) },
 		Attendance: func() (uint64, []*pb.GetHealthResponse_Area) {
 			current := s.leadership.current.Load()
 			if current.do(func(*gateway.Leader) error { return nil }) != nil {
@@ -34,6 +36,7 @@ func (s *Service) Page() http.Handler {
 	return s.room.Page(controlroom.Site{
 		Front: "area.html", Policy: policy, Calls: calls,
 		Reads: []string{
+			api.ControlRoomServiceGetChangesProcedure,
 			api.ControlRoomServiceGetHealthProcedure,
 			api.GatewayServiceGetStatusProcedure,
 			api.GatewayServiceGetScheduleProcedure,
@@ -41,3 +44,5 @@ func (s *Service) Page() http.Handler {
 		},
 	})
 }
+
+func init() { policy[api.ControlRoomServiceGetChangesProcedure] = operators }

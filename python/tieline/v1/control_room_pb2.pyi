@@ -12,6 +12,7 @@ from google.protobuf import message as _message
 from google.protobuf import timestamp_pb2 as _timestamp_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from tieline.v1 import acceptance_pb2 as _acceptance_pb2
 from tieline.v1 import border_pb2 as _border_pb2
 from tieline.v1 import coordinator_pb2 as _coordinator_pb2
 from tieline.v1 import trust_pb2 as _trust_pb2
@@ -278,6 +279,95 @@ class GetDetailResponse(_message.Message):
 Global___GetDetailResponse: _TypeAlias = GetDetailResponse  # noqa: Y015
 
 @_typing.final
+class GetChangesRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetChangesRequest: _TypeAlias = GetChangesRequest  # noqa: Y015
+
+@_typing.final
+class GetChangesResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    @_typing.final
+    class UnitOutage(_message.Message):
+        """UnitOutage is placed on the version's horizon."""
+
+        DESCRIPTOR: _descriptor.Descriptor
+
+        UNIT_FIELD_NUMBER: _builtins.int
+        FROM_PERIOD_FIELD_NUMBER: _builtins.int
+        UNTIL_PERIOD_FIELD_NUMBER: _builtins.int
+        unit: _builtins.str
+        from_period: _builtins.int
+        """The first period that it touches, and the one after the last."""
+        until_period: _builtins.int
+        def __init__(
+            self,
+            *,
+            unit: _builtins.str = ...,
+            from_period: _builtins.int = ...,
+            until_period: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["from_period", b"from_period", "unit", b"unit", "until_period", b"until_period"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    VERSION_FIELD_NUMBER: _builtins.int
+    TIES_FIELD_NUMBER: _builtins.int
+    INCOMPARABLE_FIELD_NUMBER: _builtins.int
+    FILES_CHANGED_FIELD_NUMBER: _builtins.int
+    UNIT_OUTAGES_FIELD_NUMBER: _builtins.int
+    REFUSED_RUNS_FIELD_NUMBER: _builtins.int
+    version: _builtins.int
+    """The latest version, or 0."""
+    incomparable: _builtins.str
+    """Why today's public files cannot be compared with the version's, as when its scenario has been deleted."""
+    files_changed: _builtins.bool
+    """At a gateway: the area's file, its outages or its patch for the version's scenario have changed since."""
+    @_builtins.property
+    def ties(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Tie]:
+        """At the coordinator: the ties that grid.json, the version's scenario or the outages now describe otherwise than the
+        version's run had them. Each has its limits of today, over the version's horizon and in its direction.
+        """
+
+    @_builtins.property
+    def unit_outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___GetChangesResponse.UnitOutage]:
+        """Those in the area's file, whether or not the version's run had them."""
+
+    @_builtins.property
+    def refused_runs(self) -> _containers.RepeatedCompositeFieldContainer[_acceptance_pb2.AnsweredRun]:
+        """The publishing runs that were submitted after the version's, reached the area, and ended without a version. Newest first."""
+
+    def __init__(
+        self,
+        *,
+        version: _builtins.int = ...,
+        ties: _abc.Iterable[_border_pb2.Tie] | None = ...,
+        incomparable: _builtins.str = ...,
+        files_changed: _builtins.bool = ...,
+        unit_outages: _abc.Iterable[Global___GetChangesResponse.UnitOutage] | None = ...,
+        refused_runs: _abc.Iterable[_acceptance_pb2.AnsweredRun] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["files_changed", b"files_changed", "incomparable", b"incomparable", "refused_runs", b"refused_runs", "ties", b"ties", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GetChangesResponse: _TypeAlias = GetChangesResponse  # noqa: Y015
+
+@_typing.final
 class GetHealthRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -482,6 +572,7 @@ class GetHealthResponse(_message.Message):
     EPOCH_FIELD_NUMBER: _builtins.int
     REPLICAS_FIELD_NUMBER: _builtins.int
     AREAS_FIELD_NUMBER: _builtins.int
+    NOW_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     """The replica that answers."""
     epoch: _builtins.int
@@ -490,6 +581,10 @@ class GetHealthResponse(_message.Message):
     def replicas(self) -> _containers.RepeatedCompositeFieldContainer[Global___GetHealthResponse.Replica]: ...
     @_builtins.property
     def areas(self) -> _containers.RepeatedCompositeFieldContainer[Global___GetHealthResponse.Area]: ...
+    @_builtins.property
+    def now(self) -> _timestamp_pb2.Timestamp:
+        """The replica's time, unless a majority outvotes it."""
+
     def __init__(
         self,
         *,
@@ -497,10 +592,11 @@ class GetHealthResponse(_message.Message):
         epoch: _builtins.int = ...,
         replicas: _abc.Iterable[Global___GetHealthResponse.Replica] | None = ...,
         areas: _abc.Iterable[Global___GetHealthResponse.Area] | None = ...,
+        now: _timestamp_pb2.Timestamp | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["now", b"now"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "epoch", b"epoch", "node", b"node", "replicas", b"replicas"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "epoch", b"epoch", "node", b"node", "now", b"now", "replicas", b"replicas"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

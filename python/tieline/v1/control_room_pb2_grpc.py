@@ -28,7 +28,7 @@ if _version_not_supported:
 class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
     """
 
     def __init__(self, channel):
@@ -52,6 +52,11 @@ class ControlRoomServiceStub:
                 request_serializer=tieline_dot_v1_dot_control__room__pb2.GetDetailRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_control__room__pb2.GetDetailResponse.FromString,
                 _registered_method=True)
+        self.GetChanges = channel.unary_unary(
+                '/tieline.v1.ControlRoomService/GetChanges',
+                request_serializer=tieline_dot_v1_dot_control__room__pb2.GetChangesRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_control__room__pb2.GetChangesResponse.FromString,
+                _registered_method=True)
         self.GetHealth = channel.unary_unary(
                 '/tieline.v1.ControlRoomService/GetHealth',
                 request_serializer=tieline_dot_v1_dot_control__room__pb2.GetHealthRequest.SerializeToString,
@@ -67,7 +72,7 @@ class ControlRoomServiceStub:
 class ControlRoomServiceServicer:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
     """
 
     def GetOverview(self, request, context):
@@ -86,6 +91,13 @@ class ControlRoomServiceServicer:
 
     def GetDetail(self, request, context):
         """GetDetail reads a version or a run, with the grid that it had and its border prices.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def GetChanges(self, request, context):
+        """GetChanges says what the latest version does not take into account, as far as this group knows.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -123,6 +135,11 @@ def add_ControlRoomServiceServicer_to_server(servicer, server):
                     request_deserializer=tieline_dot_v1_dot_control__room__pb2.GetDetailRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_control__room__pb2.GetDetailResponse.SerializeToString,
             ),
+            'GetChanges': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetChanges,
+                    request_deserializer=tieline_dot_v1_dot_control__room__pb2.GetChangesRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_control__room__pb2.GetChangesResponse.SerializeToString,
+            ),
             'GetHealth': grpc.unary_unary_rpc_method_handler(
                     servicer.GetHealth,
                     request_deserializer=tieline_dot_v1_dot_control__room__pb2.GetHealthRequest.FromString,
@@ -144,7 +161,7 @@ def add_ControlRoomServiceServicer_to_server(servicer, server):
 class ControlRoomService:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
     """
 
     @staticmethod
@@ -218,6 +235,33 @@ class ControlRoomService:
             '/tieline.v1.ControlRoomService/GetDetail',
             tieline_dot_v1_dot_control__room__pb2.GetDetailRequest.SerializeToString,
             tieline_dot_v1_dot_control__room__pb2.GetDetailResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetChanges(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.ControlRoomService/GetChanges',
+            tieline_dot_v1_dot_control__room__pb2.GetChangesRequest.SerializeToString,
+            tieline_dot_v1_dot_control__room__pb2.GetChangesResponse.FromString,
             options,
             channel_credentials,
             insecure,

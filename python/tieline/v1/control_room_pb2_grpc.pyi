@@ -31,7 +31,7 @@ GRPC_VERSION: str
 class ControlRoomServiceStub:
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
     """
 
     @_typing.overload
@@ -44,6 +44,8 @@ class ControlRoomServiceStub:
     """ListVersions pages through the committed versions, newest first."""
     GetDetail: _grpc.UnaryUnaryMultiCallable[_control_room_pb2.GetDetailRequest, _control_room_pb2.GetDetailResponse]
     """GetDetail reads a version or a run, with the grid that it had and its border prices."""
+    GetChanges: _grpc.UnaryUnaryMultiCallable[_control_room_pb2.GetChangesRequest, _control_room_pb2.GetChangesResponse]
+    """GetChanges says what the latest version does not take into account, as far as this group knows."""
     GetHealth: _grpc.UnaryUnaryMultiCallable[_control_room_pb2.GetHealthRequest, _control_room_pb2.GetHealthResponse]
     """GetHealth reports the coordinator's own connections. It needs no majority."""
     CreateLogin: _grpc.UnaryUnaryMultiCallable[_control_room_pb2.CreateLoginRequest, _control_room_pb2.CreateLoginResponse]
@@ -53,7 +55,7 @@ class ControlRoomServiceStub:
 class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
     """
 
     def __init__(self, channel: _aio.Channel) -> None: ...
@@ -63,6 +65,8 @@ class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
     """ListVersions pages through the committed versions, newest first."""
     GetDetail: _aio.UnaryUnaryMultiCallable[_control_room_pb2.GetDetailRequest, _control_room_pb2.GetDetailResponse]  # type: ignore[assignment]
     """GetDetail reads a version or a run, with the grid that it had and its border prices."""
+    GetChanges: _aio.UnaryUnaryMultiCallable[_control_room_pb2.GetChangesRequest, _control_room_pb2.GetChangesResponse]  # type: ignore[assignment]
+    """GetChanges says what the latest version does not take into account, as far as this group knows."""
     GetHealth: _aio.UnaryUnaryMultiCallable[_control_room_pb2.GetHealthRequest, _control_room_pb2.GetHealthResponse]  # type: ignore[assignment]
     """GetHealth reports the coordinator's own connections. It needs no majority."""
     CreateLogin: _aio.UnaryUnaryMultiCallable[_control_room_pb2.CreateLoginRequest, _control_room_pb2.CreateLoginResponse]  # type: ignore[assignment]
@@ -71,7 +75,7 @@ class ControlRoomServiceAsyncStub(ControlRoomServiceStub):
 class ControlRoomServiceServicer(metaclass=_abc_1.ABCMeta):
     """ControlRoomService is open to dispatchers, readers and every area's operator. It changes no run.
     An area is not shown flows or prices beyond its own ties, or who was short when there was no agreement.
-    A gateway serves GetHealth and CreateLogin too, for its area's own page.
+    A gateway serves GetChanges, GetHealth and CreateLogin too, for its area's own page.
     """
 
     @_abc_1.abstractmethod
@@ -97,6 +101,14 @@ class ControlRoomServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_control_room_pb2.GetDetailResponse, _abc.Awaitable[_control_room_pb2.GetDetailResponse]]:
         """GetDetail reads a version or a run, with the grid that it had and its border prices."""
+
+    @_abc_1.abstractmethod
+    def GetChanges(
+        self,
+        request: _control_room_pb2.GetChangesRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_control_room_pb2.GetChangesResponse, _abc.Awaitable[_control_room_pb2.GetChangesResponse]]:
+        """GetChanges says what the latest version does not take into account, as far as this group knows."""
 
     @_abc_1.abstractmethod
     def GetHealth(

@@ -83,7 +83,7 @@ func (x GetHealthResponse_Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetHealthResponse_Replica_State.Descriptor instead.
 func (GetHealthResponse_Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8, 0, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10, 0, 0}
 }
 
 type GetHealthResponse_Area_State int32
@@ -149,7 +149,7 @@ func (x GetHealthResponse_Area_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetHealthResponse_Area_State.Descriptor instead.
 func (GetHealthResponse_Area_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8, 1, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10, 1, 0}
 }
 
 // Price is what a MWh is worth on one tie, in every period. A number is NaN where it is not known: in a kept past
@@ -654,6 +654,133 @@ func (x *GetDetailResponse) GetPhysicalFlows() []*Flow {
 	return nil
 }
 
+type GetChangesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChangesRequest) Reset() {
+	*x = GetChangesRequest{}
+	mi := &file_tieline_v1_control_room_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChangesRequest) ProtoMessage() {}
+
+func (x *GetChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_control_room_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChangesRequest.ProtoReflect.Descriptor instead.
+func (*GetChangesRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{7}
+}
+
+type GetChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest version, or 0.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// At the coordinator: the ties that grid.json, the version's scenario or the outages now describe otherwise than the
+	// version's run had them. Each has its limits of today, over the version's horizon and in its direction.
+	Ties []*Tie `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	// Why today's public files cannot be compared with the version's, as when its scenario has been deleted.
+	Incomparable string `protobuf:"bytes,3,opt,name=incomparable,proto3" json:"incomparable,omitempty"`
+	// At a gateway: the area's file, its outages or its patch for the version's scenario have changed since.
+	FilesChanged bool `protobuf:"varint,4,opt,name=files_changed,json=filesChanged,proto3" json:"files_changed,omitempty"`
+	// Those in the area's file, whether or not the version's run had them.
+	UnitOutages []*GetChangesResponse_UnitOutage `protobuf:"bytes,5,rep,name=unit_outages,json=unitOutages,proto3" json:"unit_outages,omitempty"`
+	// The publishing runs that were submitted after the version's, reached the area, and ended without a version. Newest first.
+	RefusedRuns   []*AnsweredRun `protobuf:"bytes,6,rep,name=refused_runs,json=refusedRuns,proto3" json:"refused_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChangesResponse) Reset() {
+	*x = GetChangesResponse{}
+	mi := &file_tieline_v1_control_room_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChangesResponse) ProtoMessage() {}
+
+func (x *GetChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_control_room_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChangesResponse.ProtoReflect.Descriptor instead.
+func (*GetChangesResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetChangesResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GetChangesResponse) GetTies() []*Tie {
+	if x != nil {
+		return x.Ties
+	}
+	return nil
+}
+
+func (x *GetChangesResponse) GetIncomparable() string {
+	if x != nil {
+		return x.Incomparable
+	}
+	return ""
+}
+
+func (x *GetChangesResponse) GetFilesChanged() bool {
+	if x != nil {
+		return x.FilesChanged
+	}
+	return false
+}
+
+func (x *GetChangesResponse) GetUnitOutages() []*GetChangesResponse_UnitOutage {
+	if x != nil {
+		return x.UnitOutages
+	}
+	return nil
+}
+
+func (x *GetChangesResponse) GetRefusedRuns() []*AnsweredRun {
+	if x != nil {
+		return x.RefusedRuns
+	}
+	return nil
+}
+
 type GetHealthRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -662,7 +789,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[7]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +801,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[7]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +814,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{9}
 }
 
 type GetHealthResponse struct {
@@ -695,16 +822,18 @@ type GetHealthResponse struct {
 	// The replica that answers.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The leader's epoch, or 0 if there is no leader.
-	Epoch         uint64                       `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Replicas      []*GetHealthResponse_Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Areas         []*GetHealthResponse_Area    `protobuf:"bytes,4,rep,name=areas,proto3" json:"areas,omitempty"`
+	Epoch    uint64                       `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Replicas []*GetHealthResponse_Replica `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Areas    []*GetHealthResponse_Area    `protobuf:"bytes,4,rep,name=areas,proto3" json:"areas,omitempty"`
+	// The replica's time, unless a majority outvotes it.
+	Now           *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetHealthResponse) Reset() {
 	*x = GetHealthResponse{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[8]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +845,7 @@ func (x *GetHealthResponse) String() string {
 func (*GetHealthResponse) ProtoMessage() {}
 
 func (x *GetHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[8]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +858,7 @@ func (x *GetHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetHealthResponse) GetNode() string {
@@ -760,6 +889,13 @@ func (x *GetHealthResponse) GetAreas() []*GetHealthResponse_Area {
 	return nil
 }
 
+func (x *GetHealthResponse) GetNow() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
 type CreateLoginRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 12 hours unless given, and at most 7 days. No login outlasts its certificate.
@@ -778,7 +914,7 @@ type CreateLoginRequest struct {
 
 func (x *CreateLoginRequest) Reset() {
 	*x = CreateLoginRequest{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[9]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +926,7 @@ func (x *CreateLoginRequest) String() string {
 func (*CreateLoginRequest) ProtoMessage() {}
 
 func (x *CreateLoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[9]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +939,7 @@ func (x *CreateLoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLoginRequest.ProtoReflect.Descriptor instead.
 func (*CreateLoginRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateLoginRequest) GetLifetime() *durationpb.Duration {
@@ -840,7 +976,7 @@ type CreateLoginResponse struct {
 
 func (x *CreateLoginResponse) Reset() {
 	*x = CreateLoginResponse{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +988,7 @@ func (x *CreateLoginResponse) String() string {
 func (*CreateLoginResponse) ProtoMessage() {}
 
 func (x *CreateLoginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1001,7 @@ func (x *CreateLoginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLoginResponse.ProtoReflect.Descriptor instead.
 func (*CreateLoginResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateLoginResponse) GetLinks() []string {
@@ -889,6 +1025,68 @@ func (x *CreateLoginResponse) GetMayAct() bool {
 	return false
 }
 
+// UnitOutage is placed on the version's horizon.
+type GetChangesResponse_UnitOutage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Unit  string                 `protobuf:"bytes,1,opt,name=unit,proto3" json:"unit,omitempty"`
+	// The first period that it touches, and the one after the last.
+	FromPeriod    uint32 `protobuf:"varint,2,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
+	UntilPeriod   uint32 `protobuf:"varint,3,opt,name=until_period,json=untilPeriod,proto3" json:"until_period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChangesResponse_UnitOutage) Reset() {
+	*x = GetChangesResponse_UnitOutage{}
+	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChangesResponse_UnitOutage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChangesResponse_UnitOutage) ProtoMessage() {}
+
+func (x *GetChangesResponse_UnitOutage) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChangesResponse_UnitOutage.ProtoReflect.Descriptor instead.
+func (*GetChangesResponse_UnitOutage) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *GetChangesResponse_UnitOutage) GetUnit() string {
+	if x != nil {
+		return x.Unit
+	}
+	return ""
+}
+
+func (x *GetChangesResponse_UnitOutage) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
+}
+
+func (x *GetChangesResponse_UnitOutage) GetUntilPeriod() uint32 {
+	if x != nil {
+		return x.UntilPeriod
+	}
+	return 0
+}
+
 // Replica is a member of the coordinator's group, as the one that answers finds it.
 type GetHealthResponse_Replica struct {
 	state protoimpl.MessageState          `protogen:"open.v1"`
@@ -906,7 +1104,7 @@ type GetHealthResponse_Replica struct {
 
 func (x *GetHealthResponse_Replica) Reset() {
 	*x = GetHealthResponse_Replica{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1116,7 @@ func (x *GetHealthResponse_Replica) String() string {
 func (*GetHealthResponse_Replica) ProtoMessage() {}
 
 func (x *GetHealthResponse_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1129,7 @@ func (x *GetHealthResponse_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse_Replica.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse_Replica) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *GetHealthResponse_Replica) GetName() string {
@@ -1005,7 +1203,7 @@ type GetHealthResponse_Area struct {
 
 func (x *GetHealthResponse_Area) Reset() {
 	*x = GetHealthResponse_Area{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1215,7 @@ func (x *GetHealthResponse_Area) String() string {
 func (*GetHealthResponse_Area) ProtoMessage() {}
 
 func (x *GetHealthResponse_Area) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1228,7 @@ func (x *GetHealthResponse_Area) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse_Area.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse_Area) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8, 1}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *GetHealthResponse_Area) GetName() string {
@@ -1123,7 +1321,7 @@ type GetHealthResponse_Area_Gateway struct {
 
 func (x *GetHealthResponse_Area_Gateway) Reset() {
 	*x = GetHealthResponse_Area_Gateway{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1333,7 @@ func (x *GetHealthResponse_Area_Gateway) String() string {
 func (*GetHealthResponse_Area_Gateway) ProtoMessage() {}
 
 func (x *GetHealthResponse_Area_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1346,7 @@ func (x *GetHealthResponse_Area_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse_Area_Gateway.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse_Area_Gateway) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8, 1, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10, 1, 0}
 }
 
 func (x *GetHealthResponse_Area_Gateway) GetName() string {
@@ -1170,7 +1368,7 @@ var File_tieline_v1_control_room_proto protoreflect.FileDescriptor
 const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\n" +
 	"\x1dtieline/v1/control_room.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x16tieline/v1/trust.proto\"\xb0\x01\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x16tieline/v1/trust.proto\"\xb0\x01\n" +
 	"\x05Price\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x17\n" +
 	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\x12$\n" +
@@ -1204,13 +1402,28 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\x127\n" +
-	"\x0ephysical_flows\x18\x05 \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\"\x12\n" +
-	"\x10GetHealthRequest\"\xcc\t\n" +
+	"\x0ephysical_flows\x18\x05 \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\"\x13\n" +
+	"\x11GetChangesRequest\"\x8c\x03\n" +
+	"\x12GetChangesResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\"\n" +
+	"\fincomparable\x18\x03 \x01(\tR\fincomparable\x12#\n" +
+	"\rfiles_changed\x18\x04 \x01(\bR\ffilesChanged\x12L\n" +
+	"\funit_outages\x18\x05 \x03(\v2).tieline.v1.GetChangesResponse.UnitOutageR\vunitOutages\x12:\n" +
+	"\frefused_runs\x18\x06 \x03(\v2\x17.tieline.v1.AnsweredRunR\vrefusedRuns\x1ad\n" +
+	"\n" +
+	"UnitOutage\x12\x12\n" +
+	"\x04unit\x18\x01 \x01(\tR\x04unit\x12\x1f\n" +
+	"\vfrom_period\x18\x02 \x01(\rR\n" +
+	"fromPeriod\x12!\n" +
+	"\funtil_period\x18\x03 \x01(\rR\vuntilPeriod\"\x12\n" +
+	"\x10GetHealthRequest\"\xfa\t\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
 	"\breplicas\x18\x03 \x03(\v2%.tieline.v1.GetHealthResponse.ReplicaR\breplicas\x128\n" +
-	"\x05areas\x18\x04 \x03(\v2\".tieline.v1.GetHealthResponse.AreaR\x05areas\x1a\xfd\x02\n" +
+	"\x05areas\x18\x04 \x03(\v2\".tieline.v1.GetHealthResponse.AreaR\x05areas\x12,\n" +
+	"\x03now\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x1a\xfd\x02\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12A\n" +
 	"\x05state\x18\x02 \x01(\x0e2+.tieline.v1.GetHealthResponse.Replica.StateR\x05state\x12\x19\n" +
@@ -1259,11 +1472,13 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x13CreateLoginResponse\x12\x14\n" +
 	"\x05links\x18\x01 \x03(\tR\x05links\x124\n" +
 	"\aexpires\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x17\n" +
-	"\amay_act\x18\x03 \x01(\bR\x06mayAct2\x9b\x03\n" +
+	"\amay_act\x18\x03 \x01(\bR\x06mayAct2\xe8\x03\n" +
 	"\x12ControlRoomService\x12N\n" +
 	"\vGetOverview\x12\x1e.tieline.v1.GetOverviewRequest\x1a\x1f.tieline.v1.GetOverviewResponse\x12Q\n" +
 	"\fListVersions\x12\x1f.tieline.v1.ListVersionsRequest\x1a .tieline.v1.ListVersionsResponse\x12H\n" +
-	"\tGetDetail\x12\x1c.tieline.v1.GetDetailRequest\x1a\x1d.tieline.v1.GetDetailResponse\x12H\n" +
+	"\tGetDetail\x12\x1c.tieline.v1.GetDetailRequest\x1a\x1d.tieline.v1.GetDetailResponse\x12K\n" +
+	"\n" +
+	"GetChanges\x12\x1d.tieline.v1.GetChangesRequest\x1a\x1e.tieline.v1.GetChangesResponse\x12H\n" +
 	"\tGetHealth\x12\x1c.tieline.v1.GetHealthRequest\x1a\x1d.tieline.v1.GetHealthResponse\x12N\n" +
 	"\vCreateLogin\x12\x1e.tieline.v1.CreateLoginRequest\x1a\x1f.tieline.v1.CreateLoginResponseB\x96\x01\n" +
 	"\x0ecom.tieline.v1B\x10ControlRoomProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
@@ -1283,7 +1498,7 @@ func file_tieline_v1_control_room_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_control_room_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tieline_v1_control_room_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tieline_v1_control_room_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tieline_v1_control_room_proto_goTypes = []any{
 	(GetHealthResponse_Replica_State)(0),   // 0: tieline.v1.GetHealthResponse.Replica.State
 	(GetHealthResponse_Area_State)(0),      // 1: tieline.v1.GetHealthResponse.Area.State
@@ -1294,60 +1509,71 @@ var file_tieline_v1_control_room_proto_goTypes = []any{
 	(*ListVersionsResponse)(nil),           // 6: tieline.v1.ListVersionsResponse
 	(*GetDetailRequest)(nil),               // 7: tieline.v1.GetDetailRequest
 	(*GetDetailResponse)(nil),              // 8: tieline.v1.GetDetailResponse
-	(*GetHealthRequest)(nil),               // 9: tieline.v1.GetHealthRequest
-	(*GetHealthResponse)(nil),              // 10: tieline.v1.GetHealthResponse
-	(*CreateLoginRequest)(nil),             // 11: tieline.v1.CreateLoginRequest
-	(*CreateLoginResponse)(nil),            // 12: tieline.v1.CreateLoginResponse
-	(*GetHealthResponse_Replica)(nil),      // 13: tieline.v1.GetHealthResponse.Replica
-	(*GetHealthResponse_Area)(nil),         // 14: tieline.v1.GetHealthResponse.Area
-	(*GetHealthResponse_Area_Gateway)(nil), // 15: tieline.v1.GetHealthResponse.Area.Gateway
-	(*timestamppb.Timestamp)(nil),          // 16: google.protobuf.Timestamp
-	(*Run)(nil),                            // 17: tieline.v1.Run
-	(*Slot)(nil),                           // 18: tieline.v1.Slot
-	(*Grid)(nil),                           // 19: tieline.v1.Grid
-	(*Flow)(nil),                           // 20: tieline.v1.Flow
-	(*durationpb.Duration)(nil),            // 21: google.protobuf.Duration
-	(*Expiry)(nil),                         // 22: tieline.v1.Expiry
-	(*StoreHealth)(nil),                    // 23: tieline.v1.StoreHealth
+	(*GetChangesRequest)(nil),              // 9: tieline.v1.GetChangesRequest
+	(*GetChangesResponse)(nil),             // 10: tieline.v1.GetChangesResponse
+	(*GetHealthRequest)(nil),               // 11: tieline.v1.GetHealthRequest
+	(*GetHealthResponse)(nil),              // 12: tieline.v1.GetHealthResponse
+	(*CreateLoginRequest)(nil),             // 13: tieline.v1.CreateLoginRequest
+	(*CreateLoginResponse)(nil),            // 14: tieline.v1.CreateLoginResponse
+	(*GetChangesResponse_UnitOutage)(nil),  // 15: tieline.v1.GetChangesResponse.UnitOutage
+	(*GetHealthResponse_Replica)(nil),      // 16: tieline.v1.GetHealthResponse.Replica
+	(*GetHealthResponse_Area)(nil),         // 17: tieline.v1.GetHealthResponse.Area
+	(*GetHealthResponse_Area_Gateway)(nil), // 18: tieline.v1.GetHealthResponse.Area.Gateway
+	(*timestamppb.Timestamp)(nil),          // 19: google.protobuf.Timestamp
+	(*Run)(nil),                            // 20: tieline.v1.Run
+	(*Slot)(nil),                           // 21: tieline.v1.Slot
+	(*Grid)(nil),                           // 22: tieline.v1.Grid
+	(*Flow)(nil),                           // 23: tieline.v1.Flow
+	(*Tie)(nil),                            // 24: tieline.v1.Tie
+	(*AnsweredRun)(nil),                    // 25: tieline.v1.AnsweredRun
+	(*durationpb.Duration)(nil),            // 26: google.protobuf.Duration
+	(*Expiry)(nil),                         // 27: tieline.v1.Expiry
+	(*StoreHealth)(nil),                    // 28: tieline.v1.StoreHealth
 }
 var file_tieline_v1_control_room_proto_depIdxs = []int32{
-	16, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
-	17, // 1: tieline.v1.GetOverviewResponse.open_runs:type_name -> tieline.v1.Run
-	17, // 2: tieline.v1.GetOverviewResponse.refusals:type_name -> tieline.v1.Run
-	17, // 3: tieline.v1.GetOverviewResponse.what_ifs:type_name -> tieline.v1.Run
-	18, // 4: tieline.v1.GetOverviewResponse.next_slot:type_name -> tieline.v1.Slot
-	18, // 5: tieline.v1.GetOverviewResponse.missed_slots:type_name -> tieline.v1.Slot
-	17, // 6: tieline.v1.ListVersionsResponse.runs:type_name -> tieline.v1.Run
-	17, // 7: tieline.v1.GetDetailResponse.run:type_name -> tieline.v1.Run
-	19, // 8: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
-	20, // 9: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
+	19, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
+	20, // 1: tieline.v1.GetOverviewResponse.open_runs:type_name -> tieline.v1.Run
+	20, // 2: tieline.v1.GetOverviewResponse.refusals:type_name -> tieline.v1.Run
+	20, // 3: tieline.v1.GetOverviewResponse.what_ifs:type_name -> tieline.v1.Run
+	21, // 4: tieline.v1.GetOverviewResponse.next_slot:type_name -> tieline.v1.Slot
+	21, // 5: tieline.v1.GetOverviewResponse.missed_slots:type_name -> tieline.v1.Slot
+	20, // 6: tieline.v1.ListVersionsResponse.runs:type_name -> tieline.v1.Run
+	20, // 7: tieline.v1.GetDetailResponse.run:type_name -> tieline.v1.Run
+	22, // 8: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
+	23, // 9: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
 	2,  // 10: tieline.v1.GetDetailResponse.prices:type_name -> tieline.v1.Price
-	20, // 11: tieline.v1.GetDetailResponse.physical_flows:type_name -> tieline.v1.Flow
-	13, // 12: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
-	14, // 13: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
-	21, // 14: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
-	16, // 15: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
-	0,  // 16: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
-	22, // 17: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
-	23, // 18: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
-	1,  // 19: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	16, // 20: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	15, // 21: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
-	3,  // 22: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 23: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	7,  // 24: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	9,  // 25: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	11, // 26: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 27: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 28: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	8,  // 29: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	10, // 30: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	12, // 31: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	27, // [27:32] is the sub-list for method output_type
-	22, // [22:27] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 11: tieline.v1.GetDetailResponse.physical_flows:type_name -> tieline.v1.Flow
+	24, // 12: tieline.v1.GetChangesResponse.ties:type_name -> tieline.v1.Tie
+	15, // 13: tieline.v1.GetChangesResponse.unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
+	25, // 14: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
+	16, // 15: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
+	17, // 16: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
+	19, // 17: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
+	26, // 18: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
+	19, // 19: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
+	0,  // 20: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
+	27, // 21: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
+	28, // 22: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
+	1,  // 23: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
+	19, // 24: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	18, // 25: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
+	3,  // 26: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 27: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	7,  // 28: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	9,  // 29: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
+	11, // 30: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	13, // 31: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 32: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 33: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	8,  // 34: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	10, // 35: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
+	12, // 36: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	14, // 37: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	32, // [32:38] is the sub-list for method output_type
+	26, // [26:32] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }
@@ -1355,6 +1581,7 @@ func file_tieline_v1_control_room_proto_init() {
 	if File_tieline_v1_control_room_proto != nil {
 		return
 	}
+	file_tieline_v1_acceptance_proto_init()
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_coordinator_proto_init()
 	file_tieline_v1_trust_proto_init()
@@ -1368,7 +1595,7 @@ func file_tieline_v1_control_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_control_room_proto_rawDesc), len(file_tieline_v1_control_room_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

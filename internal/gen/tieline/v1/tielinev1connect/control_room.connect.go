@@ -45,6 +45,9 @@ const (
 	// ControlRoomServiceGetDetailProcedure is the fully-qualified name of the ControlRoomService's
 	// GetDetail RPC.
 	ControlRoomServiceGetDetailProcedure = "/tieline.v1.ControlRoomService/GetDetail"
+	// ControlRoomServiceGetChangesProcedure is the fully-qualified name of the ControlRoomService's
+	// GetChanges RPC.
+	ControlRoomServiceGetChangesProcedure = "/tieline.v1.ControlRoomService/GetChanges"
 	// ControlRoomServiceGetHealthProcedure is the fully-qualified name of the ControlRoomService's
 	// GetHealth RPC.
 	ControlRoomServiceGetHealthProcedure = "/tieline.v1.ControlRoomService/GetHealth"
@@ -61,6 +64,8 @@ type ControlRoomServiceClient interface {
 	ListVersions(context.Context, *v1.ListVersionsRequest) (*v1.ListVersionsResponse, error)
 	// GetDetail reads a version or a run, with the grid that it had and its border prices.
 	GetDetail(context.Context, *v1.GetDetailRequest) (*v1.GetDetailResponse, error)
+	// GetChanges says what the latest version does not take into account, as far as this group knows.
+	GetChanges(context.Context, *v1.GetChangesRequest) (*v1.GetChangesResponse, error)
 	// GetHealth reports the coordinator's own connections. It needs no majority.
 	GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error)
 	// CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate.
@@ -96,6 +101,12 @@ func NewControlRoomServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(controlRoomServiceMethods.ByName("GetDetail")),
 			connect.WithClientOptions(opts...),
 		),
+		getChanges: connect.NewClient[v1.GetChangesRequest, v1.GetChangesResponse](
+			httpClient,
+			baseURL+ControlRoomServiceGetChangesProcedure,
+			connect.WithSchema(controlRoomServiceMethods.ByName("GetChanges")),
+			connect.WithClientOptions(opts...),
+		),
 		getHealth: connect.NewClient[v1.GetHealthRequest, v1.GetHealthResponse](
 			httpClient,
 			baseURL+ControlRoomServiceGetHealthProcedure,
@@ -116,6 +127,7 @@ type controlRoomServiceClient struct {
 	getOverview  *connect.Client[v1.GetOverviewRequest, v1.GetOverviewResponse]
 	listVersions *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
 	getDetail    *connect.Client[v1.GetDetailRequest, v1.GetDetailResponse]
+	getChanges   *connect.Client[v1.GetChangesRequest, v1.GetChangesResponse]
 	getHealth    *connect.Client[v1.GetHealthRequest, v1.GetHealthResponse]
 	createLogin  *connect.Client[v1.CreateLoginRequest, v1.CreateLoginResponse]
 }
@@ -141,6 +153,15 @@ func (c *controlRoomServiceClient) ListVersions(ctx context.Context, req *v1.Lis
 // GetDetail calls tieline.v1.ControlRoomService.GetDetail.
 func (c *controlRoomServiceClient) GetDetail(ctx context.Context, req *v1.GetDetailRequest) (*v1.GetDetailResponse, error) {
 	response, err := c.getDetail.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetChanges calls tieline.v1.ControlRoomService.GetChanges.
+func (c *controlRoomServiceClient) GetChanges(ctx context.Context, req *v1.GetChangesRequest) (*v1.GetChangesResponse, error) {
+	response, err := c.getChanges.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -173,6 +194,8 @@ type ControlRoomServiceHandler interface {
 	ListVersions(context.Context, *v1.ListVersionsRequest) (*v1.ListVersionsResponse, error)
 	// GetDetail reads a version or a run, with the grid that it had and its border prices.
 	GetDetail(context.Context, *v1.GetDetailRequest) (*v1.GetDetailResponse, error)
+	// GetChanges says what the latest version does not take into account, as far as this group knows.
+	GetChanges(context.Context, *v1.GetChangesRequest) (*v1.GetChangesResponse, error)
 	// GetHealth reports the coordinator's own connections. It needs no majority.
 	GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error)
 	// CreateLogin lets a browser act with the caller's certificate's rights. It takes a certificate.
@@ -204,6 +227,12 @@ func NewControlRoomServiceHandler(svc ControlRoomServiceHandler, opts ...connect
 		connect.WithSchema(controlRoomServiceMethods.ByName("GetDetail")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlRoomServiceGetChangesHandler := connect.NewUnaryHandlerSimple(
+		ControlRoomServiceGetChangesProcedure,
+		svc.GetChanges,
+		connect.WithSchema(controlRoomServiceMethods.ByName("GetChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlRoomServiceGetHealthHandler := connect.NewUnaryHandlerSimple(
 		ControlRoomServiceGetHealthProcedure,
 		svc.GetHealth,
@@ -224,6 +253,8 @@ func NewControlRoomServiceHandler(svc ControlRoomServiceHandler, opts ...connect
 			controlRoomServiceListVersionsHandler.ServeHTTP(w, r)
 		case ControlRoomServiceGetDetailProcedure:
 			controlRoomServiceGetDetailHandler.ServeHTTP(w, r)
+		case ControlRoomServiceGetChangesProcedure:
+			controlRoomServiceGetChangesHandler.ServeHTTP(w, r)
 		case ControlRoomServiceGetHealthProcedure:
 			controlRoomServiceGetHealthHandler.ServeHTTP(w, r)
 		case ControlRoomServiceCreateLoginProcedure:
@@ -247,6 +278,10 @@ func (UnimplementedControlRoomServiceHandler) ListVersions(context.Context, *v1.
 
 func (UnimplementedControlRoomServiceHandler) GetDetail(context.Context, *v1.GetDetailRequest) (*v1.GetDetailResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.ControlRoomService.GetDetail is not implemented"))
+}
+
+func (UnimplementedControlRoomServiceHandler) GetChanges(context.Context, *v1.GetChangesRequest) (*v1.GetChangesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.ControlRoomService.GetChanges is not implemented"))
 }
 
 func (UnimplementedControlRoomServiceHandler) GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error) {

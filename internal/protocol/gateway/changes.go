@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/publish"
+)
+
+// runsSearched reaches past the what-ifs of several slots.
+const runsSearched = 200
+
+// Changes says what has happened in an area that its plan of the latest version does not take into account.
+func Changes(ctx context.Context, area publish.Area) (*pb.GetChangesResponse, error) {
+	answered, err := acceptance.List(ctx, area.Store, runsSearched)
+	if err != nil {
+		return nil, err
+	}
+	ended, err := endedPublishing(ctx, area.Store, answered) // before the version is read, which one of them may have made
+	if err != nil {
+		return nil, err
+	}
+	schedule, err := area.Schedule(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	published, err := area.NewestPublishedRun(ctx, schedule.Version)
+	changes := &pb.GetChangesResponse{
+		Version:     schedule.Version,
+		RefusedRuns: slices.DeleteFunc(ended, func(run *pb.AnsweredRun) bool { return run.Run <= published }),
+	}
+	if err != nil || schedule.Version == 0 || schedule.Absent {
+		return changes, err
+	}
+	sources, err := area.Sources(ctx, schedule.Version, "")
+	if err != nil && !errors.Is(err, publish.ErrNotFound) {
+		return nil, err
+	}
+	var inForce records.Inputs
+	if err := store.Read(ctx, area.Store, append(filesInForce(sources.GetBrief().GetScenario(), &inForce), store.Count(revisionKey, &inForce.Revision))...); err != nil {
+		return nil, err
+	}
+	if sources != nil {
+		changes.FilesChanged = !bytes.Equal(sources.AreaGzip, inForce.AreaGzip) || !bytes.Equal(sources.PatchGzip, inForce.PatchGzip)
+	} else if i := slices.IndexFunc(answered, func(run *pb.AnsweredRun) bool { return run.Run == published }); i >= 0 {
+		changes.FilesChanged = answered[i].AreaRevision != inForce.Revision // The files were too large to keep.
+	}
+	file, err := decompress(inForce.AreaGzip)
+	changes.UnitOutages = unitOutages(file, horizonOf(schedule, sources.GetBrief()))
+	return changes, err
+}
+
+// endedPublishing returns those of the runs that were to publish, and whose end the area has heard of.
+func endedPublishing(ctx context.Context, s store.Store, runs []*pb.AnsweredRun) (ended []*pb.AnsweredRun, err error) {
+	runs = slices.DeleteFunc(slices.Clone(runs), (*pb.AnsweredRun).GetWhatIf)
+	open, queries := make([]bool, len(runs)), make([]store.Query, len(runs))
+	for i, run := range runs {
+		queries[i] = store.Has(publish.Joined(run.Run).Key, &open[i])
+	}
+	err = store.Read(ctx, s, queries...)
+	for i, run := range runs {
+		if !open[i] {
+			ended = append(ended, run)
+		}
+	}
+	return ended, err
+}
+
+// horizonOf takes the number of periods from the flows if the brief is lost.
+func horizonOf(schedule *pb.Schedule, brief *pb.Brief) publish.Horizon {
+	grid := &pb.Grid{Periods: brief.GetPeriods(), PeriodMinutes: schedule.PeriodMinutes}
+	for _, flow := range schedule.Flows {
+		grid.Periods = uint32(len(flow.Mw))
+	}
+	return publish.HorizonOf(grid, schedule.Start)
+}
+
+// unitOutages lists the outages in an area's file that touch a horizon. What cannot be read is left out, since a run
+// will refuse it.
+func unitOutages(file []byte, h publish.Horizon) (listed []*pb.GetChangesResponse_UnitOutage) {
+	var d document
+	var start any
+	_ = json.Unmarshal(file, &d)
+	_ = json.Unmarshal(d["start"], &start)
+	for _, key := range []string{stated, recorded} {
+		all, _ := d.outages(key)
+		delete(all, forgotten)
+		for _, unit := range slices.Sorted(maps.Keys(all)) {
+			for _, o := range all[unit] {
+				if from, until := o.periods(h, timeOf(start)); from < until {
+					listed = append(listed, &pb.GetChangesResponse_UnitOutage{Unit: unit, FromPeriod: uint32(from), UntilPeriod: uint32(until)})
+				}
+			}
+		}
+	}
+	return listed
+}
+
+// periods returns the first period of a horizon that an outage touches, and the one after the last.
+func (o outage) periods(h publish.Horizon, fileStart time.Time) (from, until int) {
+	origin := cmp.Or(timeOf(o["counted_from"]), fileStart, h.Start.Truncate(24*time.Hour)) // Periods with no date count from midnight.
+	place := func(moment any, touches time.Duration) int {
+		period, numbered := moment.(float64)
+		switch {
+		case numbered && !h.Timed():
+			return int(period)
+		case numbered:
+			return h.PeriodAt(origin) + int(period)
+		case h.Timed() && !timeOf(moment).IsZero():
+			return h.PeriodAt(timeOf(moment).Add(-touches))
+		}
+		return h.Periods
+	}
+	return max(0, place(o["from"], h.Period-time.Nanosecond)), min(h.Periods, place(o["until"], 0))
+}
+
+// timeOf reads a time of an area's file, or returns zero.
+func timeOf(value any) time.Time {
+	text, _ := value.(string)
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02 15:04:05Z07:00", "2006-01-02 15:04Z07:00"} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return t.UTC()
+		}
+	}
+	return time.Time{}
+}
