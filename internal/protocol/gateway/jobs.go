@@ -99,10 +99,13 @@ func (l *Leader) Inputs(request *pb.GetInputsRequest) (func(context.Context) (*p
 // Workers returns the names of the workers that have been heard from lately.
 func (l *Leader) Workers() []string { return l.pool.Workers() }
 
+// Probed says that a worker has answered a probe, or that its connection has broken.
+func (l *Leader) Probed(worker string, connected bool) { l.pool.Probed(worker, connected) }
+
 // lacksWorkers reports that no worker is in touch, once they have had the time to find a new leader.
 func (l *Leader) lacksWorkers() bool {
 	const timeToFind = 1500 * time.Millisecond
-	return !l.began.IsZero() && l.Host.Now().Sub(l.began) > timeToFind && len(l.Workers()) == 0
+	return !l.began.IsZero() && l.Host.Now().Sub(l.began) > timeToFind && !l.pool.AnyPresent()
 }
 
 // LatestVersion returns the latest version that the coordinator has announced, or 0.

@@ -29,6 +29,8 @@ type Pool struct {
 	// runs has the main branches, and sides the side branches, each in order of rank.
 	runs, sides []*Branch
 	workers     []*worker
+	// probed says when each worker last answered a probe.
+	probed map[string]time.Time
 	// began is the time of the first Dispatch, and lastOwned when any worker last had an owner.
 	began, lastOwned time.Time
 }

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	// grace is how long a worker lets a recalled call go on before it restarts its solver. A call that
 	// has taken longer than this already is not expected to end within it.
 	grace = time.Second
+	// probeLease is twice as long as a replica holds a worker's probe.
+	probeLease = 4 * time.Second
 	// forgetAfter removes a worker that has left.
 	forgetAfter = time.Minute
 	// callsRemembered is about one run's worth, so that the longest of them is a run's hardest.
@@ -120,6 +123,29 @@ func (p *Pool) Workers() (names []string) {
 		names = append(names, w.name)
 	}
 	return names
+}
+
+// Probed notes that a worker has answered a probe, or that its connection has broken.
+func (p *Pool) Probed(name string, connected bool) {
+	now := p.Now()
+	if p.probed == nil {
+		p.probed = map[string]time.Time{}
+	}
+	p.probed[name] = now
+	maps.DeleteFunc(p.probed, func(other string, at time.Time) bool {
+		return other == name && !connected || now.Sub(at) >= probeLease
+	})
+}
+
+// AnyPresent reports whether some worker is in touch. One that is restarting its solver asks for no job,
+// which on a busy machine can last for many seconds, but it still answers probes.
+func (p *Pool) AnyPresent() bool {
+	for _, at := range p.probed {
+		if p.Now().Sub(at) < probeLease {
+			return true
+		}
+	}
+	return len(p.live()) > 0
 }
 
 func (p *Pool) live() []*worker {

@@ -5,6 +5,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/platform/identity"
+	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/placement"
 )
 
@@ -14,8 +15,19 @@ func (ls *leadership) Probe(ctx context.Context, request *pb.ProbeRequest) (*pb.
 	worker := identity.FromContext(ctx).Name
 	if request.FollowsReply {
 		ls.workerLinks.Answered(worker, struct{}{})
-		ls.workerLinks.Rest(ctx, worker, placement.Links.WorkerPause)
+		ls.noteProbe(worker, true)
+		if ls.workerLinks.Rest(ctx, worker, placement.Links.WorkerPause); ctx.Err() != nil {
+			ls.noteProbe(worker, false)
+		}
 	}
 	ls.workerLinks.Sent(worker)
 	return &pb.ProbeResponse{}, nil
+}
+
+// noteProbe tells the leader, if this replica has one.
+func (ls *leadership) noteProbe(worker string, connected bool) {
+	_ = ls.current.Load().do(func(l *gateway.Leader) error {
+		l.Probed(worker, connected)
+		return nil
+	})
 }

@@ -219,6 +219,17 @@ func TestASlowAreaIsHeldOnlyIfItIsHopelesslyLate(t *testing.T) {
 	s.wantHeld(s.submit(mayHold(dayAhead(time.Minute))), 35*time.Second, "north")
 }
 
+func TestAWorkerThatAnswersProbesWhileItRestartsItsSolverIsNotHeld(t *testing.T) {
+	s := newHolding(t)
+	s.must(func() error { return s.loadArea(s.west) })
+	s.dismiss(s.north, s.south)
+	for at := range 10 {
+		s.after(time.Duration(2*at)*time.Second, nil, func() { s.south.leader().gateway.Probed("restarting", true) })
+	}
+	s.after(20*time.Second, nil, func() { s.hire(s.south, 10*ms) })
+	s.wantHeld(s.submit(mayHold(dayAhead(15*time.Minute))), 25*time.Second, "north")
+}
+
 func TestAHeldRunGoesOnAfterAFailover(t *testing.T) {
 	s := newHolding(t)
 	s.must(func() error { return s.loadArea(s.west) })

@@ -43,6 +43,8 @@ class Worker:
         self._activity = ActivityFiles(config.beacons)
         self._lull = Lull()
         self._job_began = threading.Event()
+        # Clear while the solver has never started, or cannot, so that runs may hold the area.
+        self._has_solver = threading.Event()
         self._foreground = Lane(config.solver, Priority.FOREGROUND, self._read_inputs)
         self._background = Lane(config.solver, Priority.BACKGROUND, self._read_inputs)
 
@@ -50,7 +52,7 @@ class Worker:
         """Never returns: whatever goes wrong, the gateway gives the job out again."""
         if self._config.monitor:
             monitor.serve(self._config.monitor, self._obstacle)
-        probes.answer_probes(self._gateway)
+        probes.answer_probes(self._gateway, self._has_solver)
         threading.Thread(target=self._tend_solvers, daemon=True).start()
         while True:
             try:
@@ -70,7 +72,12 @@ class Worker:
     def step(self) -> None:
         """Waits a second for a job, and does it."""
         # Asking for a job tells the gateway that we are ready for one.
-        self._foreground.make_ready()
+        try:
+            self._foreground.make_ready()
+        except CrashedError:
+            self._has_solver.clear()
+            raise
+        self._has_solver.set()
         warm_runs = self._foreground.warm_runs() + self._background.warm_runs()
         request = pb.TakeJobRequest(
             seats=self._config.warm_runs, warm_runs=warm_runs, paused_job=self._background.job_id()

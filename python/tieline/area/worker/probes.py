@@ -1,7 +1,8 @@
 """Letting every replica of the gateway measure its link to this worker.
 
 Only the leader gives out jobs. Without these calls the other replicas could not tell that they
-reach a worker which the leader does not, and so should take over from it.
+reach a worker which the leader does not, and so should take over from it. They also show
+the leader that a worker is there while it restarts its solver, and so asks for no job.
 """
 
 import threading
@@ -19,15 +20,17 @@ _PATIENCE_S = 4.0
 _PAUSE_AFTER_ERROR_S = 0.5
 
 
-def answer_probes(gateway: Replicas[WorkerServiceStub]) -> None:
-    """Returns at once, and goes on in the background."""
+def answer_probes(gateway: Replicas[WorkerServiceStub], of_use: threading.Event) -> None:
+    """Returns at once, and goes on in the background while `of_use` is set."""
     for index in range(len(gateway.channels)):
-        threading.Thread(target=_answer, args=(gateway, index), daemon=True).start()
+        threading.Thread(target=_answer, args=(gateway, index, of_use), daemon=True).start()
 
 
-def _answer(gateway: Replicas[WorkerServiceStub], index: int) -> NoReturn:
+def _answer(gateway: Replicas[WorkerServiceStub], index: int, of_use: threading.Event) -> NoReturn:
     follows_reply = False
     while True:
+        follows_reply = follows_reply and of_use.is_set()
+        of_use.wait()
         try:
             stub = gateway.stubs()[index]
             stub.Probe(ProbeRequest(follows_reply=follows_reply), timeout=_PATIENCE_S)
