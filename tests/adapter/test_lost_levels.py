@@ -1,6 +1,5 @@
 """A model file whose stores change between the runs of a day."""
 
-from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -28,7 +27,12 @@ def lake(level: str = "lake", first: int = 0, mwh: int = 200) -> str:
 
 
 def run(
-    folder: Path, rows: str, from_period: int = 0, base: Plan | None = None, balances: str = ""
+    folder: Path,
+    rows: str,
+    from_period: int = 0,
+    base: Plan | None = None,
+    balances: str = "",
+    **fields: object,
 ) -> Plan:
     """Gas gets dearer through the day, so a lake's water is kept for the evening."""
     supply = {t: f"gas_{t} + water_{t}" if f"water_{t}" in rows else f"gas_{t}" for t in HOURS}
@@ -37,7 +41,7 @@ def run(
     ties = {"link": {"from": "own", "to": "town", "limit_mw": 0}}
     write_json(folder / "grid.json", {"periods": 6, "areas": ["own", "town"], "ties": ties})
     file = {"solver": "model-file", "model_file": "own.lp", "typical_price": 50}
-    write_json(folder / "areas/own.json", file | {"exports": {"link": "link_{t}"}})
+    write_json(folder / "areas/own.json", file | {"exports": {"link": "link_{t}"}} | fields)
     (folder / "areas/own.lp").write_text(f"Min\n {costs}\nst\n{balances}{rows}End")
     inputs = AreaInputs.from_study(load_study(folder, only=["own"]), "own", from_period, base)
     model = OwnModel(inputs)
@@ -108,23 +112,35 @@ def test_a_store_may_stand_in_the_balance_of_power(tmp_path: Path) -> None:
     run(tmp_path, "", 3, run(tmp_path, ""), balances(0, second_mw=101))  # Only demand is revised.
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InputError, reason="known issue W55: such a ramp looks like a store"
-)
-def test_a_unit_whose_ramp_is_an_equation_may_come_back(tmp_path: Path) -> None:
+def test_a_unit_whose_ramp_is_an_equation_may_come_back(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
     ramps = " r0: water_0 = 60\n" + "".join(
         f" r{t}: water_{t} - water_{t - 1} - up_{t} + down_{t} = 0\n" for t in HOURS[1:]
     )
-    run(tmp_path, ramps, 3, run(tmp_path, "", 1, run(tmp_path, ramps)))
+    without = run(tmp_path, "", 1, run(tmp_path, ramps))
+    with pytest.raises(InputError, match=r"water_2.*`stores`"):
+        run(tmp_path, ramps, 3, without)
+    run(tmp_path, ramps, 3, without, stores=[])
+    assert "water_2 looks like a store" in caplog.text
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue W55: such a store looks like a ramp"
-)
 def test_a_store_that_inequalities_carry_is_not_taken_for_empty(tmp_path: Path) -> None:
-    with suppress(InputError):
-        plan = run(tmp_path, lake().replace("=", "<="), 3, run(tmp_path, ""))
-        assert plan.series["water_{t}"].sum() == pytest.approx(200)
+    with pytest.raises(InputError, match="lake_2"):
+        run(tmp_path, lake().replace("=", "<="), 3, run(tmp_path, ""))
+
+
+@pytest.mark.parametrize("rows", [lake(), lake().replace("=", "<="), lake(mwh=0)])
+def test_a_declared_store_must_have_been_followed(tmp_path: Path, rows: str) -> None:
+    stores = ["lake_{t}"]
+    first = run(tmp_path, rows, stores=stores)
+    for earlier in run(tmp_path, ""), run(tmp_path, "", 1, first):
+        with pytest.raises(InputError, match="lake_2"):
+            run(tmp_path, rows, 3, earlier, stores=stores)
+    if first.series["lake_{t}"].any():  # It was left out only of periods that are open again.
+        run(tmp_path, rows, 3, run(tmp_path, "", 3, first), stores=stores)
+    with pytest.raises(InputError, match=r"stores.*'laek_\{t\}' is no series"):
+        run(tmp_path, rows, stores=["laek_{t}"])
 
 
 def test_the_inflow_may_be_revised_for_the_period_in_which_a_store_ran_dry(tmp_path: Path) -> None:
@@ -148,9 +164,6 @@ def test_a_store_may_come_back_to_a_plant_that_ran_on_its_river(tmp_path: Path) 
         run(tmp_path, dammed, 3, run(tmp_path, river, 1, run(tmp_path, dammed)))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="known issue W55: it seems to have run dry"
-)
 def test_a_store_that_comes_back_with_a_revised_inflow_is_not_taken_for_empty(
     tmp_path: Path,
 ) -> None:

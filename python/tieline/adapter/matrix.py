@@ -12,6 +12,7 @@ from typing import Self
 import numpy as np
 from scipy import sparse
 
+from tieline.adapter.big_m import BigMs, Rows
 from tieline.adapter.search import Found, Search
 from tieline.common.arrays import Floats, Ints
 from tieline.common.solver_interface import Charge, Request, Solution
@@ -26,16 +27,17 @@ _GIVE, _MOST_GIVE = 2e-5, 0.002
 
 
 @dataclass(frozen=True)
-class Matrix:
-    """Minimise costs @ x, with x and rows @ x within their bounds, and some of x whole numbers."""
+class Matrix(Rows):
+    """Minimise costs @ x within the rows."""
 
     costs: Floats
-    lower: Floats
-    upper: Floats
-    rows: sparse.csr_array
-    row_lower: Floats
-    row_upper: Floats
-    integers: Ints
+
+    def conditioned(self) -> Self:
+        """The same model, in which a solver's tolerances are worth next to no MW."""
+        rows, row_lower, row_upper = BigMs(self).tightened()
+        up = 1 / self.scales().clip(max=1)
+        rows = sparse.csr_array(sparse.diags_array(up) @ rows)
+        return replace(self, rows=rows, row_lower=up * row_lower, row_upper=up * row_upper)
 
     def with_fewer_rows(self) -> Self:
         """Turn rows of one variable into its bounds. They are five sixths of PyPSA's rows."""
@@ -66,7 +68,8 @@ class MatrixModel:
     """Answers the requests of one run."""
 
     def __init__(self, area: MatrixArea) -> None:
-        self._area, self._matrix = area, area.matrix.with_fewer_rows()
+        self._area = replace(area, matrix=area.matrix.conditioned())
+        self._matrix = self._area.matrix.with_fewer_rows()
         self._programs: dict[bool, _ChargedProgram] = {}
 
     def solve(self, request: Request) -> Solution | None:

@@ -25,7 +25,7 @@ _THOROUGH = (
     "mip_heuristic_run_rins",
     "mip_heuristic_run_root_reduced_cost",
 )
-_WHOLE = 1e-6
+_WHOLE, _EXACT = 1e-6, 1e-10
 
 
 class Found(NamedTuple):
@@ -73,6 +73,11 @@ class Search:
         bound, timed_out = highs.getInfo().mip_dual_bound * unit, status != Status.kOptimal
         if timed_out:  # It may not even have proved what the relaxation does.
             bound = max(bound, self._program.solve().objective)
+        found = np.array(highs.getSolution().col_value)[self._integers]
+        # A unit that is on by a millionth may have an output, which rounding would leave behind.
+        if np.abs(found - (whole := found.round())).max() > _EXACT:
+            exact = self._within(whole, whole, np.inf)
+            highs = exact if exact.getSolution().value_valid else highs
         gap = max(_objective(highs) * unit - bound, 0)
         return Found(np.array(highs.getSolution().col_value), gap, timed_out)
 

@@ -1,8 +1,4 @@
-"""Finding a store whose level the published plans do not give.
-
-A plan has zeros for whatever its model lacked. That is the truth for a unit's output or commitment,
-but a store that is added, comes back or is renamed would be taken for empty.
-"""
+"""Guessing, from a model's own past equations, that a level which counts as zero is not."""
 
 from dataclasses import dataclass
 from functools import cached_property
@@ -33,24 +29,24 @@ class Past:
         A level is a continuous variable that an equation carries into the open periods.
         """
         matrix, judged = self.matrix, set[int]()
-        is_level = self._is_past & (self.values == 0)
-        is_level &= self._sizes.T @ (self._is_equation & self._is_open) > 0
+        is_level = self.is_past & (self.values == 0)
+        is_level &= self.sizes.T @ (self.is_equation & self.is_open) > 0
         is_level[matrix.integers] = False
         for level in np.flatnonzero(is_level).tolist():
             if (number := int(self.series[level])) not in judged:
                 judged.add(number)
-                own = self._is_past & (self.series == number)
+                own = self.is_past & (self.series == number)
                 if self._began_filled(own) if self.unplanned[level] else self._vanished(own):
                     return int(level)
         return None
 
     def _began_filled(self, own: Bools) -> bool:
         """For a store that is new, or has a new name."""
-        only_new = self._is_equation & ~self._is_open & (self._sizes @ ~self.unplanned == 0)
+        only_new = self.is_equation & ~self.is_open & (self.sizes @ ~self.unplanned == 0)
         store, size = own, 0
         while size < (size := int(store.sum())):  # It may have an opening and a closing level.
-            linked = self._sizes.T @ (only_new & (self._sizes @ store > 0)) > 0
-            store = store | self._is_past & np.isin(self.series, self.series[linked])
+            linked = self.sizes.T @ (only_new & (self.sizes @ store > 0)) > 0
+            store = store | self.is_past & np.isin(self.series, self.series[linked])
         lower, upper = self.matrix.lower, self.matrix.upper
         excluded = (lower > TOLERANCE_MW) | (upper < -TOLERANCE_MW)
         # Any other bound on a linked series may be the minimum of a unit, which was simply off.
@@ -80,10 +76,10 @@ class Past:
 
     def _holds_without(self, own: Bools, last: int) -> bool:
         """Whether the equation in which a store emptied holds if the store is left out of it."""
-        others = self.matrix.rows @ np.where(self._is_past & ~own, self.values, 0)
-        holds = self._is_equation & (np.abs(others - self.matrix.row_lower) <= TOLERANCE_MW)
+        others = self.matrix.rows @ np.where(self.is_past & ~own, self.values, 0)
+        holds = self.is_equation & (np.abs(others - self.matrix.row_lower) <= TOLERANCE_MW)
         before, after = own & (self.periods == last), own & (self.periods > last)
-        spans = (self._sizes @ before > 0) & (self._sizes @ after > 0) & ~self._is_open
+        spans = (self.sizes @ before > 0) & (self.sizes @ after > 0) & ~self.is_open
         return bool((holds & spans).any())
 
     def _broken(self, variables: Bools) -> list[Ints]:
@@ -91,25 +87,25 @@ class Past:
         return [row for row in self._broken_rows if variables[row].any()]
 
     @cached_property
-    def _sizes(self) -> csr_array:
+    def sizes(self) -> csr_array:
         return abs(self.matrix.rows)
 
     @cached_property
-    def _is_past(self) -> Bools:
+    def is_past(self) -> Bools:
         return self.periods < self.start
 
     @cached_property
-    def _is_equation(self) -> Bools:
+    def is_equation(self) -> Bools:
         return np.asarray(self.matrix.row_lower == self.matrix.row_upper)
 
     @cached_property
-    def _is_open(self) -> Bools:
-        return np.asarray(self._sizes @ ~self._is_past > 0)
+    def is_open(self) -> Bools:
+        return np.asarray(self.sizes @ ~self.is_past > 0)
 
     @cached_property
     def _broken_rows(self) -> list[Ints]:
         rows = self.matrix.rows
-        off = rows @ np.where(self._is_past, self.values, 0) - self.matrix.row_lower
-        broken = self._is_equation & ~self._is_open & (np.abs(off) > TOLERANCE_MW)
+        off = rows @ np.where(self.is_past, self.values, 0) - self.matrix.row_lower
+        broken = self.is_equation & ~self.is_open & (np.abs(off) > TOLERANCE_MW)
         ends = zip(rows.indptr[:-1][broken], rows.indptr[1:][broken], strict=True)
         return [np.asarray(rows.indices[first:end], np.int64) for first, end in ends]

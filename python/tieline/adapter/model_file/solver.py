@@ -1,5 +1,6 @@
 """HiGHS solves the file's model. The check multiplies out its rows, and uses no solver."""
 
+import logging
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import cached_property
@@ -7,10 +8,12 @@ from functools import cached_property
 import numpy as np
 
 from tieline.adapter import Area, Dispatch, Request, Solution, Solver
+from tieline.adapter.big_m import BigMs
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
 from tieline.adapter.model_file.lost_level import Past
 from tieline.adapter.model_file.misnumbered import misnumbered
 from tieline.adapter.model_file.reading import PERIOD, read_model
+from tieline.adapter.model_file.stores import Unfollowed
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
 from tieline.area.model.assemble import DECIMALS
 from tieline.area.validator.findings import TOLERANCE_MW
@@ -22,6 +25,9 @@ from tieline.study.fields import Amount, Model, Positive, Time
 from tieline.study.times import time_text
 
 _HISTORY = "history/"  # begins the name of a series that carries a past variable
+_LACKED = f"{_HISTORY}lacked/"  # and of one that is 1 where the model lacked the series so named
+
+log = logging.getLogger(__name__)
 
 
 class ModelFile(Model):
@@ -42,6 +48,7 @@ class ModelFile(Model):
     packed_model: str
     exports: dict[str, str]  # by tie, the name of its series
     typical_price: Positive
+    stores: list[str] | None = None  # the series that are levels; the others start from zero
     # By default the last number that stands alone in a name, as in x_3, x(a1_3), x[3,a1] or x_a_3_.
     period_pattern: str = r"^.*[_(\[,.](\d+)(?=[_)\],]|$)"
     # Each search for whole numbers ends at this proven relative gap, or after this time.
@@ -72,8 +79,8 @@ class ModelFileSolver(Solver):
             tie: self._open.get(file.exports.get(tie, ""), closed) for tie in area.ties
         }
         self._check_periods(numbers)
-        if self._known:
-            self._check_levels()
+        self._check_big_ms()
+        self._check_stores()
 
         matrix = self._named.matrix
         integers = {*matrix.integers.tolist()}
@@ -83,7 +90,9 @@ class ModelFileSolver(Solver):
         self.can_relax = integers <= set().union(*map(variables.__getitem__, self.decisions))
 
     def solve(self, request: Request) -> Solution | None:
-        return self._model.solve(request)
+        if (solution := self._model.solve(request)) is None:
+            return None
+        return replace(solution, plan={**solution.plan, **self._lacking})
 
     def violations(self, dispatch: Dispatch) -> Iterator[str]:
         matrix, values, named = self._matrix, self._values(dispatch), self._named
@@ -97,12 +106,14 @@ class ModelFileSolver(Solver):
         for variable in matrix.integers:
             if abs(values[variable] - round(values[variable])) > INTEGER_TOLERANCE:
                 yield f"{self._placed(variable)} is {values[variable]:.4f}, and must be whole"
+        # What those tolerances let pass must not be multiplied by a large coefficient.
+        values = values.clip(matrix.lower, matrix.upper)
+        values[matrix.integers] = values[matrix.integers].round()
         sums = matrix.rows @ values
         off_rows = np.maximum(matrix.row_lower - sums, sums - matrix.row_upper)
-        rounding = 10.0**-DECIMALS * abs(matrix.rows).sum(axis=1)
-        for row in np.flatnonzero(off_rows > TOLERANCE_MW + rounding):
+        for row in np.flatnonzero(off_rows > TOLERANCE_MW * matrix.scales().clip(max=1)):
             period = self._periods[matrix.rows[[row]].indices].max(initial=0)
-            yield f"row {named.rows[row]} is broken by {off_rows[row]:.4f} in period {period}"
+            yield f"row {named.rows[row]} is broken by {off_rows[row]:.4g} in period {period}"
 
     def cost(self, dispatch: Dispatch) -> float:
         return float(self._matrix.costs @ self._values(dispatch))
@@ -178,25 +189,67 @@ class ModelFileSolver(Solver):
             reason = "does not find the period of {}, {}".format(*found)
             raise FieldError(reason, "period_pattern")
 
-    def _check_levels(self) -> None:
+    def _check_big_ms(self) -> None:
+        named = self._named
+        if found := BigMs(named.matrix).too_large():
+            row, switch = named.rows[found[0]], named.variables[found[1]]
+            raise FieldError(
+                f"row {row} gives {switch} so large a coefficient that a solver cannot tell on "
+                "from off. Make it smaller, or give the row's other variables bounds",
+                "model_file",
+            )
+
+    def _check_stores(self) -> None:
+        named, stores = self._named, self._file.stores
+        is_level = np.zeros(len(named.variables), bool)
+        for name in stores or ():
+            if name not in named.numbered:
+                reason = (
+                    f"{name!r} is no series of the model, with {PERIOD} for the period's number"
+                )
+                raise FieldError(reason + suggestion(name, named.numbered), "stores")
+            is_level[list(named.numbered[name].values())] = True
+        if not self._known:
+            return
+        level = self._unfollowed.suspect() if stores is None else self._unfollowed.carried(is_level)
+        if level is not None:
+            other = ". If it is no store's level, list those that are in `stores`, even if none is"
+            raise FieldError(
+                f"carries {named.variables[level]} into the open periods, but no published plan "
+                "has followed that level. Give it as a number in the first open period's constraint"
+                + other
+                * (stores is None),
+                "model_file",
+            )
+
+    @cached_property
+    def _unfollowed(self) -> Unfollowed:
         named, past, start = self._named, self._area.past, self._area.from_period
         count = len(named.variables) + 1
-        series, unplanned = np.zeros(count, np.int64), np.zeros(count, bool)
+        series = np.zeros(count, np.int64)
+        unplanned, lacked = np.zeros((2, count), bool)
         for number, (name, row) in enumerate(self._whole.items()):
             series[row], unplanned[row] = number, name not in past
+            marks = past.get(_LACKED + name, np.empty(0))[-self._known :]
+            lacked[row[start - len(marks) : start]] = marks > 0
         series, unplanned = series[:-1], unplanned[:-1]
         is_known = unplanned | (self._periods >= start - self._known)
         values = np.where(is_known, self._published, np.nan)
         exports = [self._whole[name] for name in self._file.exports.values()]
         is_export = np.isin(np.arange(len(series)), exports)
         before = Past(named.matrix, start, series, self._periods, values, unplanned, is_export)
-        if (level := before.lost_level()) is not None:
-            raise FieldError(
-                f"carries {named.variables[level]} into the open periods, but no published plan "
-                "has followed that level, and the model says that it is not zero. Give the level "
-                "as a number in the first open period's constraint",
-                "model_file",
-            )
+        return Unfollowed(before, lacked[:-1])
+
+    @cached_property
+    def _lacking(self) -> dict[str, Floats]:
+        """Marks the zeros that a plan has for a series which has ended, or has been left out."""
+        marks, none = {}, np.full(self._area.periods, ABSENT)
+        for name in dict.fromkeys([*self._open, *self._area.past]):
+            absent = self._open.get(name, none) == ABSENT
+            ended = absent & ((name in self._area.past) | np.logical_or.accumulate(~absent))
+            if PERIOD in name and not name.startswith(_HISTORY) and ended.any():
+                marks[_LACKED + name] = ended.astype(float)
+        return marks
 
     @cached_property
     def _periods(self) -> Ints:
@@ -270,6 +323,9 @@ class ModelFileSolver(Solver):
 
     @cached_property
     def _model(self) -> MatrixModel:
+        if self._known and (level := self._unfollowed.past.lost_level()) is not None:
+            name = self._named.variables[level]
+            log.warning("%s looks like a store's level, but counts as zero: check `stores`", name)
         carried = {name: np.full(self._area.periods, v) for name, v in self._binding_past.items()}
         series = self._open | carried
         area = MatrixArea(
@@ -283,7 +339,8 @@ class ModelFileSolver(Solver):
         for name, row in self._open.items():
             values[row] = dispatch.plan[name]
         for tie, row in self._exports.items():
-            values[row] = dispatch.exports_mw[tie]
+            mw = dispatch.exports_mw[tie]  # It has fewer decimals than its own series.
+            values[row] = np.where(np.abs(values[row] - mw) < 10.0**-DECIMALS, values[row], mw)
         return values[:-1]
 
     def _placed(self, variable: int) -> str:

@@ -17,6 +17,7 @@ from pydantic import (
 )
 
 from tieline.adapter import Area
+from tieline.adapter.big_m import LARGEST_M
 from tieline.common.arrays import Floats
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Positive, Series, Time
@@ -99,6 +100,16 @@ class Generator(Component):
     down_time_before: Count = 0
     ramp_limit_start_up: Amount | None = None
     ramp_limit_shut_down: Amount | None = None
+
+    @model_validator(mode="after")
+    def _check_size(self) -> Self:
+        if (
+            self.committable
+            and self.p_nom * np.abs([self.p_min_pu, self.p_max_pu]).max() > LARGEST_M
+        ):
+            reason = "so that a solver could run it while it is off: give its real capacity"
+            raise FieldError(f"lets a committable unit pass {LARGEST_M:,.0f} MW, {reason}", "p_nom")
+        return self
 
 
 class StorageUnit(Component):
@@ -218,6 +229,9 @@ class NetworkFile(Model):
         for tie in area.ties:
             if file.tie_bus.get(tie) not in file.buses:
                 raise FieldError("must name one of the buses", "tie_bus", tie)
+        landings = {file.tie_bus[tie] for tie in area.ties if tie not in area.closed_ties}
+        if file.single_bus and len(landings) > 1:
+            raise FieldError("is true, but tie_bus puts the ties on several buses", "single_bus")
         return file
 
     def components(self) -> Iterator[tuple[str, str, Component]]:

@@ -21,8 +21,6 @@ from tieline.adapter.pypsa.history import PLANNED, History
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
 
-_ROUNDING_MWH = 1e-5  # of one series over the horizon, since a plan has seven decimals
-
 Excesses = Iterator[tuple[str, Floats]]
 """What would be wrong, and by how much in each period. Zero, less or NaN is right."""
 
@@ -38,6 +36,10 @@ class Rules:
         for fault, excess in self._excesses():
             for period in np.flatnonzero(excess > TOLERANCE_MW)[:1]:
                 yield f"{fault} by {excess[period]:.4f} in period {self._area.from_period + period}"
+        last = self._area.from_period + self._area.periods - 1
+        for name, constraint in self._file.global_constraints.items():
+            if over := self._over_budget(name, constraint):
+                yield f"global_constraints/{name} is broken by {over:.4g} in period {last}"
 
     def cost(self) -> float:
         file, plan = self._file, self._plan
@@ -77,25 +79,24 @@ class Rules:
             yield from self._within(f"links/{name}/p", link.p_min_pu, link.p_max_pu, link.p_nom)
         yield from self._balances()
         yield from self._power_flow()
-        for name, constraint in self._file.global_constraints.items():
-            yield f"global_constraints/{name} is broken", self._over_budget(name, constraint)
         if PLANNED in self._plan:  # Later runs rely on the counters, so none may be out of date.
             for name, counter in self._history.counters(self._plan).items():
                 yield f"the counter {name} is wrong", np.abs(self._plan.get(name, 0) - counter)
 
-    def _over_budget(self, name: str, constraint: GlobalConstraint) -> Floats:
-        """It falls due in the last period."""
-        area, used, rounding = self._area, self._history.spent[name], 0.0
+    def _over_budget(self, name: str, constraint: GlobalConstraint) -> float:
+        """Zero if it is kept."""
+        used, heaviest = self._history.spent[name], 0.0
         for series, component, weight in self._file.counted(constraint):
             if isinstance(component, Generator):
                 used += weight * self._hours * self._plan[series].sum()
             else:
                 level_mwh = self._history.level_before(series, component)
                 used += weight * (level_mwh - self._plan[series][-1])
-            rounding += abs(weight) * _ROUNDING_MWH
+            heaviest = max(heaviest, abs(weight))
         over = used - constraint.constant
-        excess = {"<=": over, "==": abs(over), ">=": -over}[constraint.sense] - rounding
-        return np.append(np.zeros(area.periods - 1), excess if rounding else 0)
+        excess = {"<=": over, "==": abs(over), ">=": -over}[constraint.sense]
+        # A budget in megatonnes must not have a tolerance of thousands of MWh.
+        return float(excess) if heaviest and excess > TOLERANCE_MW * min(heaviest, 1) else 0
 
     def _generator(self, name: str, generator: Generator) -> Excesses:
         item, periods = f"generators/{name}", self._area.periods

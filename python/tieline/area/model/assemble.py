@@ -65,7 +65,7 @@ def join_flows(inputs: AreaInputs, exports_mw: Floats) -> dict[str, Floats]:
 
 
 def join_series(
-    brief: Brief, past: Mapping[str, Floats], ahead: Mapping[str, Floats]
+    brief: Brief, past: Mapping[str, Floats], ahead: Mapping[str, Floats], decimals: int = DECIMALS
 ) -> dict[str, Floats]:
     """`ahead` covers the open periods. What only one of the two has is zero in the other."""
     start = brief.from_period
@@ -74,7 +74,7 @@ def join_series(
     for name in joined.keys() & past.keys():
         joined[name][:start] = past[name][:start]
     for name, series in ahead.items():
-        joined[name][start:] = series.round(DECIMALS) + 0.0  # the sum turns -0.0 into 0.0
+        joined[name][start:] = series.round(decimals) + 0.0  # the sum turns -0.0 into 0.0
     return joined
 
 

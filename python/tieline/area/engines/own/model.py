@@ -24,6 +24,7 @@ from tieline.study.times import start_of
 # How dear an area's last MW is taken to be. It bounds what the area pays to meet a target.
 DEAREST_IN_TYPICAL_PRICES = 1000
 INTEGER_TOLERANCE = 1e-4  # ten times what solvers allow by default
+_DECIMALS = 11  # so that rounding breaks no row, although its coefficients may be in the millions
 
 
 class NoSolutionError(Exception):
@@ -151,7 +152,7 @@ def plan_of_series(inputs: AreaInputs, exports_mw: Floats, series: Mapping[str, 
         flows_mw=join_flows(inputs, exports_mw),
         thermal={},
         renewable_mw={},
-        series=join_series(inputs.brief, inputs.past.series, series),
+        series=join_series(inputs.brief, inputs.past.series, series, _DECIMALS),
         start=start_of(inputs.brief),
         initial=inputs.initial,
     )
