@@ -116,11 +116,9 @@ def test_a_client_whose_clock_is_ahead_follows_a_run_to_its_end(
 
 
 def test_a_replica_of_another_protocol_is_passed_over(group: Group) -> None:
-    refusal = (
-        "protocol 3 cannot work with release 0.1.0 (protocol 1): upgrade one protocol at a time"
-    )
+    refusal = "old must be upgraded: it has protocol 2, which cannot work with protocol 4 of reader"
     group.add("old", grpc.StatusCode.FAILED_PRECONDITION, refusal)
-    with group.client() as client, pytest.raises(MismatchError, match=r"old: .* must be upgraded"):
+    with group.client() as client, pytest.raises(MismatchError, match=r"old: .*must be upgraded"):
         client.submit(timedelta(minutes=1))
     group.add("new")
     with group.client() as client:

@@ -105,8 +105,8 @@ class Organisation:
     def config(self, name: str) -> Path:
         return self.machines[name] / "node.json"
 
-    def start(self, name: str, daemon: Path | None = None, **environment: str) -> None:
-        command = [daemon or program("tielined"), "serve"]
+    def start(self, name: str, **environment: str) -> None:
+        command = [program("tielined"), "serve"]
         if self.roles[name] == "worker":
             command = [program("tieline"), "worker"]
         with (self.root / f"{name}.log").open("ab") as log:
@@ -121,13 +121,13 @@ class Organisation:
         self.processes[name].terminate()
         self.processes.pop(name).wait()
 
-    def restart_as_systemd_would(self, name: str, daemon: Path | None = None) -> None:
+    def restart_as_systemd_would(self, name: str) -> None:
         """Returns when the replica says that it has caught up."""
         self.stop(name)
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
             manager.bind("\0" + (address := secrets.token_hex()))
             manager.settimeout(DEADLINE_S)
-            self.start(name, daemon, NOTIFY_SOCKET="@" + address)
+            self.start(name, NOTIFY_SOCKET="@" + address)
             while not manager.recv(4096).startswith(b"READY=1"):
                 pass
 

@@ -1,6 +1,5 @@
 """The procedures of docs/runbook.md, on real processes, while runs are in flight."""
 
-import os
 import shutil
 import signal
 import subprocess
@@ -20,13 +19,12 @@ from tieline.client import (
     Gateway,
     UnavailableError,
 )
-from tieline.client.protocol import PROTOCOL
 from tieline.client.trust import Trust
 from tieline.generate import Settings, generate
 from tieline.reference.audit import audit
 from tieline.study import Result, load_study
 
-from tests.cluster.rig import DEADLINE_S, IMPROVE_FOR_S
+from tests.cluster.rig import IMPROVE_FOR_S
 from tests.deploy.parties import Organisation, cut_down, new_host, stream_of_runs, tieline
 from tests.waiting import eventually
 
@@ -233,24 +231,6 @@ def test_a_tie_and_then_an_area_are_added(service: Service) -> None:
             assert gateway.schedule(outside).absent == (party is coast)
     result = Result(runs[-1].version, {flow.tie: list(flow.mw) for flow in runs[-1].flows}, plans)
     assert audit(load_study(service.study), result).violations == ()
-
-
-def test_a_rolling_upgrade_to_the_next_protocol(service: Service, tmp_path: Path) -> None:
-    future, flags = (
-        tmp_path / "tielined",
-        f"-X tieline/internal/platform/release.protocol={PROTOCOL + 1}",
-    )
-    build = ["go", "build", "-buildvcs=false", "-ldflags", flags, "-o", future, "./cmd/tielined"]
-    environment = os.environ | {"CGO_ENABLED": "0"}
-    subprocess.run(list(map(str, build)), check=True, env=environment, timeout=DEADLINE_S)
-    with stream_of_runs(service.coordination):
-        for who in (service.coordination, service.north):  # The basin stays behind.
-            for name in who.replicas:
-                who.party("status")
-                who.restart_as_systemd_would(name, future)
-            assert all(
-                f"protocol {PROTOCOL + 1}" in r["release"] for r in who.party("status")["replicas"]
-            )
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")

@@ -8,25 +8,36 @@ import (
 	"strings"
 )
 
-// Header names the caller's protocol in every call to a replica.
+// Header has the caller's number in every call to a replica: its API, or in a call between nodes its Protocol.
 const Header = "Tieline-Protocol"
 
 const (
-	// mustUpgrade is in the text of every mismatch, which is how a caller recognises one.
-	mustUpgrade = "must be upgraded"
-	// firstRefusal is in the text with which a replica of protocol 1 turns a call away. It does not say who is behind.
-	firstRefusal = "(protocol 1): upgrade one protocol at a time"
+	// nodeOffset is added to a Protocol in the header. Replicas up to protocol 4 carry out any call whose
+	// number is next to their own.
+	nodeOffset = 1000
+	// mustUpgrade and cannotWork are in the text of every mismatch, which is how a caller recognises one.
+	mustUpgrade, cannotWork = "must be upgraded", "cannot work with"
 )
 
-// Stamped returns a copy of a call for the replica at an address, marked with this build's protocol.
+// betweenNodes tells the calls of replicas and workers from those that users may make.
+func betweenNodes(request *http.Request) bool {
+	service, ours := strings.CutPrefix(request.URL.Path, "/tieline.v1.")
+	return !ours || strings.HasPrefix(service, "BorderService/") || strings.HasPrefix(service, "WorkerService/")
+}
+
+// Stamped returns a copy of a call for the replica at an address, marked with this build's number.
 func Stamped(request *http.Request, address string) *http.Request {
 	request = request.Clone(request.Context())
 	request.URL.Host, request.Host = address, address
-	request.Header.Set(Header, protocol)
+	number := API
+	if betweenNodes(request) {
+		number = nodeOffset + Protocol
+	}
+	request.Header.Set(Header, strconv.Itoa(number))
 	return request
 }
 
-// Build is one end of a call, as an error is to name it.
+// Build is one end of a call, as an error is to name it. Its number is 0 if it gave none.
 type Build struct {
 	Name     string
 	Protocol int
@@ -40,18 +51,25 @@ func (m Mismatch) Error() string {
 	if older.Protocol > newer.Protocol {
 		older, newer = newer, older
 	}
-	return fmt.Sprintf("%s %s: it has protocol %d, which cannot work with protocol %d of %s",
-		older.Name, mustUpgrade, older.Protocol, newer.Protocol, newer.Name)
+	has := fmt.Sprintf("it has protocol %d, which", older.Protocol)
+	if older.Protocol == 0 {
+		has = "it names no protocol, and so"
+	}
+	return fmt.Sprintf("%s %s: %s %s protocol %d of %s", older.Name, mustUpgrade, has, cannotWork, newer.Protocol, newer.Name)
 }
 
-// Check returns a Mismatch unless a call's protocol is this build's or next to it.
+// Check returns a Mismatch unless a node has this build's Protocol, or a user's program its API or one next to it.
 func Check(request *http.Request, caller, called string) error {
-	theirs, err := strconv.ParseUint(request.Header.Get(Header), 10, 16)
+	named, err := strconv.ParseUint(request.Header.Get(Header), 10, 16)
 	if err != nil {
-		return Mismatch{Build{caller, First}, Build{called, Protocol()}}
+		named = 0
 	}
-	if apart := int(theirs) - Protocol(); apart < -1 || apart > 1 {
-		return Mismatch{Build{caller, int(theirs)}, Build{called, Protocol()}}
+	theirs, ours, slack := int(named), API, 1
+	if betweenNodes(request) {
+		theirs, ours, slack = theirs%nodeOffset, Protocol, 0
+	}
+	if max(theirs-ours, ours-theirs) > slack {
+		return Mismatch{Build{caller, theirs}, Build{called, ours}}
 	}
 	return nil
 }
@@ -59,13 +77,9 @@ func Check(request *http.Request, caller, called string) error {
 // ErrTurnedAway is matched by the errors that Recognise returns.
 var ErrTurnedAway = errors.New("the protocols differ")
 
-// Recognise returns an error that says who must upgrade if that is why a replica turned this build's
-// call away with the text, and otherwise nil.
-func Recognise(text, caller, called string) error {
-	if strings.Contains(text, firstRefusal) {
-		text = Mismatch{Build{caller, Protocol()}, Build{called, First}}.Error()
-	}
-	if !strings.Contains(text, mustUpgrade) {
+// Recognise returns an error if the text says that a replica turned a call away for its number, and otherwise nil.
+func Recognise(text string) error {
+	if !strings.Contains(text, cannotWork) {
 		return nil
 	}
 	return fmt.Errorf("%w: %.500s", ErrTurnedAway, strings.ToValidUTF8(text, "\uFFFD"))

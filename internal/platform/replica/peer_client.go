@@ -91,7 +91,7 @@ func (p peers) post(ctx context.Context, member, path string) (io.ReadCloser, er
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		reason, _ := io.ReadAll(response.Body)
-		if err := release.Recognise(string(bytes.TrimSpace(reason)), p.group.Self, member); err != nil {
+		if err := release.Recognise(string(bytes.TrimSpace(reason))); err != nil {
 			return nil, err
 		}
 		return nil, fmt.Errorf("%s answered: %s", member, bytes.TrimSpace(reason))

@@ -217,9 +217,8 @@ func (b *border) serve(ctx context.Context, caller identity.Identity, relay stri
 	defer s.loop.Do(func() { s.remove(area, attending) })
 	go func() {
 		defer end()
-		receive := consentedReports(wire.RequestHeader(), wire.Receive)
 		for ctx.Err() == nil {
-			report, err := receive()
+			report, err := wire.Receive()
 			if err != nil {
 				return
 			}

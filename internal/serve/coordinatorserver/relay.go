@@ -75,7 +75,7 @@ func (b *border) forward(ctx context.Context, gateway identity.Identity, wire *c
 	go func() {
 		defer onward.CloseRequest()
 		defer end()
-		pass(consentedReports(wire.RequestHeader(), wire.Receive), onward.Send)
+		pass(wire.Receive, onward.Send)
 	}()
 	pass(onward.Receive, wire.Send)
 	end() // Or CloseResponse would wait for the end of the stream.

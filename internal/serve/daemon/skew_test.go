@@ -21,8 +21,7 @@ import (
 	"tieline/internal/testonly/toy"
 )
 
-// tests/deploy has builds of neighbouring protocols work together.
-func TestABuildTwoProtocolsAwayIsTurnedAwayAndToldWhy(t *testing.T) {
+func TestABuildOfAnotherProtocolIsTurnedAwayAndToldWhy(t *testing.T) {
 	t.Parallel()
 	authorities := identitytest.New(t, "north")
 	node := replicatest.Coordinator(t, authorities, 1)[0].Node
@@ -50,15 +49,19 @@ func TestABuildTwoProtocolsAwayIsTurnedAwayAndToldWhy(t *testing.T) {
 			t.Fatal("the replica never answered")
 			return ""
 		}
-		if got := answer(fmt.Sprint(release.Protocol() + 1)); strings.Contains(got, "upgraded") {
-			t.Errorf("%s turns the next protocol away: %s", url, got)
+		ours, apart := release.Protocol, 1
+		if caller.Is(identity.Reader) {
+			ours, apart = release.API, 2
 		}
-		for _, got := range []string{answer(), answer(fmt.Sprint(release.Protocol() - 2))} {
+		if got := answer(fmt.Sprint(ours)); strings.Contains(got, "upgraded") {
+			t.Errorf("%s turns its own number away: %s", url, got)
+		}
+		for _, got := range []string{answer(), answer(fmt.Sprint(ours - apart))} {
 			if !strings.Contains(got, caller.Name+" must be upgraded") {
 				t.Errorf("%s tells an old caller %s", url, got)
 			}
 		}
-		if got := answer(fmt.Sprint(release.Protocol() + 2)); !strings.Contains(got, fmt.Sprint("must be upgraded: it has protocol ", release.Protocol())) {
+		if got := answer(fmt.Sprint(ours + apart)); !strings.Contains(got, fmt.Sprint("must be upgraded: it has protocol ", ours)) {
 			t.Errorf("%s tells a new caller %s", url, got)
 		}
 	}
@@ -89,7 +92,7 @@ func TestARunIsRefusedAndSaysWhoMustUpgrade(t *testing.T) {
 	}
 
 	// A stray node of an old build does no harm while the area has others.
-	keepCalling(identity.Worker, "north", api.WorkerServiceTakeJobProcedure)
+	keepCalling(identity.Worker, "north", api.WorkerServiceTakeJobProcedure, fmt.Sprint(release.Protocol-1))
 	if run := c.outcome(c.submit(&pb.SubmitRunRequest{Key: "first", Deadline: fiveMinutes})); run.Version != 1 {
 		t.Fatalf("got %v", run)
 	}
@@ -100,7 +103,7 @@ func TestARunIsRefusedAndSaysWhoMustUpgrade(t *testing.T) {
 	}
 
 	c.stop[[2]string{"north", "gateway-0"}]()
-	keepCalling(identity.Gateway, "", api.BorderServiceInquireProcedure, fmt.Sprint(release.Protocol()+2))
+	keepCalling(identity.Gateway, "", api.BorderServiceInquireProcedure, fmt.Sprint(release.Protocol+1))
 	for !strings.Contains(must(call(ctx, c.coordinator, atCoordinator.GetStatus, &pb.GetStatusRequest{}))(t).String(), "must be upgraded") {
 		time.Sleep(50 * time.Millisecond)
 	}

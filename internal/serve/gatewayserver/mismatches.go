@@ -16,7 +16,7 @@ func (g *coordinatorGroup) noteMismatch(replica int, err error) {
 	if err == nil {
 		g.mismatches.Delete(replica)
 	} else if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Code() == connect.CodeFailedPrecondition {
-		mismatch := release.Recognise(refusal.Message(), g.credentials.Self.Title(), "the coordinator")
+		mismatch := release.Recognise(refusal.Message())
 		if mismatch == nil {
 			return
 		}

@@ -190,9 +190,6 @@ func (u *uplink) keepOpen(ctx context.Context, i int, open opener, receive func(
 	for lastCode := connect.Code(0); ctx.Err() == nil; time.Sleep(redialPause) {
 		err := u.stream(ctx, i, open, receive)
 		u.noteRefusal(err)
-		if i < len(u.replicas) {
-			u.noteMismatch(i, err) // A coordinator of protocol 1 has no probe to turn away.
-		}
 		if heard := u.outboxes[i].Swap(nil) != nil; heard || connect.CodeOf(err) != lastCode {
 			u.log.Info("no stream to a replica of the coordinator", "replica", i, "error", fmt.Sprintf("%.2000v", err)) // The text is the coordinator's.
 		}

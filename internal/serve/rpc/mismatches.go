@@ -54,15 +54,9 @@ func (m *Mismatches) Latest(area string, role identity.Role) error {
 }
 
 // mismatchError is the answer to a caller of another protocol.
-func mismatchError(caller identity.Identity, r *http.Request, err error) *connect.Error {
-	switch {
-	case r.Header.Get(release.Header) != "":
-	case caller.Is(identity.Worker):
-		// A worker of protocol 1 would otherwise keep calling this replica, and the leader would not learn
-		// why it has no worker.
-		return connect.NewError(connect.CodeUnavailable, err)
-	default:
-		err = fmt.Errorf("%w. If it is a script, it must send the header '%s: %d'", err, release.Header, release.Protocol())
+func mismatchError(r *http.Request, err error) *connect.Error {
+	if r.Header.Get(release.Header) == "" {
+		err = fmt.Errorf("%w. If it is a script, it must send the header '%s: %d'", err, release.Header, release.API)
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, err)
 }

@@ -4,13 +4,15 @@ from typing import Any, NamedTuple
 
 import grpc
 
-# internal/platform/release/release.go has the same number, and the rule.
-PROTOCOL = 4
+# internal/platform/release has the same numbers, and their rules.
+PROTOCOL = 5
+API = 4
 HEADER = "tieline-protocol"
+_NODE_OFFSET = 1000
+_BETWEEN_NODES = ("/tieline.v1.WorkerService/", "/tieline.v1.BorderService/")
 
-# Every mismatch says this. A replica of protocol 1 has other words, which do not say who is behind.
+# Every mismatch says this.
 MUST_UPGRADE = "must be upgraded"
-_FIRST_REFUSAL = "(protocol 1): upgrade one protocol at a time"
 
 
 def stamped(channel: grpc.Channel) -> grpc.Channel:
@@ -21,14 +23,8 @@ def stamped(channel: grpc.Channel) -> grpc.Channel:
 def mismatch(error: grpc.RpcError) -> str | None:
     """Who must upgrade, if that is why a replica turned a call away."""
     details = error.details() or ""
-    if error.code() != grpc.StatusCode.FAILED_PRECONDITION:
-        return None
-    if _FIRST_REFUSAL in details:
-        return (
-            f"this replica {MUST_UPGRADE}: it has protocol 1, "
-            f"which cannot work with protocol {PROTOCOL} of its caller"
-        )
-    return details if MUST_UPGRADE in details else None
+    turned_away = error.code() == grpc.StatusCode.FAILED_PRECONDITION and MUST_UPGRADE in details
+    return details if turned_away else None
 
 
 class _Details(NamedTuple):
@@ -38,7 +34,8 @@ class _Details(NamedTuple):
 
 
 def _with_header(call: Any) -> _Details:
-    return _Details(call.method, call.timeout, (*(call.metadata or ()), (HEADER, str(PROTOCOL))))
+    number = _NODE_OFFSET + PROTOCOL if call.method.startswith(_BETWEEN_NODES) else API
+    return _Details(call.method, call.timeout, (*(call.metadata or ()), (HEADER, str(number))))
 
 
 class _Stamp(grpc.UnaryUnaryClientInterceptor, grpc.StreamStreamClientInterceptor):

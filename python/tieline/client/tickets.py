@@ -9,5 +9,5 @@ from tieline.v1.ticket_pb2 import Ticket
 
 
 def ticket(mark: str) -> Ticket | None:
-    """For one request and all its copies. A replica of an earlier release gives no mark."""
+    """For one request and all its copies."""
     return Ticket(mark=mark, id=uuid.uuid4().hex) if mark else None

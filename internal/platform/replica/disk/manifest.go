@@ -20,6 +20,9 @@ import (
 // manifestKey is in the bucket of etcd's own bookkeeping, and so on another page than any record.
 var manifestKey = []byte("tielineCensus") // Existing stores have it under this older name.
 
+// manifestSeal is not the key, so that the builds which read no format cannot use a manifest, or its database.
+const manifestSeal = "manifest"
+
 // manifest says which records a database had at one revision. Each value has a checksum, but a
 // database can lose whole records and still be well formed: a copy of one in use often has.
 type manifest struct {
@@ -103,7 +106,7 @@ func checkLoaded(store mvcc.KV, database backend.Backend) error {
 // encode may be given a checksum of the rest of the database: see checksumOfRest.
 func (c manifest) encode(checksum ...byte) []byte {
 	encoded, _ := binary.Append(nil, binary.BigEndian, c) // cannot fail
-	return Seal(string(manifestKey), append(encoded, checksum...))
+	return Seal(manifestSeal, append(encoded, checksum...))
 }
 
 // decodeManifest returns that of a new store if none has been taken.
@@ -111,7 +114,10 @@ func decodeManifest(sealed []byte) (c manifest, checksum []byte, err error) {
 	if sealed == nil {
 		return manifest{Revision: 1}, nil, nil
 	}
-	encoded, err := Unseal(string(manifestKey), sealed)
+	encoded, err := Unseal(manifestSeal, sealed)
+	if err != nil {
+		encoded, err = Unseal(string(manifestKey), sealed) // as up to format 4
+	}
 	if err != nil {
 		return c, nil, err
 	}

@@ -1,17 +1,27 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
+	"io/fs"
+	"os"
 	"strconv"
 
 	bolt "go.etcd.io/bbolt"
 
+	"tieline/internal/platform/durable"
 	"tieline/internal/platform/release"
 )
 
-// A database records the highest protocol of the builds that have run on it. The record is beside
-// etcd's buckets, so it can be read before etcd starts, and it travels with every copy and backup.
+// A database records its release.Format. The record is beside etcd's buckets, so it can be read before etcd
+// starts, and it travels with every copy and backup. Every build looks for it under this name.
 var ownBucket, protocolKey = []byte("tieline"), []byte("protocol")
+
+// unnamedFormat is that of a database without the record.
+const unnamedFormat = 1
+
+// BeforeUpgrade is the folder, in a data directory, that keeps the member's last state of an earlier format.
+const BeforeUpgrade = "before-upgrade"
 
 // ErrOtherRelease means that a state may be sound, but is not for this build. Unlike a damaged one, it must be kept.
 var ErrOtherRelease = errors.New("this release cannot open the store")
@@ -22,7 +32,7 @@ const otherReleaseStatus = 3
 func readProtocol(tx *bolt.Tx) (int, error) {
 	bucket := tx.Bucket(ownBucket)
 	if bucket == nil {
-		return release.First, nil
+		return unnamedFormat, nil
 	}
 	text, err := Unseal(string(protocolKey), bucket.Get(protocolKey))
 	if err != nil {
@@ -45,13 +55,8 @@ func checkProtocol(tx *bolt.Tx) error {
 
 type otherRelease struct{ error }
 
-func raiseProtocol(tx *bolt.Tx) error {
-	written, err := readProtocol(tx)
-	if err != nil {
-		return err
-	}
-	return putProtocol(tx, max(written, release.Protocol()))
-}
+// raiseProtocol closes a database to earlier builds.
+func raiseProtocol(tx *bolt.Tx) error { return putProtocol(tx, release.Format) }
 
 func putProtocol(tx *bolt.Tx, protocol int) error {
 	bucket, err := tx.CreateBucketIfNotExists(ownBucket)
@@ -59,4 +64,36 @@ func putProtocol(tx *bolt.Tx, protocol int) error {
 		return err
 	}
 	return bucket.Put(protocolKey, Seal(string(protocolKey), []byte(strconv.Itoa(protocol))))
+}
+
+// IsOld reports whether an image that has passed inspection has an earlier format.
+func (i Image) IsOld() (old bool, err error) {
+	err = i.read(func(tx *bolt.Tx) error {
+		format, err := readProtocol(tx)
+		old = format < release.Format
+		return err
+	})
+	return old, err
+}
+
+// KeepBeforeUpgrade makes BeforeUpgrade a copy of the member's state. Hard links will do, and need no room,
+// because this build changes only files that it has written itself: see rebuild.
+func (d *Dir) KeepBeforeUpgrade() error {
+	if err := os.RemoveAll(d.path(BeforeUpgrade)); err != nil { // It is partial, or the upgrade was undone.
+		return err
+	}
+	folders := []string{d.path()}
+	err := fs.WalkDir(os.DirFS(d.path(live)), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		} else if !entry.IsDir() {
+			return os.Link(d.path(live, name), d.path(BeforeUpgrade, name))
+		}
+		folders = append(folders, d.path(BeforeUpgrade, name))
+		return os.Mkdir(d.path(BeforeUpgrade, name), 0o700)
+	})
+	for _, folder := range folders {
+		err = cmp.Or(err, durable.SyncFolder(folder))
+	}
+	return err
 }

@@ -16,7 +16,7 @@ import (
 
 func TestAStoreOrABackupOfAnotherReleaseIsKeptAndSaysWhoMustUpgrade(t *testing.T) {
 	for written, want := range map[int]string{
-		0: "the store must be upgraded", release.First: "", release.Protocol() + 1: "", release.Protocol() + 2: "this replica must be upgraded",
+		unnamedFormat: "", 4: "", release.Format: "", release.Format + 1: "this replica must be upgraded",
 	} {
 		d, image := founded(t)
 		must(t, updateDatabase(image.Database, func(tx *bolt.Tx) error { return putProtocol(tx, written) }))
@@ -37,17 +37,26 @@ func TestAStoreOrABackupOfAnotherReleaseIsKeptAndSaysWhoMustUpgrade(t *testing.T
 	}
 }
 
-func TestAStoreRemembersTheHighestProtocolThatHasRunOnIt(t *testing.T) {
-	for _, written := range []int{release.First, release.Protocol() + 1} {
-		d, image := founded(t)
-		must(t, updateDatabase(image.Database, func(tx *bolt.Tx) error { return putProtocol(tx, written) }))
-		must(t, d.Install(image))
-		must(t, updateDatabase(image.Database, func(tx *bolt.Tx) error {
-			got, err := readProtocol(tx)
-			if got != max(written, release.Protocol()) {
-				t.Errorf("a store of protocol %d now has %d", written, got)
-			}
-			return err
-		}))
+func TestAnOldStoreIsKeptAsItWasAndItsReplacementHasTodaysFormat(t *testing.T) {
+	d, image := founded(t)
+	must(t, updateDatabase(image.Database, func(tx *bolt.Tx) error { return putProtocol(tx, 4) }))
+	before, err := os.ReadFile(image.Database)
+	must(t, err)
+	if old, err := image.IsOld(); err != nil || !old {
+		t.Fatalf("it is not taken for old: %v", err)
+	}
+	must(t, os.MkdirAll(d.path(BeforeUpgrade, "left-by-a-crash"), 0o700))
+
+	must(t, d.KeepBeforeUpgrade())
+	must(t, d.Install(image))
+
+	if old, err := image.IsOld(); err != nil || old {
+		t.Errorf("its replacement is taken for old: %v", err)
+	}
+	kept, err := os.ReadFile(d.path(BeforeUpgrade, databaseFile))
+	must(t, err)
+	log, err := readLog(d.path(BeforeUpgrade, logDir))
+	if err != nil || log.Last() != image.Log.Last() || !bytes.Equal(kept, before) || exists(d.path(BeforeUpgrade, "left-by-a-crash")) {
+		t.Errorf("the copy differs: %v", err)
 	}
 }
