@@ -1,6 +1,5 @@
 """Runs that need a tie's whole ramp, after a version in which its ends differed a little."""
 
-import base64
 import json
 from dataclasses import replace
 from pathlib import Path
@@ -103,18 +102,9 @@ def test_the_bound_counts_less_than_a_kilowatt_between_the_pasts(
     assert checked.cost <= least_cost + run.gap_bound + 1
 
 
-UNKNOWN_START = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W1: pricing is slow if only a ramp's ends know where it starts",
-)
-
-
-@pytest.mark.parametrize("is_told", [True, pytest.param(False, marks=UNKNOWN_START)])
 def test_slow_ends_agree_in_time_on_a_ramp_that_binds_from_its_start(
-    tmp_path: Path, negotiator: Path, monkeypatch: pytest.MonkeyPatch, is_told: bool
+    tmp_path: Path, negotiator: Path
 ) -> None:
-    """The method is not told of the start if only two earlier gateways have a record of it."""
     tie = {"from": "a", "to": "b", "limit_mw": 500, "ramp_mw": 20, "flow_t0_mw": 0}
     write_json(tmp_path / "grid.json", {"periods": 4, "areas": ["a", "b"], "ties": {"link": tie}})
     for name, demand_mw, most_mw, cost in ("a", 500, 1000, 10), ("b", 600, 1200, 50):
@@ -122,11 +112,6 @@ def test_slow_ends_agree_in_time_on_a_ramp_that_binds_from_its_start(
         file = {"time_periods": 4, "demand": demand_mw, "reserves": 0, "thermal_generators": units}
         write_json(tmp_path / f"areas/{name}.json", file)
     study = load_study(tmp_path)
-    grid = study.grid.message()
-    if not is_told:
-        grid.ties[0].ClearField("flow_t0_mw")
-    opening = {"Grid": base64.b64encode(grid.SerializeToString()).decode()}
-    monkeypatch.setattr("bench.rehearsal._Stage._opening", lambda *_: opening)
     run = rehearse(
         study, Setting(negotiator, floor=lambda *_: 40, floors_only=True, improve_for_s=0)
     )

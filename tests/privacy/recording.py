@@ -171,7 +171,6 @@ class _Script:
         runs["declined"] = self._run(what_if=True)
         runs["dated"] = self._run(start=_DAWN)
         runs["rolled"] = self._run(start=_DAWN + timedelta(hours=1))
-        runs["starting-flows"] = self._ask_for_starting_flows(_DAWN + timedelta(hours=1))
         self.recording.failures = {name: self._failure(run) for name, run in runs.items()}
 
         nodes.restore(replica, backup)  # The areas must now tell what they remember.
@@ -195,17 +194,6 @@ class _Script:
         """Cancels the run once the north has answered such a task."""
         run = self.coordinator.submit(DEADLINE, scenario=scenario)
         eventually(lambda: self._answered(run, kind))
-        return self.coordinator.cancel(run.id)
-
-    def _ask_for_starting_flows(self, start: datetime) -> Run:
-        def replied() -> bool:
-            reports = (m for _, m in self.recording.messages() if isinstance(m, border.Report))
-            return any(report.HasField("starting_flows") for report in reports)
-
-        self.wiretap.asked_for_starting_flows.add("north")
-        run = self.coordinator.submit(DEADLINE, start=start)
-        eventually(replied)
-        self.wiretap.asked_for_starting_flows.clear()
         return self.coordinator.cancel(run.id)
 
     def _run_past_a_death(self) -> Run:

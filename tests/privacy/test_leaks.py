@@ -107,16 +107,6 @@ def test_the_recording_covers_every_kind_of_message(recording: Recording) -> Non
     assert statuses >= set(Answer.Status.values()) - {Answer.STATUS_STATE_LOST}
 
 
-def test_starting_flows_are_what_was_published_before_the_roll(recording: Recording) -> None:
-    north = [message for area, message in recording.messages() if area == "north"]
-    briefs = (m.order.brief for m in north if isinstance(m, Instruction))
-    brief = next(brief for brief in briefs if brief.run == recording.runs["rolled"].id)
-    reply = next(m for m in north if isinstance(m, Report) and m.HasField("starting_flows"))
-    said = {flow.tie: list(flow.mw) for flow in reply.starting_flows.flows}
-    assert said
-    assert said == {f.tie: pytest.approx(list(f.mw), abs=0.25) for f in brief.starting_flows}
-
-
 def test_no_marker_crosses_the_border(recording: Recording) -> None:
     assert search(traffic(recording), recording.markers()) == set()
 

@@ -1,7 +1,6 @@
 """A proxy that stands on the border with both sides' keys, and records what crosses, decrypted."""
 
 import asyncio
-import gzip
 import ssl
 import threading
 from collections import defaultdict
@@ -11,10 +10,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import hpack
-from google.protobuf.message import DecodeError
 from hyperframe import frame as http2
 from tieline.operations.cluster import Cluster
-from tieline.v1.border_pb2 import Instruction
 
 _PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 _FRAME_HEADER_BYTES = 9
@@ -49,9 +46,6 @@ class Wiretap:
 
     def __init__(self, cluster: Cluster) -> None:
         self.connections: list[Connection] = []
-        # While an area is in here, it is asked for its starting flows in place of each task. The
-        # coordinator itself asks only on a store that an earlier release has archived.
-        self.asked_for_starting_flows: set[str] = set()
         self._cluster = cluster
         self._coordinator = cluster.replicas(None)[0]
         self._loop = asyncio.new_event_loop()
@@ -87,38 +81,11 @@ class Wiretap:
                 self.connections.append(connection := Connection(area))
                 await asyncio.gather(
                     _copy(_chunks(from_area), writer, connection.sent),
-                    _copy(self._inbound(area, reader), to_area, connection.received),
+                    _copy(_chunks(reader), to_area, connection.received),
                 )
             to_area.close()
 
         return await asyncio.start_server(relay, host, 0, ssl=as_coordinator)
-
-    async def _inbound(self, area: str, reader: asyncio.StreamReader) -> AsyncIterator[bytes]:
-        try:
-            while True:
-                header = await reader.readexactly(_FRAME_HEADER_BYTES)
-                frame, length = http2.Frame.parse_frame_header(memoryview(header))
-                body = await reader.readexactly(length)
-                if area in self.asked_for_starting_flows and isinstance(frame, http2.DataFrame):
-                    body = _asking_for_starting_flows(body)
-                yield len(body).to_bytes(3) + header[3:] + body
-        except asyncio.IncompleteReadError:
-            return
-
-
-def _asking_for_starting_flows(body: bytes) -> bytes:
-    """Changes the body of a frame that is one whole envelope, with the order for a task in it."""
-    if len(body) < 5 or body[0] > 1 or int.from_bytes(body[1:5]) != len(body) - 5:
-        return body
-    try:
-        instruction = Instruction.FromString(gzip.decompress(body[5:]) if body[0] else body[5:])
-    except DecodeError:  # The reply to another call has no envelope.
-        return body
-    if not instruction.order.HasField("task"):
-        return body
-    instruction.order.hold.starting_flows = True
-    payload = instruction.SerializeToString()
-    return b"\0" + len(payload).to_bytes(4) + payload
 
 
 def _tls(side: int, node_folder: Path) -> ssl.SSLContext:

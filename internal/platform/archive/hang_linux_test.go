@@ -9,10 +9,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-
-	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/store/storetest"
-	"tieline/internal/protocol/publish"
 )
 
 // Opening a pipe that nobody writes to blocks, as opening any file does on a network mount that is gone.
@@ -24,39 +20,6 @@ func TestAFolderThatHangsGivesAnError(t *testing.T) {
 	}
 	if _, err := folder.Get("version/1"); err == nil || errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("got %v", err)
-	}
-}
-
-// A keeper tries the copy again at each look. Its tries of many minutes are made at once here.
-func TestTriesToCopyAPlanThatHangsLeaveTheOtherFilesReadable(t *testing.T) {
-	k, s := keeperOfOne(t, "north"), storetest.Memory{}
-	archiveVersions(t, k, s, [][2]uint64{{1, 0}, {1, 0}, {2, 0}, {2, 0}})
-	brief := &pb.Brief{Run: "next", BaseVersion: 4, RolledFromVersion: 1}
-	_, _ = s.Write(t.Context(), publish.Join(brief.Run))
-	prepared := publish.Area{Store: s}.Prepare(t.Context(), 1, brief, &pb.Prepare{Key: &pb.PlanKey{Run: brief.Run, BaseVersion: 4}}, nil)
-	folder := Folder(k.node.Archive.Dir)
-	path := folder.path("plan/000000000001")
-	if err := errors.Join(prepared, os.Remove(path), syscall.Mkfifo(path, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-
-	var tries sync.WaitGroup
-	for range 2 * cap(reading) {
-		tries.Go(func() { Behind(s, k.node).KeepNamedPlan(t.Context(), 0) })
-	}
-	tries.Wait()
-	_, meanwhile := folder.Get("version/000000000002")
-
-	// A writer lets the reads return, which gives their turns back to the other tests.
-	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err := errors.Join(err, os.Remove(path), pipe.Close()); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := folder.Get("version/000000000002"); err != nil {
-		t.Fatal("the other file cannot be read even when nothing hangs: ", err)
-	}
-	if meanwhile != nil {
-		t.Error("the tries used up the turns to read the archive: ", meanwhile)
 	}
 }
 
@@ -90,6 +53,12 @@ func readBesideHangs(t *testing.T, files, triesEach int) error {
 		t.Fatal("the sound file cannot be read even when nothing hangs: ", err)
 	}
 	return meanwhile
+}
+
+func TestManyTriesOfOneFileThatHangsLeaveTheOthersReadable(t *testing.T) {
+	if err := readBesideHangs(t, 1, 2*cap(reading)); err != nil {
+		t.Error("the tries used up the turns to read the archive: ", err)
+	}
 }
 
 func TestAFewFilesThatHangLeaveTheOthersReadable(t *testing.T) {

@@ -122,18 +122,11 @@ func (k *Keeper) Keep(ctx context.Context, term store.Store) {
 		return
 	}
 	defer k.note(context.WithoutCancel(ctx), &k.moving, message, nil)
-	carried, rolledFrom := false, k.node.Area == ""
-	var named uint64
 	for pause := time.Duration(0); sleep(ctx, pause); {
 		hung := time.AfterFunc(longestMove, func() {
 			k.note(ctx, &k.moving, message, fmt.Errorf("%s has not answered for %s", k.node.Archive.Dir, longestMove))
 		})
 		moved, err := k.moveOne(ctx, term)
-		carried = carried || Behind(term, k.node).KeepCarried(ctx)
-		rolledFrom = rolledFrom || Behind(term, k.node).KeepRolledFrom(ctx, k.node.Archive.Kept())
-		if k.node.Area != "" {
-			named = Behind(term, k.node).KeepNamedPlan(ctx, named)
-		}
 		hung.Stop()
 		k.note(ctx, &k.moving, message, err)
 		if pause = interval; moved {

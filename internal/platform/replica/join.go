@@ -119,6 +119,9 @@ func (r *Replica) inspectDisk() error {
 		return err
 	}
 	image, err := r.inspectTimed(dir)
+	if err == nil {
+		err = r.keepIfOld(dir, image)
+	}
 	if errors.Is(err, disk.ErrUnusable) {
 		r.log.Warn("this replica needs the group's state", "cause", err)
 	} else if err != nil {

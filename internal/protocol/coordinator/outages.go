@@ -47,7 +47,7 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 		if grid == nil {
 			return nil, machine.InputErrorf("grid.json: has not been loaded")
 		}
-		grid.Outages = slices.DeleteFunc(markedOutages(grid), func(o *pb.TieOutage) bool { return hasOutage(request.Remove, o) })
+		grid.Outages = slices.DeleteFunc(grid.Outages, func(o *pb.TieOutage) bool { return hasOutage(request.Remove, o) })
 		for _, outage := range request.Add {
 			if err := checkOutage(outage, grid, cmp.Or(start, grid.Start) != nil); err != nil {
 				return nil, machine.InputErrorf("the outage of tie %.200q: %w", outage.Tie, err)
@@ -62,7 +62,6 @@ func (d Frontend) ChangeTieOutages(ctx context.Context, request *pb.ChangeTieOut
 		if len(grid.Outages) > maxTieOutages {
 			return nil, machine.InputErrorf("outages: the ties can have at most %d", maxTieOutages)
 		}
-		setMarksApart(grid)
 		return grid, nil
 	})
 }
@@ -147,13 +146,21 @@ func (d Frontend) TieOutages(ctx context.Context) (*pb.ListTieOutagesResponse, e
 	}
 	latest, err := d.Ledger.Schedule(ctx, 0)
 	response := &pb.ListTieOutagesResponse{
-		Outages: markedOutages(grid), Start: cmp.Or(latest.GetStart(), grid.GetStart()), PeriodMinutes: grid.GetPeriodMinutes(),
+		Outages: grid.GetOutages(), Start: cmp.Or(latest.GetStart(), grid.GetStart()), PeriodMinutes: grid.GetPeriodMinutes(),
 		GridRevision: revision, Periods: grid.GetPeriods(),
 	}
 	for _, tie := range grid.GetTies() {
 		response.Ties = append(response.Ties, tie.Name)
 	}
 	return response, err
+}
+
+// withMark returns an outage's copy among those that a request marks apart, or else the outage itself.
+func withMark(outage *pb.TieOutage, marked []*pb.TieOutage) *pb.TieOutage {
+	if i := slices.IndexFunc(marked, func(other *pb.TieOutage) bool { return hasOutage([]*pb.TieOutage{other}, outage) }); i >= 0 {
+		return marked[i]
+	}
+	return outage
 }
 
 // hasOutage ignores whether they were booked, since a client need not know of that mark to remove one.
@@ -205,9 +212,11 @@ func withOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 			liftRamps(tie, out, from, flowBefore(tie, h, from, base))
 		}
 	}
-	grid.Outages, grid.MarkedOutages = nil, nil // The limits now say it all, and every version keeps its grid.
+	grid.Outages = nil // The limits now say it all, and every version keeps its grid.
 	return grid
 }
+
+func hasRamp(tie *pb.Tie) bool { return len(tie.RampMw) > 0 }
 
 // periodsOf returns the first period of a horizon that an outage touches, and the one after the last.
 func periodsOf(o *pb.TieOutage, h publish.Horizon) (first, end int) {

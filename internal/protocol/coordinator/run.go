@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,7 +51,6 @@ type run struct {
 	unreadableAt time.Time
 	overtaking
 	holding
-	recalling
 	// calls is kept only for a run that may hold an area.
 	calls map[string]callTimes
 
@@ -192,13 +192,8 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 // negotiate starts a negotiation from the latest version, in place of any earlier one.
 func (l *Leader) negotiate(r *run, warmStart []byte) {
 	from, past := int(r.Request.FromPeriod), l.pastOf(r)
-	var unknown []*pb.Tie
-	if r.unrecalled = nil; past.LacksFlowsBefore(r.horizon(), from) {
-		past, unknown = r.withRecalledFlows(past)
-	}
-	if tie := r.withoutAStart(unknown, l.pastOf(r)); tie != nil { // From a guess the schedule could break its ramp.
-		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf("%v, and the ends cannot say what %s carried: keep a period, or roll the horizon",
-			publish.ErrCarriedArchived, tie.Name))
+	if past.LacksFlowsBefore(r.horizon(), from) && slices.ContainsFunc(r.submittedGrid.Ties, hasRamp) { // A guess could break a ramp.
+		r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, fmt.Sprintf("%v: mount it, keep a period, or roll the horizon", publish.ErrCarriedArchived))
 		return
 	}
 	grid, err := gridAfter(r.submittedGrid, from, past)
@@ -209,7 +204,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 		err = checkKeepsWhatHasBegun(r.Run, r.horizon(), past, l.timeOfDay())
 	}
 	if err == nil && from == 0 {
-		flows := withoutFlowsOn(unknown, past.StartingFlows(grid.Ties, r.horizon(), 0))
+		flows := past.StartingFlows(grid.Ties, r.horizon(), 0)
 		err = judgeFirstSteps(r.Run, grid, r.submittedGrid.TiesBefore, flows, past, doubtMW(l.pastOf(r), r.horizon()))
 	}
 	if l.awaitsGrid(r) && (errors.Is(err, errHorizonMoved) && leavesItsPastOpen(r.Run) || errors.Is(err, errBeyondRamp)) {
@@ -231,11 +226,11 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 		r.base, r.holding = l.latest.Version.Number, holding{}
 	}
 	r.grid, r.unsaved, r.headway = grid, true, headway{}
-	r.past, r.startingFlows = past, withoutFlowsOn(unknown, past.StartingFlows(grid.Ties, r.horizon(), from))
+	r.past, r.startingFlows = past, past.StartingFlows(grid.Ties, r.horizon(), from)
 	clear(r.orders)
 	flows := past.FlowsIn(r.horizon())
 	r.negotiation = l.Method.New(method.Problem{
-		Grid: r.withHeldFlows(withoutStartsOf(unknown, grid), flows), Held: r.held, FromPeriod: from, Base: flows, WarmStart: warmStart, Settings: l.settingsFor(r),
+		Grid: r.withHeldFlows(grid, flows), Held: r.held, FromPeriod: from, Base: flows, WarmStart: warmStart, Settings: l.settingsFor(r),
 	})
 }
 
@@ -264,8 +259,6 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 		r.inbox = append(r.inbox, arrival{call, report.GetAnswer(), l.leftToNegotiate(r)})
 		l.step(r)
 		return
-	case asksForStartingFlows(open):
-		r.noteStartingFlows(area, open, report)
 	case r.isAboutHolding(area, open, report.GetVote()):
 		r.countHoldVote(area, open, report.GetVote())
 	case order.GetPrepare() != nil:
@@ -284,14 +277,10 @@ func (l *Leader) advance(r *run) {
 		l.followBase(r)
 	}
 	if !l.awaitsGrid(r) {
-		if l.recallStartingFlows(r); len(r.unrecalled) == 0 {
-			l.reviewHolding(r)
-		}
+		l.reviewHolding(r)
 	}
 	if r.asksAreas() && !l.awaitsGrid(r) {
-		if len(r.unrecalled) == 0 {
-			l.askAreas(r)
-		}
+		l.askAreas(r)
 		l.refuseForMismatch(r)
 	}
 	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
@@ -369,7 +358,7 @@ func missedDeadline(progress *pb.Progress, stuck string) string {
 
 // save checkpoints the run if it has moved on and a checkpoint is due. It returns how much it is writing.
 func (l *Leader) save(r *run, interval time.Duration) (bytes int) {
-	if !r.unsaved || r.storing || len(r.unrecalled) > 0 || !r.saving.Due(l.Host.Now()) {
+	if !r.unsaved || r.storing || !r.saving.Due(l.Host.Now()) {
 		return 0
 	}
 	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier, Held: r.held}

@@ -71,8 +71,6 @@ func (l *Leader) advance(r *run) {
 			l.recordShortages(r, b)
 		case order.GetPrepare() != nil:
 			l.prepare(r, b)
-		case order.GetHold().GetStartingFlows():
-			l.sayStartingFlows(r, b)
 		case order.GetHold() != nil:
 			l.sayWhetherPlanStands(r, b)
 		case order.GetTask() != nil:

@@ -95,8 +95,8 @@ func flowOn(tie *pb.Tie, carried []*records.Carried_Tie) float64 {
 	return 0
 }
 
-// Continuable reads a version for a run to continue. If an earlier build made it, or a restore rebuilt it, it
-// has no record of the period before its horizon. That is then found in the versions that it continued.
+// Continuable reads a version for a run to continue. If it has no record of the period before its horizon, as when
+// a restore has rebuilt it, that is found in the versions that it continued.
 func (l Ledger) Continuable(ctx context.Context, number uint64) (Base, error) {
 	base, err := l.Base(ctx, number)
 	if err != nil {
@@ -111,10 +111,7 @@ func (l Ledger) withCarried(ctx context.Context, base Base) (Base, error) {
 	}
 	carried, err := l.findCarried(ctx, base)
 	if err != nil && l.isArchiving(ctx) {
-		if len(base.Basis.GetCarriedFlows()) == 0 {
-			return base, fmt.Errorf("version %d: %w: %w", base.Version.Number, ErrCarriedArchived, err)
-		}
-		carried, err = carriedByProtocol3(base.Basis), nil // No run should wait for the archive.
+		return base, fmt.Errorf("version %d: %w: %w", base.Version.Number, ErrCarriedArchived, err)
 	}
 	if err != nil {
 		return base, fmt.Errorf("the flows before the horizon of version %d: %w", base.Version.Number, err)
@@ -144,22 +141,6 @@ func (a Archive) keptCarried(ctx context.Context, leaving, latest uint64) (entri
 	return entries
 }
 
-// KeepCarried completes the latest version's record while the archive can be read, since an earlier release may have
-// archived the versions that have it. It reports whether there is nothing left to do.
-func (a Archive) KeepCarried(ctx context.Context) bool {
-	var archived, latest uint64
-	var restored bool
-	err := store.Read(ctx, a.Store, store.Count(archivedKey, &archived), store.Count(latestKey, &latest), store.Has(store.RestoredKey, &restored))
-	if err != nil || restored || a.Area != "" || archived == 0 {
-		return err == nil && !restored
-	}
-	if entries := a.keptCarried(ctx, latest-1, latest); len(entries) > 0 {
-		_, _ = a.Store.Write(ctx, store.Change{If: []store.Condition{store.CounterAt(archivedKey, archived)}, Put: entries})
-	}
-	base, err := Ledger{Store: a}.LatestBase(ctx)
-	return err == nil && !base.LacksCarried()
-}
-
 func (l Ledger) findCarried(ctx context.Context, base Base) (*records.Carried, error) {
 	h := HorizonOf(base.Basis.GetGrid(), StartOf(base.Version.Key))
 	for {
@@ -182,7 +163,7 @@ func (l Ledger) findCarried(ctx context.Context, base Base) (*records.Carried, e
 
 // continuedBy reads the version from which another took its past.
 func (l Ledger) continuedBy(ctx context.Context, version *pb.Version) (Base, error) {
-	var record *records.Run // The keys of earlier builds do not say whether a run went back.
+	var record *records.Run // Up to format 3, only this says whether a run went back.
 	if err := store.Read(ctx, l.Store, store.One(runPrefix+version.Key.GetRun(), &record)); err != nil {
 		return Base{}, err
 	}
@@ -190,118 +171,31 @@ func (l Ledger) continuedBy(ctx context.Context, version *pb.Version) (Base, err
 	return l.lastKnown(ctx, min(number, version.Number-1)) // An area may have made the key up, in a recollection.
 }
 
-// RolledFromPlan reads the area's plan for a brief's rolled_from_version, gzipped. It returns nil if the store
-// does not have it, since no run waits for the archive.
+// LastOldPlanKey has the last version whose plan may be from before the store was migrated.
+const LastOldPlanKey = "last-old-plan"
+
+// RolledFromKey has a copy of a version's plan, which is never archived.
+func RolledFromKey(number uint64) string { return numbered("rolled-from", number) }
+
+// RolledFromPlan reads the area's plan for a brief's rolled_from_version, gzipped, from which its workers check the
+// starting state in the plan that they continue. Only an old plan's can be wrong, so only its run waits for the archive.
 func (a Area) RolledFromPlan(ctx context.Context, brief *pb.Brief) ([]byte, error) {
-	var archived uint64
-	var plan, named *records.Prepared
-	if brief.RolledFromVersion == 0 {
+	number := brief.RolledFromVersion
+	if number == 0 {
 		return nil, nil
 	}
-	err := store.Read(ctx, a.Store, store.Count(archivedKey, &archived), store.One(numbered(rolledFromKind, brief.RolledFromVersion), &plan),
-		store.One(numbered(namedPlanKind, brief.RolledFromVersion), &named))
-	if err == nil && brief.RolledFromVersion > archived {
-		err = store.Read(ctx, a.Store, store.One(planKey(brief.RolledFromVersion), &plan))
-	}
-	return cmp.Or(plan, named).GetPlanGzip(), err
-}
-
-const (
-	// rolledFromKind names the copy of a plan that KeepRolledFrom makes.
-	rolledFromKind = "rolled-from"
-	// namedPlanKind names the one that KeepNamedPlan makes. They are apart, so that a refused run cannot displace the first.
-	namedPlanKind = "named-plan"
-	// namedVersionKey has the rolled_from_version of the last brief for which the area prepared a plan.
-	namedVersionKey = "named-version"
-)
-
-// KeepNamedPlan copies the archived plan that the last brief named into an area's store, for the runs after it.
-// KeepRolledFrom cannot find that plan if an earlier release's roll went back. It is given what it last returned,
-// which is the version that needs no more work.
-func (a Archive) KeepNamedPlan(ctx context.Context, done uint64) uint64 {
-	var named, archived uint64
-	var restored bool
-	var copies []string
-	err := store.Read(ctx, a.Store, store.Count(namedVersionKey, &named), store.Count(archivedKey, &archived),
-		store.Has(store.RestoredKey, &restored), store.Names(namedPlanKind+"/", &copies))
-	if err != nil || restored || named == 0 || named == done || named > archived || !a.copyPlan(ctx, namedPlanKind, named, copies) {
-		return done
-	}
-	return named
-}
-
-// KeepRolledFrom copies an area's plan from before the last roll into its store, unless that is among the last `keep`.
-// Its workers need it to correct a record that an earlier release has bent. It reports whether there is nothing left to do.
-func (a Archive) KeepRolledFrom(ctx context.Context, keep uint64) bool {
-	var installed uint64
-	var restored bool
-	var copies []string
-	err := store.Read(ctx, a.Store, store.Count(installedKey, &installed), store.Has(store.RestoredKey, &restored), store.Names(rolledFromKind+"/", &copies))
-	if err != nil || restored || installed <= keep {
-		return err == nil && !restored
-	}
-	number, err := a.beforeRoll(ctx, installed)
-	if err != nil || number == 0 || number+keep > installed {
-		return err == nil
-	}
-	return a.copyPlan(ctx, rolledFromKind, number, copies)
-}
-
-// copyPlan replaces the copies of one kind with that of a version's plan. It reports whether there is nothing left to do.
-func (a Archive) copyPlan(ctx context.Context, kind string, number uint64, copies []string) bool {
+	var archived, lastOld uint64
 	var plan *records.Prepared
-	if err := store.Read(ctx, a, store.One(planKey(number), &plan)); err != nil || plan == nil {
-		return err == nil
+	err := store.Read(ctx, a.Store, store.Count(archivedKey, &archived), store.Count(LastOldPlanKey, &lastOld), store.One(RolledFromKey(number), &plan))
+	if err == nil && plan == nil && (number > archived || PastVersion(brief) <= lastOld) {
+		err = store.Read(ctx, a.Store, store.One(planKey(number), &plan))
 	}
-	key := numbered(kind, number)
-	change := store.Change{Put: []store.Entry{store.Record(key, &records.Prepared{PlanGzip: plan.PlanGzip})}}
-	for _, name := range copies {
-		if kind+"/"+name == key {
-			return true
-		}
-		change.Delete = append(change.Delete, store.Key(kind+"/"+name))
-	}
-	_, err := a.Store.Write(ctx, change)
-	return err == nil
+	return plan.GetPlanGzip(), err
 }
 
-// beforeRoll returns the last version that begins earlier than the given one, of those that it continues, or 0.
-func (a Archive) beforeRoll(ctx context.Context, number uint64) (uint64, error) {
-	var startMS int64
-	for ; number > 0; number-- {
-		var version *pb.Version
-		if err := store.Read(ctx, a, store.One(versionKey(number), &version)); err != nil {
-			return 0, err
-		}
-		key := version.GetKey()
-		switch {
-		case key == nil:
-		case key.StartUnixMs == 0:
-			return 0, nil
-		case startMS == 0:
-			startMS = key.StartUnixMs
-		case key.StartUnixMs < startMS:
-			return number, nil
-		}
-		if back := key.GetBackToVersion(); back != 0 && back < number && key.StartUnixMs == startMS {
-			number = back + 1
-		}
-	}
-	return 0, nil
-}
+const namedVersionKey = "named-version"
 
 func (l Ledger) isArchiving(ctx context.Context) bool {
 	var archived uint64
 	return store.Read(ctx, l.Store, store.Count(archivedKey, &archived)) == nil && archived > 0
-}
-
-// carriedByProtocol3 reads the record that protocol 3 kept, which lacks the ties' ends.
-func carriedByProtocol3(basis *records.Basis) *records.Carried {
-	carried, ties := &records.Carried{Rolled: true}, basis.GetGrid().GetTies()
-	for _, flow := range basis.CarriedFlows {
-		if k := slices.IndexFunc(ties, func(tie *pb.Tie) bool { return tie.Name == flow.Tie }); k >= 0 {
-			carried.Ties = append(carried.Ties, carrying(ties[k], flow.Mw[0]))
-		}
-	}
-	return carried
 }

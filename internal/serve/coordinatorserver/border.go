@@ -19,6 +19,7 @@ import (
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
+	"tieline/internal/platform/migration"
 	"tieline/internal/platform/replica"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
@@ -74,6 +75,9 @@ type stream struct {
 func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()
+	if err := migration.Run(ctx, term, b.node, b.replica.Clocks().Now, b.log); err != nil {
+		return err
+	}
 	s := &session{
 		ctx: ctx, loop: machine.NewLoop(ctx), epoch: term.Epoch,
 		streams: map[string][]*stream{}, contacts: map[string]contact{}, turnedAway: &b.mismatches,

@@ -14,6 +14,7 @@ import (
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
+	"tieline/internal/platform/migration"
 	"tieline/internal/platform/probe"
 	"tieline/internal/platform/replica"
 	"tieline/internal/protocol/gateway"
@@ -55,6 +56,9 @@ type session struct {
 func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	ctx, resign := context.WithCancel(ctx)
 	defer resign()
+	if err := migration.Run(ctx, term, ls.node, nil, ls.log); err != nil {
+		return err
+	}
 	loop, uplink := machine.NewLoop(ctx), ls.coordinator.newUplink()
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
 		Name: ls.node.Area, Host: loop,

@@ -41,11 +41,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
 
     def check(self, request: pb.CheckInputRequest) -> None:
         """Raises what loading the grid or submitting the run would raise now."""
-        try:
-            self.call(lambda stub: stub.CheckInput, request, self._patience_s)
-        except BadRequestError as error:
-            if "may not make this call" not in str(error):  # A replica of protocol 3 lacks it.
-                raise
+        self.call(lambda stub: stub.CheckInput, request, self._patience_s)
 
     def load_scenario(self, name: str, patch: pb.GridPatch | None = None) -> None:
         """Makes a scenario known. Each of its runs applies the patch to the grid then in force."""
@@ -77,10 +73,6 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
     ) -> None:
         """With the `mark` of a listing, it fails if these ties' outages have been changed since."""
         request = pb.ChangeTieOutagesRequest(add=add, remove=remove, ticket=self._ticket(mark))
-        for outage in request.add:
-            if outage.HasField("booked"):  # An earlier release could store it, and not remove it.
-                request.marked.append(outage)
-                outage.ClearField("booked")
         self.change(lambda stub: stub.ChangeTieOutages, request, self._patience_s)
 
     def submit(
@@ -127,7 +119,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             raise
         except UnavailableError as error:
             raise _unknown_outcome(request, error) from None
-        request.id = run.request.id  # Only a replica of protocol 3 stores it.
+        request.id = run.request.id  # The stored request has none.
         if run.from_period_chosen and not from_period:
             request.from_period = run.request.from_period
         if run.request != request:

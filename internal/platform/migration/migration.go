@@ -1,0 +1,153 @@
+// Package migration brings the records of an earlier format up to release.Format, so that no other package
+// needs to know them. Versions, plans and archived files are never rewritten.
+//
+// A group's leader does this through the log before it does anything else, so every replica has the same result,
+// and a restored backup is treated like any other store. Each step is one write that leaves nothing for a repeat
+// to do, and the last records the format. Until then the group answers nothing.
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"tieline/internal/host/clock"
+	"tieline/internal/host/store"
+	"tieline/internal/platform/archive"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/release"
+	"tieline/internal/protocol/publish"
+)
+
+const (
+	// formatKey has the format of the records. A new store lacks it too, and has nothing else to migrate.
+	formatKey = "format"
+
+	pauseBetweenAttempts = time.Second
+)
+
+var errUnderWay = errors.New("this group's leader has yet to bring its store up to this release's format")
+
+// Check returns an error if the migration of a store needs its archive and cannot read it. It only reads single keys.
+func Check(ctx context.Context, s store.Store, node *config.Node) error {
+	_, err := fromArchive(ctx, archive.Behind(s, node))
+	return err
+}
+
+// fromArchive returns the records that runs need in the store, and that may so far be only in the archive.
+func fromArchive(ctx context.Context, a publish.Archive) ([]store.Entry, error) {
+	find := flowsBeforeHorizon
+	if a.Area != "" {
+		find = planBeforeRoll
+	}
+	entries, err := find(ctx, a)
+	if err != nil && !isOfStore(err) {
+		err = fmt.Errorf("the upgrade has not begun, because it needs the versions from before the last roll: %w. "+
+			"Mount the archive. If it is lost, first roll the horizon with the earlier release", err)
+	}
+	return entries, err
+}
+
+func isOfStore(err error) bool {
+	return errors.Is(err, store.ErrUnavailable) || errors.Is(err, store.ErrDeposed) || errors.Is(err, context.Canceled)
+}
+
+// Run returns nil once a leader's store has the present format. It tries until the context or the term ends.
+// A gateway needs no clock.
+func Run(ctx context.Context, term store.Store, node *config.Node, now clock.Source, log *slog.Logger) error {
+	for logged := ""; ; {
+		err := migrate(ctx, archive.Behind(term, node), now, log)
+		if err == nil || isOfStore(err) {
+			return err
+		}
+		if err.Error() != logged {
+			logged = err.Error()
+			log.Error("cannot migrate the store", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pauseBetweenAttempts):
+		}
+	}
+}
+
+func migrate(ctx context.Context, a publish.Archive, now clock.Source, log *slog.Logger) error {
+	if done, err := isDone(ctx, a.Store); err != nil || done {
+		return err
+	}
+	found, err := fromArchive(ctx, a) // This comes before any write.
+	if err != nil {
+		return err
+	}
+	if a.Area == "" {
+		err = migrateCoordinator(ctx, a.Store, now, log)
+	} else {
+		err = migrateGateway(ctx, a.Store)
+	}
+	if err == nil {
+		err = write(ctx, a.Store, store.Change{Put: append(found, store.Counter(formatKey, release.Format))})
+	}
+	if err == nil {
+		log.Info("the store has this release's format", "format", release.Format)
+	}
+	return err
+}
+
+func isDone(ctx context.Context, s store.Store) (bool, error) {
+	var format uint64
+	err := store.Read(ctx, s, store.Count(formatKey, &format))
+	return format >= release.Format, err
+}
+
+// write needs no conditions: a term's writes compare its epoch, and nobody else writes meanwhile.
+func write(ctx context.Context, s store.Store, change store.Change) error {
+	if len(change.Put)+len(change.Delete) == 0 {
+		return nil
+	}
+	_, err := s.Write(ctx, change)
+	return err
+}
+
+// Awaited returns a view of a store that refuses everything until the migration is done.
+func Awaited(s store.Store, node *config.Node) store.Store { return &awaited{Store: s, node: node} }
+
+type awaited struct {
+	store.Store
+	node   *config.Node
+	passed atomic.Bool
+}
+
+func (a *awaited) check(ctx context.Context) error {
+	if a.passed.Load() {
+		return nil
+	}
+	if done, err := isDone(ctx, a.Store); err != nil {
+		return err
+	} else if done {
+		a.passed.Store(true)
+		return nil
+	}
+	reason := errUnderWay
+	if err := Check(ctx, a.Store, a.node); err != nil {
+		reason = err
+	}
+	return fmt.Errorf("%w: %w", store.ErrUnavailable, reason)
+}
+
+func (a *awaited) Read(ctx context.Context, spans []store.Span) ([][]store.Entry, error) {
+	if err := a.check(ctx); err != nil {
+		return nil, err
+	}
+	return a.Store.Read(ctx, spans)
+}
+
+func (a *awaited) Write(ctx context.Context, change store.Change) (bool, error) {
+	if err := a.check(ctx); err != nil {
+		return false, err
+	}
+	return a.Store.Write(ctx, change)
+}
