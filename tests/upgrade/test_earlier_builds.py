@@ -1,0 +1,93 @@
+"""What earlier builds stored opens whole, and runs follow."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from tieline.operations.cluster import processes
+
+from tests.upgrade.fixture import (
+    BUILDS,
+    Fixture,
+    assert_has_all_of,
+    files_of,
+    stored_files,
+    unpacked,
+)
+from tests.upgrade.make_fixture import VERSIONS
+from tests.waiting import eventually
+
+
+@pytest.fixture(params=[pytest.param(b, marks=pytest.mark.xdist_group(b)) for b in BUILDS])
+def old(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Fixture]:
+    with unpacked(request.param, tmp_path) as fixture:
+        yield fixture
+
+
+def test_a_cluster_comes_up_whole(old: Fixture) -> None:
+    replicas = [node for node in old.cluster.nodes if node.role != "worker"]
+    disks = [stored_files(replica, "member") for replica in replicas]
+    old.up()
+
+    assert [stored_files(replica, "before-upgrade") for replica in replicas] == disks
+    old.assert_whole()
+    for replica in old.cluster.replicas(None):
+        latest = old("schedule", "--node", replica.name, "--json").json()
+        assert_has_all_of({"schedule": latest}, {"schedule": old.recorded(VERSIONS)["schedule"]})
+    old.run("--key", "what-if", "--what-if", "--out", old.root / "what-if")
+    assert_has_all_of(files_of(old.root / "what-if"), old.recorded("what-if"))
+
+    runs = {run["key"]: run for run in old("runs", "--json").json()["runs"]}
+    for run in old.answers["runs"]["runs"]:
+        assert all(runs[run["key"]][field] == run[field] for field in ("run", "outcome", "version"))
+    assert (runs["open"]["outcome"], runs["open"]["latest_version"]) == ("refused", VERSIONS)
+    assert old.run("--key", "day-ahead")["version"] == 1  # from the archive
+    outages = old("outage", "--area", "south", "--json").json()
+    assert outages["revision"] == old.answers["outages"]["revision"]
+
+    shutil.move(old.folder / "archive", old.root / "unmounted")
+    old.run("--from-period", 0, "--what-if", "--scenario", "storm", "--out", old.root / "storm")
+    assert max(files_of(old.root / "storm")["schedule"]["flows"]["north-east"]) == pytest.approx(15)
+    old.assert_a_run_follows()
+
+
+def test_backups_are_restored_where_every_disk_and_archive_is_lost(old: Fixture) -> None:
+    for file in (old.folder / "archive").rglob("*.gz"):
+        file.unlink()
+    for area in (None, *old.cluster.areas):
+        old.restore(area, "latest")
+    old.up()
+    assert old("confirm").status == 0
+    old.assert_whole()
+    old.assert_a_run_follows()
+
+
+def test_a_coordinators_old_backup_is_restored_after_the_upgrade(old: Fixture) -> None:
+    old.up()
+    old.assert_a_run_follows()
+    newest = old.result(VERSIONS + 1)
+    processes.stop(processes.find(old.cluster.replicas(None)).values())
+    old.restore(None, "early")
+    old.up()
+    assert old("confirm").status == 0
+    old.assert_whole()
+    assert old.result(VERSIONS + 1) == newest
+    assert old.run("--from-period", 0, "--out", old.root / "next")["version"] == VERSIONS + 2
+    first_mw = files_of(old.root / "next")["schedule"]["flows"]["north-south"][0]
+    assert first_mw == pytest.approx(newest["schedule"]["flows"]["north-south"][0], abs=0.5)
+
+
+def test_a_replica_waits_for_the_archive_with_its_disk_unchanged(old: Fixture) -> None:
+    replicas = old.cluster.replicas("north")
+    disks = [stored_files(replica, "member") for replica in replicas]
+    archive = old.cluster.archive("north")
+    shutil.move(archive, old.root / "unmounted")
+    for replica in replicas:
+        processes.start(replica)
+    eventually(lambda: all("Mount the archive" in replica.log.read_text() for replica in replicas))
+    assert [stored_files(replica, "member") for replica in replicas] == disks
+
+    shutil.move(old.root / "unmounted", archive)
+    old.up()
+    old.assert_a_run_follows()
