@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -28,15 +29,32 @@ func areasAfter(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 	}
 	grid = leaveOut(grid, early)
 	grid.Areas = append(grid.Areas, forgotten...)
-	shift, _ := base.Shift(publish.HorizonOf(grid, grid.Start))
 	for _, tie := range base.Basis.Grid.Ties {
 		if endsIn(tie, forgotten) {
 			grid.Ties = slices.DeleteFunc(grid.Ties, func(other *pb.Tie) bool { return other.Name == tie.Name })
-			grid.Ties = append(grid.Ties, shifted(tie, shift, false))
+			if grid.Start != nil && base.Basis.Grid.Start != nil {
+				tie = tieOver(base.Basis.Grid, tie, grid.Start.AsTime(), int(grid.Periods))
+			}
+			grid.Ties = append(grid.Ties, proto.CloneOf(tie))
 		}
 	}
 	sortTies(grid)
 	return grid
+}
+
+// checkBorrowedTies checks that the ties which areasAfter takes from a version cover the periods that a run may change.
+func checkBorrowedTies(grid *pb.Grid, from int, base publish.Base) error {
+	forgotten, then := missingFrom(grid, base), base.Basis.GetGrid()
+	for _, tie := range then.GetTies() {
+		if grid.Start == nil || then.Start == nil || !endsIn(tie, forgotten) {
+			continue
+		}
+		if s, _ := firstGap(then, tie, grid.Start.AsTime(), from, int(grid.Periods)); s != nil {
+			return fmt.Errorf("grid.json: areas: lacks %q, and version %d has no %s of %s for the new hours: load a grid that has them",
+				forgotten, base.Version.Number, s.field, tie.Name)
+		}
+	}
+	return nil
 }
 
 // leaveOut returns a copy of a grid without some areas and their ties.

@@ -19,9 +19,9 @@ import (
 
 var errBeyondRamp = errors.New("a tie cannot ramp into its limits")
 
-// tiesBefore returns the limits in the period before a placed grid's horizon, which is that period of the grid's own
-// series. It leaves out a tie for which those of period 0 say the same, and one that was out and so may move as it must.
-func tiesBefore(grid, placed *pb.Grid, period int, repeats bool) (ties []*pb.Tie) {
+// tiesBefore returns the limits in the period before a placed grid's horizon. It leaves out a tie for which the
+// grid has none or those of period 0 say the same, and one that was out and so may move as it must.
+func tiesBefore(grid, placed *pb.Grid) (ties []*pb.Tie) {
 	earlier := publish.HorizonOf(placed, placed.Start)
 	earlier.Start = earlier.Start.Add(-earlier.Period)
 	wasOut := func(o *pb.TieOutage) bool {
@@ -32,11 +32,12 @@ func tiesBefore(grid, placed *pb.Grid, period int, repeats bool) (ties []*pb.Tie
 		return nil
 	}
 	for k, tie := range placed.Ties {
-		was := shifted(grid.Ties[k], period, repeats)
+		was := tieOver(grid, grid.Ties[k], earlier.Start, 1)
+		gap, _ := firstGap(grid, grid.Ties[k], earlier.Start, 0, 1)
 		same := was.LimitMw[0] == tie.LimitMw[0] && was.ReverseLimitMw[0] == tie.ReverseLimitMw[0]
 		out := slices.ContainsFunc(grid.Outages, func(o *pb.TieOutage) bool { return o.Tie == tie.Name && wasOut(o) })
-		if hasRamp(tie) && !same && !out {
-			ties = append(ties, &pb.Tie{Name: tie.Name, LimitMw: was.LimitMw[:1], ReverseLimitMw: was.ReverseLimitMw[:1]})
+		if hasRamp(tie) && gap == nil && !same && !out {
+			ties = append(ties, &pb.Tie{Name: tie.Name, LimitMw: was.LimitMw, ReverseLimitMw: was.ReverseLimitMw})
 		}
 	}
 	return ties

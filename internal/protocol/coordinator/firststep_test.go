@@ -22,32 +22,30 @@ func TestARollTakesANarrowingForATripOnlyIfItExcludesThePeriodBefore(t *testing.
 		return func(grid *pb.Grid) { grid.Start, grid.Ties[0].LimitMw = nil, mw }
 	}
 	for name, c := range map[string]struct {
-		beforeMW         float64
-		change           func(*pb.Grid)
-		aligned, refused bool
+		beforeMW float64
+		change   func(*pb.Grid)
+		refused  bool
 	}{
-		"narrowed from period 0":       {beforeMW: 500, change: limits(narrowed...), refused: true},
-		"narrowed in reverse":          {beforeMW: -500, change: func(g *pb.Grid) { g.Ties[0].ReverseLimitMw = narrowed }, refused: true},
-		"a forced flow":                {change: limits(500, 500, 500, -200, -200, -200), refused: true},
-		"within reach":                 {beforeMW: 200.004, change: limits(narrowed...)},
-		"just beyond reach":            {beforeMW: 200.1, change: limits(narrowed...), refused: true},
-		"narrowed a period earlier":    {beforeMW: 500, change: limits(500, 500, 400, 100, 100, 100)},
-		"narrowed throughout":          {beforeMW: 500, change: limits(100, 100, 100, 100, 100, 100)},
-		"without a ramp":               {beforeMW: 500, change: func(g *pb.Grid) { g.Ties[0].RampMw = nil }},
-		"a file that begins with it":   {beforeMW: 500, change: func(g *pb.Grid) { g.Start, g.Ties[0].LimitMw[0] = hour(3), 100 }},
-		"an outage from period 0":      {beforeMW: 500, change: out(3, 4)},
-		"an outage that covers it":     {beforeMW: 500, change: out(2, 3)},
-		"an outage before that":        {beforeMW: 500, change: out(1, 2), refused: true},
-		"a forgotten outage":           {beforeMW: 500, change: func(g *pb.Grid) { g.ForgottenOutages = &pb.TieOutage{From: hour(2), Until: hour(3)} }},
-		"series that begin anew":       {beforeMW: 500, change: withoutStart(100, 300, 500, 300, 100, 100), refused: true},
-		"such series that exclude it":  {beforeMW: 500, change: withoutStart(100, 100, 100, 500, 500, 500)},
-		"series aligned to the day":    {beforeMW: 500, change: withoutStart(narrowed...), aligned: true, refused: true},
-		"aligned ones that exclude it": {beforeMW: 500, change: withoutStart(500, 500, 100, 100, 500, 500), aligned: true},
+		"narrowed from period 0":      {beforeMW: 500, change: limits(narrowed...), refused: true},
+		"narrowed in reverse":         {beforeMW: -500, change: func(g *pb.Grid) { g.Ties[0].ReverseLimitMw = narrowed }, refused: true},
+		"a forced flow":               {change: limits(500, 500, 500, -200, -200, -200), refused: true},
+		"within reach":                {beforeMW: 200.004, change: limits(narrowed...)},
+		"just beyond reach":           {beforeMW: 200.1, change: limits(narrowed...), refused: true},
+		"narrowed a period earlier":   {beforeMW: 500, change: limits(500, 500, 400, 100, 100, 100)},
+		"narrowed throughout":         {beforeMW: 500, change: limits(100, 100, 100, 100, 100, 100)},
+		"without a ramp":              {beforeMW: 500, change: func(g *pb.Grid) { g.Ties[0].RampMw = nil }},
+		"a file that begins with it":  {beforeMW: 500, change: func(g *pb.Grid) { g.Start, g.Ties[0].LimitMw[0] = hour(3), 100 }},
+		"an outage from period 0":     {beforeMW: 500, change: out(3, 4)},
+		"an outage that covers it":    {beforeMW: 500, change: out(2, 3)},
+		"an outage before that":       {beforeMW: 500, change: out(1, 2), refused: true},
+		"a forgotten outage":          {beforeMW: 500, change: func(g *pb.Grid) { g.ForgottenOutages = &pb.TieOutage{From: hour(2), Until: hour(3)} }},
+		"series without a start":      {beforeMW: 500, change: withoutStart(narrowed...), refused: true},
+		"such series that exclude it": {beforeMW: 500, change: withoutStart(500, 500, 100, 100, 500, 500)},
 	} {
 		grid, base := rampedGrid(hour(0)), versionCarrying(c.beforeMW)
 		grid.Ties[0].LimitMw = append([]float64{}, narrowed...)
 		c.change(grid)
-		placed, err := place(grid, &pb.SubmitRunRequest{Start: hour(3)}, base, c.aligned)
+		placed, err := place(grid, &pb.SubmitRunRequest{Start: hour(3)}, base)
 		if err == nil {
 			grid, err = gridAfter(placed, 0, base)
 		}
@@ -91,11 +89,11 @@ func TestAStepThatCanNoLongerBeAvoidedDoesNotStopTheRuns(t *testing.T) {
 	}
 }
 
-func TestThePeriodBeforeARollFromAnAlignedHorizonHasItsPlaceInTheDay(t *testing.T) {
+func TestThePeriodBeforeARollHasItsPlaceInTheDay(t *testing.T) {
 	grid, base := rampedGrid(nil), versionCarrying(500)
 	grid.PeriodMinutes, grid.Ties[0].LimitMw[0] = 240, 100
-	base.Version.Key.StartUnixMs, base.Basis.Grid.PeriodMinutes, base.Basis.Grid.AlignedToDay = hour(20).AsTime().UnixMilli(), 240, true
-	placed, err := place(grid, &pb.SubmitRunRequest{Start: hour(24)}, base, false)
+	base.Version.Key.StartUnixMs, base.Basis.Grid.PeriodMinutes = hour(20).AsTime().UnixMilli(), 240
+	placed, err := place(grid, &pb.SubmitRunRequest{Start: hour(24)}, base)
 	if before := placed.GetTiesBefore(); err != nil || len(before) != 1 || before[0].LimitMw[0] != 500 {
 		t.Errorf("got %v, %v", before, err)
 	}

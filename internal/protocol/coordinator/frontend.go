@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/clock"
@@ -170,7 +171,8 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 func (d Frontend) forSubmission(ctx context.Context, request *pb.SubmitRunRequest) (_ Frontend, err error) {
 	s := scenario{name: request.Scenario}
 	var grid *pb.Grid
-	queries := append(s.queries(), store.One(gridKey, &grid), store.One(shapeKey, &grid), store.Count(gridRevisionKey, nil))
+	queries := append(s.queries(), store.One(gridKey, &grid), store.One(shapeKey, &grid), store.Count(gridRevisionKey, nil),
+		publish.TimetableQuery(new(*records.Timetable)))
 	d.Ledger, err = d.Ledger.ForSubmission(ctx, request.Key, queries...)
 	return d, err
 }
@@ -179,7 +181,7 @@ func (d Frontend) accept(ctx context.Context, request *pb.SubmitRunRequest, now 
 	provided := notRejected(request.Id)
 	request = proto.CloneOf(request)
 	request.Id = ""
-	work, err := d.draft(ctx, request, now, false)
+	work, err := d.draft(ctx, request, now)
 	if err == nil && request.BackToVersion != 0 {
 		err = d.warnOfUsedSlots(ctx, work.Run)
 	}
@@ -212,7 +214,7 @@ func (d Frontend) storeRun(ctx context.Context, work *publish.Work, provided []s
 }
 
 // draft checks a request, and returns its run and the grid over its horizon.
-func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.Time, alignedToDay bool) (*publish.Work, error) {
+func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*publish.Work, error) {
 	// The grid is read last, so that it is no older than the version's, nor than a confirmation.
 	latest, err := d.Ledger.LatestBase(ctx)
 	var backTo publish.Base
@@ -224,16 +226,13 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 	if err == nil && !request.WhatIf {
 		unconfirmed, err = publish.FilesUnconfirmed(ctx, d.Ledger.Store)
 	}
-	var grid *pb.Grid
+	var stated, grid *pb.Grid
 	var revision uint64
 	if err == nil {
-		grid, revision, err = d.gridFor(ctx, request)
+		stated, revision, err = d.gridFor(ctx, request)
 	}
 	if err == nil {
-		grid, err = followLatest(request, grid, past, alignedToDay)
-	}
-	if err == nil {
-		grid, err = d.fixShape(ctx, grid, revision, latest)
+		grid, err = followLatest(request, stated, past)
 	}
 	if err != nil {
 		return nil, err
@@ -248,6 +247,12 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 	if err := keepWhatHasBegun(run, grid, past, now); err != nil {
 		return nil, machine.InputErrorf("%w", err)
 	}
+	if err := checkCovered(stated, run.Start, run.Request); err != nil {
+		return nil, machine.InputErrorf("%w", err)
+	}
+	if grid, err = d.fixShape(ctx, grid, revision, latest); err != nil {
+		return nil, err
+	}
 	warnOfDroppedScenario(run, latest)
 	return &publish.Work{Run: run, Grid: grid, GridReadAfter: latest.Version.Number, GridUnconfirmed: unconfirmed, BackTo: backTo}, nil
 }
@@ -255,7 +260,9 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 // gridFor returns the grid in force, with the patch of the request's scenario applied, and its revision.
 func (d Frontend) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (grid *pb.Grid, revision uint64, err error) {
 	s := scenario{name: request.Scenario}
-	switch err := store.Read(ctx, d.Ledger.Store, append(s.queries(), store.One(gridKey, &grid), store.Count(gridRevisionKey, &revision))...); {
+	var rules *records.Timetable
+	queries := append(s.queries(), store.One(gridKey, &grid), store.Count(gridRevisionKey, &revision), publish.TimetableQuery(&rules))
+	switch err := store.Read(ctx, d.Ledger.Store, queries...); {
 	case err != nil:
 		return nil, 0, err
 	case grid == nil:
@@ -263,16 +270,17 @@ func (d Frontend) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (gr
 	case request.FromPeriod >= grid.Periods:
 		return nil, 0, machine.InputErrorf("from_period: must be from 0 to %d, not %d (grid.json: periods)", grid.Periods-1, request.FromPeriod)
 	}
+	grid.Day = rules.GetTimetable().GetDay()
 	grid, err = s.applyTo(grid)
 	return grid, revision, err
 }
 
 // followLatest places the grid in time, and checks that the run can follow the latest version.
-func followLatest(request *pb.SubmitRunRequest, grid *pb.Grid, base publish.Base, alignedToDay bool) (*pb.Grid, error) {
+func followLatest(request *pb.SubmitRunRequest, grid *pb.Grid, base publish.Base) (*pb.Grid, error) {
 	if request.FromPeriod > 0 && base.Version.Key == nil {
 		return nil, machine.InputErrorf("from_period: no version has been committed, so there are no earlier periods to keep")
 	}
-	grid, err := place(grid, request, base, alignedToDay)
+	grid, err := place(grid, request, base)
 	if err == nil {
 		_, err = gridAfter(grid, int(request.FromPeriod), base)
 	}

@@ -74,14 +74,14 @@ func checkTie(tie *pb.Tie, grid *pb.Grid) error {
 	case tie.Reactance != nil && !(finite(*tie.Reactance) && math.Abs(*tie.Reactance) >= smallestReactance):
 		return errors.New("reactance: must be a finite number, and not zero")
 	}
-	if err := checkSeries("limit_mw", tie.LimitMw, grid.Periods); err != nil {
+	if err := checkSeries("limit_mw", tie.LimitMw, grid); err != nil {
 		return err
 	}
-	if err := checkSeries("reverse_limit_mw", tie.ReverseLimitMw, grid.Periods); err != nil {
+	if err := checkSeries("reverse_limit_mw", tie.ReverseLimitMw, grid); err != nil {
 		return err
 	}
-	for period, limit := range tie.LimitMw {
-		if limit < -tie.ReverseLimitMw[period] {
+	for period := range max(len(tie.LimitMw), len(tie.ReverseLimitMw)) {
+		if tie.LimitMw[min(period, len(tie.LimitMw)-1)] < -tie.ReverseLimitMw[min(period, len(tie.ReverseLimitMw)-1)] {
 			return fmt.Errorf("limit_mw[%d]: contradicts reverse_limit_mw, so that no flow is possible", period)
 		}
 	}
@@ -91,12 +91,15 @@ func checkTie(tie *pb.Tie, grid *pb.Grid) error {
 	if period := slices.IndexFunc(tie.RampMw, func(mw float64) bool { return mw < 0 }); period >= 0 {
 		return fmt.Errorf("ramp_mw[%d]: must not be negative", period)
 	}
-	return checkSeries("ramp_mw", tie.RampMw, grid.Periods)
+	return checkSeries("ramp_mw", tie.RampMw, grid)
 }
 
-func checkSeries(field string, mw []float64, periods uint32) error {
-	if len(mw) != int(periods) {
-		return fmt.Errorf("%s: has %d numbers for %d periods", field, len(mw), periods)
+func checkSeries(field string, mw []float64, grid *pb.Grid) error {
+	if len(mw) < int(grid.Periods) || len(mw) > int(grid.Periods) && grid.Start == nil {
+		return fmt.Errorf("%s: has %d numbers for %d periods", field, len(mw), grid.Periods)
+	}
+	if len(mw) > maxPeriods {
+		return fmt.Errorf("%s: must have at most %d numbers, not %d", field, maxPeriods, len(mw))
 	}
 	if period := slices.IndexFunc(mw, func(x float64) bool { return !finite(x) }); period >= 0 {
 		return fmt.Errorf("%s[%d]: must be a finite number no larger than %g", field, period, largestNumber)
@@ -123,6 +126,9 @@ func shapeOf(grid *pb.Grid) *pb.Grid {
 // flows and its outages applied. A tie that carried power then, and that has since been removed, stays
 // with no capacity: its past is kept.
 func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
+	if err := checkBorrowedTies(grid, from, base); err != nil {
+		return grid, err
+	}
 	grid = areasAfter(grid, from, base)
 	horizon := publish.HorizonOf(grid, grid.Start)
 	if err := checkHorizon(horizon, from, base); err != nil {
@@ -132,7 +138,7 @@ func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 		return grid, err
 	}
 	grid = withOutages(withStartingFlows(grid, base), from, base)
-	if grid.TiesBefore = nil; from == 0 { // They are no part of a version.
+	if grid.TiesBefore, grid.Day = nil, nil; from == 0 { // They are no part of a version.
 		return grid, nil
 	}
 	grid, flows := proto.CloneOf(grid), base.FlowsIn(horizon)

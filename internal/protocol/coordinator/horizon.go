@@ -35,49 +35,21 @@ func checkStart(grid *pb.Grid, start *timestamppb.Timestamp) error {
 // place returns a grid as it stands over a run's horizon. That begins when the request says, or else
 // when the latest version's does, or else when the grid's own series do.
 //
-// Series without a start begin with the horizon. But if the timetable has begun a horizon of one day after
-// midnight, they stay aligned to the day, for every run on that horizon.
-func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base, alignedToDay bool) (*pb.Grid, error) {
+// Whether the grid's series cover the run is for checkCovered to say, once it is known which periods the run keeps.
+func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base) (*pb.Grid, error) {
 	start := cmp.Or(request.Start, publish.StartOf(latest.Version.Key), grid.Start)
-	if err := checkStart(grid, start); err != nil || start == nil {
-		return grid, err
+	if err := checkStart(grid, start); err != nil {
+		return nil, err
 	}
-	shift := publish.HorizonOf(grid, cmp.Or(grid.Start, start)).PeriodAt(start.AsTime())
 	placed := proto.CloneOf(grid)
-	placed.Start = start
-	sameHorizon := proto.Equal(start, publish.StartOf(latest.Version.Key))
-	placed.AlignedToDay = alignedToDay || sameHorizon && latest.Basis.GetGrid().GetAlignedToDay()
-	daily := grid.Start == nil && placed.AlignedToDay
-	if daily {
-		shift = publish.HorizonOf(grid, &timestamppb.Timestamp{}).PeriodAt(start.AsTime())
+	if placed.Start, placed.ListedSeries = start, nil; start == nil {
+		return placed, nil
 	}
 	for k, tie := range grid.Ties {
-		placed.Ties[k] = shifted(tie, shift, daily)
+		placed.Ties[k] = tieOver(grid, tie, start.AsTime(), int(grid.Periods))
 	}
-	if grid.Start == nil && !daily && latest.Basis.GetGrid().GetAlignedToDay() {
-		shift, daily = publish.HorizonOf(grid, &timestamppb.Timestamp{}).PeriodAt(start.AsTime()), true // as in the horizon that is left
-	} else if grid.Start == nil && !daily {
-		// The series begin anew with each horizon, so the period before has the place that it had in the last one.
-		shift, _ = latest.Shift(publish.HorizonOf(grid, start))
-	}
-	placed.TiesBefore = tiesBefore(grid, placed, shift-1, daily)
+	placed.TiesBefore = tiesBefore(grid, placed)
 	return placed, nil
-}
-
-// shifted returns a tie over a horizon that begins so many periods later. Its last limits stay, unless its series repeat.
-func shifted(was *pb.Tie, shift int, repeats bool) *pb.Tie {
-	tie := proto.CloneOf(was)
-	for period := range tie.LimitMw {
-		source := min(max(period+shift, 0), len(tie.LimitMw)-1)
-		if repeats {
-			source = (period + shift) % len(tie.LimitMw)
-		}
-		tie.LimitMw[period], tie.ReverseLimitMw[period] = was.LimitMw[source], was.ReverseLimitMw[source]
-		if len(tie.RampMw) > 0 {
-			tie.RampMw[period] = was.RampMw[source]
-		}
-	}
-	return tie
 }
 
 // checkHorizon checks that a run over a horizon can follow a version, and keep its periods before `from`.

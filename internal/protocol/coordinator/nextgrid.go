@@ -31,7 +31,7 @@ func (d Frontend) NextGrid(ctx context.Context) (*pb.Grid, error) {
 }
 
 func nextGrid(grid *pb.Grid, latest publish.Base, now time.Time) *pb.Grid {
-	grid, err := place(grid, &pb.SubmitRunRequest{}, latest, false)
+	grid, err := place(grid, &pb.SubmitRunRequest{}, latest)
 	if err != nil {
 		return nil
 	}

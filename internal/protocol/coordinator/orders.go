@@ -61,7 +61,7 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: ties, StartingFlows: publish.FlowsOn(ties, r.startingFlows),
 		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), Held: r.held,
 		RolledFromVersion: r.past.Basis.GetCarried().GetVersion(), Rolled: r.past.RollsInto(r.horizon()),
-		AlignedToDay: r.submittedGrid.AlignedToDay,
+		DayMs: dayOf(r.submittedGrid).Milliseconds(),
 	}
 	r.orders[area] = append(r.orders[area], l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Order{Order: want}}))
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -178,25 +179,30 @@ func (d Frontend) catchUp(ctx context.Context, work *publish.Work, grid *pb.Grid
 		return nil, nil, err
 	}
 	run := caughtUp(work.Run, grid, latest, takenBack, now)
-	stays := proto.Equal(run.Start, work.Run.Start)
-	if takenBack && stays {
+	if takenBack && proto.Equal(run.Start, work.Run.Start) {
 		return nil, nil, fmt.Errorf("%w: version %d has taken it back to %s", errHorizonMoved,
 			latest.Version.Number, publish.StartOf(latest.Version.Key).AsTime().Format(time.RFC3339))
 	}
-	// Only a slot aligns a horizon to the day. Any other run finds that with the horizon.
-	alignedToDay := work.Grid.GetAlignedToDay() && (stays || run.Slot != nil)
-	grid, err = overHorizonOf(run, grid, continued(work.BackTo, latest), alignedToDay)
-	return run, grid, err
+	placed, err := overHorizonOf(run, grid, continued(work.BackTo, latest))
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := checkCovered(grid, run.Start, run.Request); err != nil {
+		return nil, nil, machine.InputErrorf("%w", err)
+	}
+	return run, placed, nil
 }
 
 // overHorizonOf returns a grid as a run would get it if it were submitted now, for the same horizon.
-func overHorizonOf(run *pb.Run, grid *pb.Grid, latest publish.Base, alignedToDay bool) (_ *pb.Grid, err error) {
-	if run.Start == nil {
-		grid.Start = nil
-	} else if grid, err = place(grid, &pb.SubmitRunRequest{Start: run.Start}, latest, alignedToDay); err != nil {
+func overHorizonOf(run *pb.Run, grid *pb.Grid, latest publish.Base) (*pb.Grid, error) {
+	placed, err := place(grid, &pb.SubmitRunRequest{Start: cmp.Or(run.Start, grid.Start)}, latest)
+	if err != nil {
 		return nil, machine.InputErrorf("%w", err)
 	}
-	return grid, nil
+	if run.Start == nil {
+		placed.Start, placed.TiesBefore = nil, nil
+	}
+	return placed, nil
 }
 
 // waitsItsTurn reports whether a run that has reached agreement waits for an earlier run, which a stream of

@@ -91,7 +91,7 @@ func caughtUp(run *pb.Run, grid *pb.Grid, latest publish.Base, takenBack bool, n
 	if leftBehind {
 		moved.Start = publish.StartOf(latest.Version.Key)
 	}
-	grid, err := overHorizonOf(moved, grid, latest, false)
+	grid, err := overHorizonOf(moved, grid, latest)
 	if err == nil && run.Slot != nil {
 		from := begun(publish.HorizonOf(grid, moved.Start), latest, run.Slot.Closes.AsTime())
 		moved.Request.Start, moved.Request.FromPeriod = moved.Start, uint32(from)

@@ -177,7 +177,7 @@ func (d Frontend) draftSlot(ctx context.Context, rules *pb.Timetable, slot *pb.S
 	start, from := t.Plan(slot, horizon)
 	request.Start, request.FromPeriod = timestamppb.New(start), uint32(from)
 	request.RewritePast = true // The timetable has chosen what to keep, by the slot's closing time.
-	work, err := d.draft(audit.WithCaller(ctx, audit.Caller{Name: "the timetable"}), request, now, t.LeavesMidnight(start, horizon))
+	work, err := d.draft(audit.WithCaller(ctx, audit.Caller{Name: "the timetable"}), request, now)
 	if err == nil && work.GridReadAfter != latest.Version {
 		// The run would not know that it has been overtaken, and so would keep a horizon that this version may have taken back.
 		return d.draftSlot(ctx, rules, slot, now)

@@ -84,12 +84,26 @@ func compareSources(then, today *records.Inputs, brief *pb.Brief) pb.Vote {
 	switch {
 	case was.StartUnixMs != brief.StartUnixMs || was.PeriodMs != brief.PeriodMs || was.Periods != brief.Periods:
 		return pb.Vote_VOTE_OTHER_PERIODS
+	case sinceMidnightMS(was) != sinceMidnightMS(brief): // Files without a start were laid on other hours.
+		return pb.Vote_VOTE_OTHER_PERIODS
 	case !slices.EqualFunc(was.Ties, brief.Ties, sameTie):
 		return pb.Vote_VOTE_OTHER_TIES
 	case !bytes.Equal(then.AreaGzip, today.GetAreaGzip()) || !bytes.Equal(then.PatchGzip, today.GetPatchGzip()):
 		return pb.Vote_VOTE_FILES_REVISED
 	}
 	return pb.Vote_VOTE_PLAN_STANDS
+}
+
+// sinceMidnightMS is how far into a file without a start a brief's horizon begins.
+func sinceMidnightMS(brief *pb.Brief) int64 {
+	dayMS := brief.DayMs
+	if dayMS == 0 && brief.AlignedToDay {
+		dayMS = int64(brief.Periods) * brief.PeriodMs
+	}
+	if dayMS <= 0 {
+		return 0
+	}
+	return brief.StartUnixMs % dayMS
 }
 
 // openPart returns a copy of a tie without what concerns only the periods that a run keeps.

@@ -29,9 +29,12 @@ func slotEntry(slot *pb.Slot) store.Entry { return store.Record(slotKey(slot.Ope
 
 // Timetable reads the timetable. The record is nil if there has never been one.
 func (l Ledger) Timetable(ctx context.Context) (record *records.Timetable, err error) {
-	err = store.Read(ctx, l.Store, store.One(timetableKey, &record))
+	err = store.Read(ctx, l.Store, TimetableQuery(&record))
 	return record, err
 }
+
+// TimetableQuery is Timetable as part of a larger read.
+func TimetableQuery(record **records.Timetable) store.Query { return store.One(timetableKey, record) }
 
 // RanAhead reports whether a timetable has been followed into the future, as it is while a majority of
 // the clocks is ahead. Otherwise no two readings can differ by so much.

@@ -190,12 +190,6 @@ func (t Timetable) withThePresent(start time.Time, s *pb.Slot, first time.Time, 
 	return start
 }
 
-// LeavesMidnight reports whether a horizon of one day begins at another time, as it must for a day's last slots.
-func (t Timetable) LeavesMidnight(start time.Time, h publish.Horizon) bool {
-	h.Start = start
-	return h.LeavesMidnight(t.day)
-}
-
 // rolls reports whether a slot moves the horizon on even if the present one has periods left.
 func (t Timetable) rolls(s *pb.Slot, latest publish.Horizon) bool {
 	opens := s.Opens.AsTime()

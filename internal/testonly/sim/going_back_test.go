@@ -134,7 +134,7 @@ func TestAQueuedWhatIfKeepsItsVersionThoughAnotherRunHasGoneBack(t *testing.T) {
 	}
 }
 
-func TestARunThatFollowsAnotherBackDoesNotAlignThatHorizonToTheDay(t *testing.T) {
+func TestARunThatFollowsAnotherBackHasTheLimitsOfThatHorizonsHours(t *testing.T) {
 	s, aligned := withDailyLimits(t)
 	defer s.endOtherTimetable()
 	s.runTo(4*period + period/4)
@@ -151,7 +151,7 @@ func TestARunThatFollowsAnotherBackDoesNotAlignThatHorizonToTheDay(t *testing.T)
 	run := s.wantCommitted(open, 9)
 	var latest publish.Base
 	s.must(func() (err error) { latest, err = s.ledger().LatestBase(ctx); return err })
-	if s.wantWarning(run, "version 8 was committed first"); !proto.Equal(run.Start, byHand.Start) || latest.Basis.Grid.AlignedToDay {
+	if s.wantWarning(run, "version 8 was committed first"); !proto.Equal(run.Start, byHand.Start) || latest.Basis.Grid.Ties[0].LimitMw[0] != 1003 {
 		t.Errorf("the run has the grid %v", latest.Basis.Grid)
 	}
 }

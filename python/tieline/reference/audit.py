@@ -14,7 +14,7 @@ from tieline.area.validator.system import check_flow, surplus_mw
 from tieline.common.arrays import Floats
 from tieline.reference.physics import Loaded, check_physics
 from tieline.study import InputError, Result, Study
-from tieline.study.times import unix_ms
+from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1.border_pb2 import Flow
 
 AGREEMENT_MW = 0.5  # between any two parties' figures for a tie
@@ -48,8 +48,8 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
 
     An intraday or rolled result needs `base`, the version that it continues.
     """
-    aligned, periods = _is_aligned_to_day(study, result), study.grid.periods
-    study = replace(study, grid=study.grid.at(result.start, aligned_to_day=aligned))
+    day_ms, periods = _day_ms(study, result), study.grid.periods
+    study = replace(study, grid=study.grid.at(result.start, from_period, day_ms))
     for tie, mw in base.flows_mw.items() if base else ():
         if len(mw) != periods:
             reason = f"has {len(mw)} periods in the base version, but the grid has {periods}"
@@ -64,9 +64,7 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
     for area in (area for area in study.areas if area in result.plan_json):
         before = _base_plan(base, area, periods, from_period) if base else None
         starting = starting_flows(study, area, from_period, base) if base else []
-        inputs = AreaInputs.from_study(
-            study, area, from_period, before, starting, aligned_to_day=aligned
-        )
+        inputs = AreaInputs.from_study(study, area, from_period, before, starting, day_ms=day_ms)
         try:
             plan = Plan.from_json(area, periods, result.plan_json[area])
         except InputError as error:
@@ -96,17 +94,17 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
     return Audit(tuple(findings.violations), costs, *figures)
 
 
-def _is_aligned_to_day(study: Study, result: Result) -> bool:
-    """Whether every plan says that the timetable began its horizon of one day after midnight."""
+def _day_ms(study: Study, result: Result) -> int:
+    """The day of the run that made a result, or 0 if files without a start began with its horizon."""
     if result.start is None:
-        return False
+        return 0
+    grid = study.grid
     try:
-        plans = (
-            Plan.from_json(a, study.grid.periods, text) for a, text in result.plan_json.items()
-        )
-        return all(plan.initial and plan.initial.aligned_to_day for plan in plans)
+        plans = (Plan.from_json(a, grid.periods, text) for a, text in result.plan_json.items())
+        is_aligned = any(plan.initial and plan.initial.aligned_to_day for plan in plans)
     except InputError:
-        return False  # The audit reports that plan.
+        return 0  # The audit reports that plan.
+    return DAY_MS if is_aligned else 0
 
 
 def starting_flows(study: Study, area: str, from_period: int, base: Result) -> list[Flow]:

@@ -166,6 +166,15 @@ class AreaFile(Model):
         if self.network:
             check_zero_limits(self.network)
 
+    def first_varying_series(self) -> str:
+        """The field of a series that is not the same in every period, if there is one."""
+        series = {"demand": self.demand, "reserves": self.reserves}
+        for name, farm in self.renewable_generators.items():
+            series |= {f"renewable_generators.{name}.{key}": mw for key, mw in farm}
+        for name, line in self.network.lines.items() if self.network else ():
+            series[f"network.lines.{name}.limit_mw"] = line.limit_mw
+        return next((field for field, mw in series.items() if np.ptp(mw)), "")
+
     def own_start(self) -> datetime | None:
         """The file's start, even if a scenario has removed it."""
         return self.start or self._removed_start

@@ -16,7 +16,8 @@ from tieline.study.grid_file import GridFile, parse_grid
 from tieline.study.model_file import SUFFIXES, read_area_source
 from tieline.study.own_file import OwnFile
 from tieline.study.placing import place
-from tieline.study.times import unix_ms
+from tieline.study.timeline import since_midnight_ms
+from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1 import border_pb2, coordinator_pb2
 
 
@@ -61,7 +62,8 @@ class Study:
         for name, file in self.areas.items() if self.grid.start else ():
             if isinstance(file, AreaFile):
                 place(name, file, self.brief(name), rolled=False)
-            elif file.document.get("start"):  # The empty document is the past.
+            elif file.document.get("start") or since_midnight_ms(self.brief(name)):
+                # The empty document is the past.
                 validated(partial(file.open, self.brief(name)), {}, f"areas/{name}.json")
 
     def brief(self, area: str, from_period: int = 0) -> border_pb2.Brief:
@@ -76,6 +78,7 @@ def _brief(grid: GridFile, area: str, scenario: str = "", from_period: int = 0) 
         periods=grid.periods,
         start_unix_ms=unix_ms(grid.start),
         period_ms=grid.period_ms,
+        day_ms=DAY_MS,
         from_period=from_period,
         ties=grid.ties_of(area),
     )

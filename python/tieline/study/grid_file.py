@@ -7,6 +7,7 @@ from typing import Annotated, Any, Literal, Self
 import numpy as np
 from pydantic import Field, PrivateAttr, model_validator
 
+from tieline.common.arrays import Ints
 from tieline.study.documents import Source, check_removals, parse
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import (
@@ -22,8 +23,16 @@ from tieline.study.fields import (
     forbid,
 )
 from tieline.study.network import SMALLEST_REACTANCE
-from tieline.study.times import unix_ms
+from tieline.study.timeline import Timeline
+from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1 import border_pb2, coordinator_pb2
+
+_SERIES = ("limit_mw", "reverse_limit_mw", "ramp_mw")
+
+
+def _lists_in(tie: object) -> tuple[str, ...]:
+    fields = tie if isinstance(tie, dict) else {}
+    return tuple(field for field in _SERIES if isinstance(fields.get(field), list))
 
 
 class Tie(Model):
@@ -44,15 +53,21 @@ class Tie(Model):
     reactance: Number | None = None  # with one, the flow obeys Kirchhoff's laws
 
     _states_reverse_limit: bool = PrivateAttr(default=True)
+    _lists: tuple[str, ...] = PrivateAttr(default=())
 
     @model_validator(mode="wrap")
     @classmethod
     def _default_to_symmetric_limits(cls, tie: Any, validate: Callable[[Any], Self]) -> Self:
-        if not isinstance(tie, dict) or "limit_mw" not in tie or "reverse_limit_mw" in tie:
+        if not isinstance(tie, dict) or "limit_mw" not in tie:
             return validate(tie)
-        symmetric = validate({"reverse_limit_mw": tie["limit_mw"]} | tie)
-        symmetric._states_reverse_limit = False
-        return symmetric
+        read = validate({"reverse_limit_mw": tie["limit_mw"]} | tie)
+        read._states_reverse_limit, read._lists = "reverse_limit_mw" in tie, _lists_in(tie)
+        return read
+
+    @property
+    def lists(self) -> tuple[str, ...]:
+        """The series that are given as lists. These end, whereas a single number always holds."""
+        return self._lists
 
     @property
     def states_reverse_limit(self) -> bool:
@@ -117,6 +132,7 @@ class GridFile(Frame):
     """The areas, and the ties between them."""
 
     ties: dict[Name, Tie]
+    _longer_ties: dict[str, Tie] = PrivateAttr(default_factory=dict)
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -131,26 +147,66 @@ class GridFile(Frame):
             raise FieldError("must be a whole number of periods after midnight UTC", "start")
         return self
 
-    def at(self, start: datetime | None, *, aligned_to_day: bool = False) -> Self:
-        """The grid over a horizon. Beyond its series, their first and last numbers hold."""
-        if start is None or (self.start is None and not aligned_to_day):
-            return self.model_copy(update={"start": start})
-        periods = np.arange(self.periods) + (unix_ms(start) - unix_ms(self.start)) // self.period_ms
-        periods = np.clip(periods, 0, self.periods - 1) if self.start else periods % self.periods
+    def lists(self) -> list[coordinator_pb2.TieSeries]:
+        """The series that the file gives as lists."""
+        return [
+            coordinator_pb2.TieSeries(tie=name, field=field)
+            for name in sorted(self.ties)
+            for field in self.ties[name].lists
+        ]
+
+    @property
+    def series_periods(self) -> int:
+        """The length of the file's lists, which may go on beyond a horizon that has a start."""
+        return next((len(tie.limit_mw) for tie in self._stated_ties.values()), self.periods)
+
+    @property
+    def _stated_ties(self) -> dict[str, Tie]:
+        return self._longer_ties or self.ties
+
+    def at(self, start: datetime | None, from_period: int = 0, day_ms: int = DAY_MS) -> Self:
+        """The grid over a horizon, or InputError if it lacks a period from `from_period` on."""
+        if start is None:
+            return self.model_copy(update={"start": None})
+        horizon = border_pb2.Brief(
+            start_unix_ms=unix_ms(start),
+            period_ms=self.period_ms,
+            periods=self.periods,
+            from_period=from_period,
+            day_ms=day_ms,
+        )
+        timeline = Timeline.of(self.start, self.series_periods, horizon)
+        for listed in self.lists() if (gap := timeline.gap()) else ():
+            if self.start or np.ptp(getattr(self.ties[listed.tie], listed.field)):
+                raise InputError("grid.json", f"ties.{listed.tie}.{listed.field}", gap)
+        return self._over(timeline.locate()[0]).model_copy(update={"start": start})
+
+    def with_first_horizon(self) -> Self:
+        """The grid with one number a period. Its message still has the whole of each series."""
+        if self.series_periods == self.periods:
+            return self
+        grid = self._over(np.arange(self.periods))
+        grid._longer_ties = self.ties
+        return grid
+
+    def _over(self, periods: Ints) -> Self:
         ties = {
             name: tie.model_copy(
                 update={key: mw[periods] for key, mw in tie if isinstance(mw, np.ndarray)}
             )
-            for name, tie in self.ties.items()
+            for name, tie in self._stated_ties.items()
         }
-        return self.model_copy(update={"start": start, "ties": ties})
+        grid = self.model_copy(update={"ties": ties})
+        grid._longer_ties = {}
+        return grid
 
     def message(self) -> coordinator_pb2.Grid:
         grid = coordinator_pb2.Grid(
             periods=self.periods,
             period_minutes=self.period_minutes,
             areas=self.areas,
-            ties=[self.ties[name].message(name) for name in sorted(self.ties)],
+            ties=[self._stated_ties[name].message(name) for name in sorted(self.ties)],
+            listed_series=self.lists(),
             stated_reverse_limits=[n for n, tie in self.ties.items() if tie.states_reverse_limit],
         )
         if self.start:
@@ -164,7 +220,11 @@ class GridFile(Frame):
             if change is None:
                 message.ties.add(tie=border_pb2.Tie(name=name), remove=True)
             elif name in self.ties:
-                message.ties.append(self.ties[name].patch_message(name, change))
+                message.ties.append(self._stated_ties[name].patch_message(name, change))
+                for field in _lists_in(change):
+                    message.listed_series.add(tie=name, field=field)
+        if patch.get("start") and self.start:
+            message.start.FromDatetime(self.start)
         return message
 
     def ties_of(self, area: str) -> list[border_pb2.Tie]:
@@ -177,6 +237,12 @@ class GridFile(Frame):
         if not 0 <= from_period < self.periods:
             reason = f"from_period {from_period} is outside 0 to {self.periods - 1}"
             raise InputError("grid.json", "periods", reason)
+
+
+def _first_length(document: dict[str, Any]) -> int:
+    """The length of a file's first list, which all its others must have too."""
+    ties = document["ties"].values() if isinstance(document.get("ties"), dict) else ()
+    return next((len(tie[field]) for tie in ties for field in _lists_in(tie)), 0)
 
 
 def parse_grid(source: Source, patch: Source | None = None) -> GridFile:
@@ -192,7 +258,8 @@ def parse_grid(source: Source, patch: Source | None = None) -> GridFile:
         for field, value in read_frame(document):
             if value != getattr(frame, field):
                 raise FieldError("cannot be changed by a scenario", field)
-        return GridFile.model_validate(document, context={"periods": frame.periods})
+        periods = max(frame.periods, _first_length(document) if frame.start else 0)
+        return GridFile.model_validate(document, context={"periods": periods}).with_first_horizon()
 
     grid = parse(validate, source, patch)
     if patch:

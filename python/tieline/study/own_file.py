@@ -22,7 +22,8 @@ from tieline.external.engine import ProgramEngine
 from tieline.external.program import SOLVER, ExternalProgram
 from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Time
-from tieline.study.times import MS, periods_to_midnight, start_of, time_text
+from tieline.study.timeline import Timeline, since_midnight_ms
+from tieline.study.times import MS, start_of, time_text
 from tieline.v1 import border_pb2
 
 # Reading a file may take this long, however quick an engine says that its calls are.
@@ -103,17 +104,21 @@ class OwnFile:
         The length of each series that it reads is added to `lengths`.
         """
         period, start, first = brief.period_ms * MS, start_of(brief), brief.from_period
-        if start and not self._start and (lead := periods_to_midnight(brief)):
-            dated = OwnFile(self.document | {"start": time_text(start + lead * period)})
-            return dated.open(brief, past, program)
+        document = deepcopy(self.document)  # The next engine must read the same file.
+        timeline = None
+        if not self._start and since_midnight_ms(brief):
+            timeline = Timeline.of(None, brief.periods, brief)
+            first = self._first_since_midnight(timeline)
         if start:
-            start += first * period
+            start += brief.from_period * period
+        if start and timeline:
+            document["start"] = time_text(start - first * period)
         if start and self._start:
             first, rest = divmod(start - self._start, period)
             if rest or first < 0:
                 raise FieldError(f"leads to no period that begins at {time_text(start)}", "start")
         area = Area(
-            file=deepcopy(self.document),  # The next engine must read the same file.
+            file=document,
             ties=[tie.name for tie in brief.ties],
             periods=brief.periods - brief.from_period,
             from_period=first,
@@ -122,7 +127,9 @@ class OwnFile:
             start=start,
             closed_ties=closed_ties(brief),
         )
-        if lengths is not None:
+        if timeline:
+            area = _DailyArea(**vars(area), timeline=timeline)
+        elif lengths is not None:
             area = _MeasuringArea(**vars(area), lengths=lengths)
         try:
             found = find_solver(self.solver)
@@ -142,9 +149,44 @@ class OwnFile:
             raise FieldError(f"{self.solver} must have a finite time_limit_s above 0", "solver")
         return solver
 
+    def _first_since_midnight(self, timeline: Timeline) -> int:
+        """Where the first open period is in a file without a start.
+
+        Only `Area.series` can go on past the file's end. A model file and a program do not use
+        it, and a PyPSA budget is for the file's own periods.
+        """
+        horizon = timeline.horizon
+        index, found = (row[horizon.from_period :] for row in timeline.locate())
+        ends = self.solver in ("model-file", SOLVER) or self.document.get("global_constraints")
+        if ends and not (found.all() and index[0] <= index[-1]):
+            reason = (
+                f"is missing, so the file's {timeline.periods} periods begin at midnight UTC, and "
+                "end before the run does: give the file a start, and periods that cover the run"
+            )
+            raise FieldError(reason, "start")
+        after_ms = since_midnight_ms(horizon) + horizon.from_period * horizon.period_ms
+        return after_ms % timeline.repeats_ms // horizon.period_ms
+
     @property
     def _start(self) -> datetime | None:
         return Start.model_validate(self.document).start
+
+
+@dataclass(frozen=True, kw_only=True)
+class _DailyArea(Area):
+    """For a file without a start, on a horizon that begins after midnight."""
+
+    timeline: Timeline
+
+    def series(self, value: ArrayLike) -> Floats:
+        values, periods = np.asarray(value, dtype=float), self.timeline.periods
+        if values.ndim == 0:
+            return super().series(value)
+        if values.shape != (periods,):
+            raise ValueError(f"a series must have {periods} periods, not {len(values)}")
+        if (gap := self.timeline.gap()) and len(np.unique(values)) > 1:
+            raise ValueError(f"{gap}: give the file a start, and series that cover the run")
+        return values[self.timeline.locate()[0][-self.periods :]]
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,5 +1,6 @@
 """Placing an area's file in time: from its own series to those of a run's horizon."""
 
+from collections.abc import Collection, Iterator
 from datetime import datetime
 
 import numpy as np
@@ -8,49 +9,60 @@ from tieline.common.arrays import Ints
 from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.study.area_file import AreaFile, Outage, RenewableGenerator
 from tieline.study.errors import InputError
-from tieline.study.times import MS, periods_to_midnight, start_of, time_text
+from tieline.study.timeline import Timeline, since_midnight_ms
+from tieline.study.times import MS, start_of, time_text, unix_ms
 from tieline.v1 import border_pb2
 
 
-def place(name: str, file: AreaFile, brief: border_pb2.Brief, *, rolled: bool) -> AreaFile:
+def place(
+    name: str,
+    file: AreaFile,
+    brief: border_pb2.Brief,
+    *,
+    rolled: bool,
+    running: Collection[str] = (),
+) -> AreaFile:
     """Return the file with one number for each of the run's periods, and outages by period.
 
     A file must reach over all the periods that the run may change: no forecast is ever made up.
-    One without `start` is a typical profile, and is laid on every horizon as it is, unless the
-    brief aligns it to the day.
-    `rolled` says that the horizon continues an earlier one.
+    `rolled` says that the horizon continues an earlier one, which left the `running` units on.
     """
-    lead = 0 if file.start else periods_to_midnight(brief)
-    if file.start is None and not (file.outages or file.recorded_outages or lead):
+    is_later_in_the_day = bool(since_midnight_ms(brief))
+    if not (file.start or file.outages or file.recorded_outages or is_later_in_the_day):
         return file
     source = f"areas/{name}.json"
-    offset = _offset(source, file, brief)
+    periods = _periods(source, file, brief)
     _check_outages_known(source, file, brief)
-    outages = {
-        unit: [_by_period(source, unit, o, file, brief, rolled) for o in file.outages_of(unit)]
-        for unit in file.thermal_generators
-    }
-    periods = np.clip(np.arange(brief.periods) + offset, 0, file.time_periods - 1)
+    outages = {}
+    for unit in file.thermal_generators:
+        # Within a day, a unit that still runs has yet to begin an outage without an end.
+        began_earlier = rolled and not (is_later_in_the_day and unit in running)
+        dated = _dated(file.outages_of(unit), file, brief, began_earlier=began_earlier)
+        outages[unit] = [_by_period(source, unit, outage, file, brief) for outage in dated]
     placed = {"start": start_of(brief), "outages": outages, "recorded_outages": {}}
-    return _at(file, np.roll(periods, lead)).model_copy(update=placed)
+    return _at(file, periods).model_copy(update=placed)
 
 
-def _offset(source: str, file: AreaFile, brief: border_pb2.Brief) -> int:
-    """Which of the file's periods is the run's period 0."""
+def _periods(source: str, file: AreaFile, brief: border_pb2.Brief) -> Ints:
+    """Which of the file's periods each of the run's is."""
     start, period = start_of(brief), brief.period_ms * MS
-    if file.start is None or start is None:
+    if start is None:
         if file.time_periods != brief.periods:
             reason = f"is {file.time_periods}, but a run without times needs {brief.periods}"
             raise InputError(source, "time_periods", reason)
-        return 0
-    offset, rest = divmod(start - file.start, period)
-    if rest:
+        return np.arange(brief.periods)
+    timeline = Timeline.of(file.start, file.time_periods, brief)
+    if file.start and (brief.start_unix_ms - unix_ms(file.start)) % brief.period_ms:
         raise InputError(source, "start", "is not the beginning of one of the grid's periods")
-    if offset + brief.from_period < 0 or offset + brief.periods > file.time_periods:
+    if file.start and timeline.gap():
         needed = _span(start + brief.from_period * period, start + brief.periods * period)
         reason = f"{time_text(file.start)} and {file.time_periods} periods do not cover {needed}"
         raise InputError(source, "start", f"{reason}: load a forecast that does")
-    return offset
+    if (gap := timeline.gap()) and (field := file.first_varying_series()):
+        raise InputError(
+            source, field, f"{gap}: give the file a start, and series that cover the run"
+        )
+    return timeline.locate()[0]
 
 
 def _check_outages_known(source: str, file: AreaFile, brief: border_pb2.Brief) -> None:
@@ -70,8 +82,27 @@ def _span(begins: datetime, ends: datetime) -> str:
     return f"{time_text(begins)} to {time_text(ends)}"
 
 
+def _dated(
+    outages: list[Outage], file: AreaFile, brief: border_pb2.Brief, *, began_earlier: bool
+) -> Iterator[Outage]:
+    """Periods that have no date count from midnight, and recur with the file's series."""
+    for outage in outages:
+        if isinstance(outage.since, datetime) or (
+            (outage.counted_from or file.start) and (start_of(brief) or file.own_start())
+        ):
+            yield outage
+        elif outage.until is None and began_earlier:  # It must not begin anew in each horizon.
+            yield outage.model_copy(update={"since": 0})
+        elif since_midnight_ms(brief):
+            timeline = Timeline.of(None, file.time_periods, brief)
+            for midnight in (timeline.start, timeline.start + timeline.repeats_ms * MS):
+                yield outage.model_copy(update={"counted_from": midnight})
+        else:
+            yield outage
+
+
 def _by_period(
-    source: str, unit: str, outage: Outage, file: AreaFile, brief: border_pb2.Brief, rolled: bool
+    source: str, unit: str, outage: Outage, file: AreaFile, brief: border_pb2.Brief
 ) -> Outage:
     """A unit is out for the whole of any period that its outage touches."""
     start, length = start_of(brief) or file.own_start(), brief.period_ms * MS
@@ -86,9 +117,7 @@ def _by_period(
             whole, rest = divmod(counted_from - start, length)
             whole += moment
         else:
-            # Periods with no date are laid on every horizon. But an outage with no end that began
-            # in an earlier horizon must not begin anew in each.
-            return 0 if rolled and outage.until is None else moment + periods_to_midnight(brief)
+            return moment
         return max(whole + (later and bool(rest)), 0)
 
     until = None if outage.until is None else period(outage.until, later=True)

@@ -6,18 +6,12 @@ from tieline.study.errors import FieldError
 from tieline.v1 import border_pb2
 
 _EPOCH, MS = datetime(1970, 1, 1, tzinfo=UTC), timedelta(milliseconds=1)
+DAY_MS = 24 * 3600 * 1000
 
 
 def start_of(brief: border_pb2.Brief) -> datetime | None:
     """When the run's period 0 begins, unless its study has no times."""
     return _EPOCH + brief.start_unix_ms * MS if brief.start_unix_ms else None
-
-
-def periods_to_midnight(brief: border_pb2.Brief) -> int:
-    """How many of a run's periods come before the first of a series that has no start."""
-    if not brief.aligned_to_day:
-        return 0
-    return -(brief.start_unix_ms // brief.period_ms) % brief.periods
 
 
 def unix_ms(time: datetime | None) -> int:

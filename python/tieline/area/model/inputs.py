@@ -25,6 +25,7 @@ from tieline.study.documents import validated
 from tieline.study.network import Network
 from tieline.study.own_network import own_network
 from tieline.study.placing import place
+from tieline.study.times import DAY_MS
 from tieline.v1 import border_pb2, worker_pb2
 
 # Every run that follows a version reads the same two plans, of a hundred thousand numbers each.
@@ -63,7 +64,8 @@ class AreaInputs:
         # An area that has lost its plan in a restore learns of a roll from the brief.
         rolled = brief.rolled or bool(initial and initial.carried)
         if isinstance(file, AreaFile):
-            file = place(name, file, brief, rolled=rolled)
+            running = {unit for unit, was in initial.thermal.items() if was.on} if initial else ()
+            file = place(name, file, brief, rolled=rolled, running=running)
         if not (brief.start_unix_ms or brief.from_period):
             initial = None  # Without times, a run from period 0 takes nothing from the past.
         record = initial_of(file, brief, initial)
@@ -109,10 +111,10 @@ class AreaInputs:
         base: Plan | None = None,
         starting_flows: Iterable[border_pb2.Flow] = (),
         *,
-        aligned_to_day: bool = False,
+        day_ms: int = DAY_MS,
     ) -> Self:
         brief = study.brief(name, from_period)
-        brief.aligned_to_day = aligned_to_day
+        brief.day_ms = day_ms
         brief.starting_flows.extend(starting_flows)
         brief.rolled = from_period == 0 and bool(brief.starting_flows)
         inputs = cls.over_horizon(name, study.areas[name], brief, base)

@@ -42,7 +42,7 @@ class UnitState(Model):
     reserve_mw: Number
 
 
-# How a plan names `Initial.aligned_to_day`. Workers of earlier releases reject any other new field.
+# How a plan names `Initial.aligned_to_day`.
 _ALIGNED = "x-aligned_to_day"
 
 
@@ -54,7 +54,8 @@ class Initial(Model):
     thermal: dict[str, UnitState]
     # From an area's own solver: up to a horizon's length of each series, oldest first.
     series: dict[str, list[float]] = Field(default_factory=dict)
-    # As in the run's brief. Whoever checks the plan has no other way to know.
+    # The horizon begins after midnight, and files without a start did not begin with it. A stored
+    # plan of such a horizon may lack this, and is checked as it was made.
     aligned_to_day: bool = False
 
 

@@ -18,6 +18,7 @@ from tieline.common.arrays import Bools, Floats
 from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
 from tieline.study.fields import LARGEST_COUNT
+from tieline.study.timeline import since_midnight_ms
 from tieline.study.times import start_of, unix_ms
 from tieline.v1 import border_pb2
 
@@ -127,7 +128,7 @@ def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial 
     if brief.from_period == 0:
         for flow in brief.starting_flows:
             flows[flow.tie] = _own_mw(base.flows.get(flow.tie), flow.mw[0])
-    record = {"thermal": units, "flows": flows, "aligned_to_day": brief.aligned_to_day}
+    record = {"thermal": units, "flows": flows, "aligned_to_day": bool(since_midnight_ms(brief))}
     return base.model_copy(update=record)
 
 

@@ -1,0 +1,118 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+// A grid's series begin at its start. Without one they begin at midnight UTC, and again at the first midnight at or after
+// their end. A single number always holds, and a list says nothing of any other time. study/placing.py has the same rule.
+
+// series is one of a tie's series.
+type series struct {
+	field string
+	mw    *[]float64
+}
+
+func seriesOf(tie *pb.Tie) []series {
+	all := []series{{"limit_mw", &tie.LimitMw}, {"reverse_limit_mw", &tie.ReverseLimitMw}, {"ramp_mw", &tie.RampMw}}
+	return slices.DeleteFunc(all, func(s series) bool { return len(*s.mw) == 0 })
+}
+
+// isList reports whether a series is more than a single number that has been written out. A list of equal numbers
+// is that too if it is dated, since the next day's may differ.
+func isList(grid *pb.Grid, tie string, s series) bool {
+	named := func(listed *pb.TieSeries) bool { return listed.Tie == tie && listed.Field == s.field }
+	return slices.Min(*s.mw) != slices.Max(*s.mw) || grid.Start != nil && slices.ContainsFunc(grid.ListedSeries, named)
+}
+
+func dayOf(grid *pb.Grid) time.Duration { return cmp.Or(grid.Day.AsDuration(), 24*time.Hour) }
+
+// locate says which number of a grid's series belongs to a period of the horizon that begins at `start`. If the
+// series has none for it, the index is that of the nearest.
+func locate(grid *pb.Grid, length int, start time.Time, period int) (index int, found bool) {
+	h, day := publish.HorizonOf(grid, grid.Start), dayOf(grid)
+	if h.Timed() {
+		index = h.PeriodAt(start) + period
+		return min(max(index, 0), length-1), 0 <= index && index < length
+	}
+	days := (time.Duration(length)*h.Period + day - 1) / day
+	after := (time.Duration(start.UnixNano())%day + time.Duration(period)*h.Period) % (days * day)
+	index = int(after / h.Period)
+	return min(index, length-1), after%h.Period == 0 && index < length
+}
+
+// tieOver returns a tie of a grid over some periods. The numbers that its series lack only fill the periods that a run keeps.
+func tieOver(grid *pb.Grid, tie *pb.Tie, start time.Time, periods int) *pb.Tie {
+	tie = proto.CloneOf(tie)
+	for _, s := range seriesOf(tie) {
+		stated := *s.mw
+		*s.mw = make([]float64, periods)
+		for period := range periods {
+			index, _ := locate(grid, len(stated), start, period)
+			(*s.mw)[period] = stated[index]
+		}
+	}
+	return tie
+}
+
+// firstGap returns the first of some periods for which one of a tie's lists has no number, and that list. It is nil if there is none.
+func firstGap(grid *pb.Grid, tie *pb.Tie, start time.Time, from, end int) (*series, int) {
+	for _, s := range seriesOf(tie) {
+		if !isList(grid, tie.Name, s) {
+			continue
+		}
+		for period := from; period < end; period++ {
+			if _, found := locate(grid, len(*s.mw), start, period); !found {
+				return &s, period
+			}
+		}
+	}
+	return nil, 0
+}
+
+// checkCovered checks that a grid, which has yet to be placed, has numbers for all the periods that a run may change.
+func checkCovered(grid *pb.Grid, start *timestamppb.Timestamp, request *pb.SubmitRunRequest) error {
+	if start == nil {
+		return nil
+	}
+	h, file := publish.HorizonOf(grid, start), "grid.json"
+	if request.Scenario != "" {
+		file = fmt.Sprintf("grid.json with scenarios/%s/grid.json", request.Scenario)
+	}
+	for _, tie := range grid.Ties {
+		s, period := firstGap(grid, tie, h.Start, int(request.FromPeriod), h.Periods)
+		if s == nil {
+			continue
+		}
+		begin := "midnight UTC, since the file has no start"
+		if grid.Start != nil {
+			begin = grid.Start.AsTime().Format(time.RFC3339)
+		}
+		return fmt.Errorf("%s: ties.%s.%s: has no number for %s, as its %d periods begin at %s: load a grid whose series cover the run",
+			file, tie.Name, s.field, h.Start.Add(time.Duration(period)*h.Period).Format(time.RFC3339), len(*s.mw), begin)
+	}
+	return nil
+}
+
+// seriesEnds says when each of a grid's lists runs out. Without a start none does, since they begin again.
+func seriesEnds(grid *pb.Grid, scenario string) (ends []*pb.SeriesEnd) {
+	h := publish.HorizonOf(grid, grid.Start)
+	for _, tie := range grid.Ties {
+		for _, s := range seriesOf(tie) {
+			if h.Timed() && isList(grid, tie.Name, s) {
+				end := timestamppb.New(h.Start.Add(time.Duration(len(*s.mw)) * h.Period))
+				ends = append(ends, &pb.SeriesEnd{Scenario: scenario, Series: &pb.TieSeries{Tie: tie.Name, Field: s.field}, End: end})
+			}
+		}
+	}
+	return ends
+}
