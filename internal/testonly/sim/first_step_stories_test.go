@@ -16,8 +16,10 @@ import (
 func (s *story) narrowFrom(hour int, rampMW float64) {
 	grid := toy.Grid(s.areaNames()...)
 	tie := grid.Ties[0]
-	grid.Start, tie.RampMw, tie.ReverseLimitMw = timestamppb.New(dawn), slices.Repeat([]float64{rampMW}, 3), slices.Clone(tie.LimitMw)
-	for period := hour; period < 3; period++ {
+	const hours = 5 // The horizon of three rolls by two.
+	tie.LimitMw = slices.Repeat(tie.LimitMw[:1], hours)
+	grid.Start, tie.RampMw, tie.ReverseLimitMw = timestamppb.New(dawn), slices.Repeat([]float64{rampMW}, hours), slices.Clone(tie.LimitMw)
+	for period := hour; period < hours; period++ {
 		tie.ReverseLimitMw[period] = -tie.LimitMw[period]
 	}
 	s.dispatcherLoads(grid)
