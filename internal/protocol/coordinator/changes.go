@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/store"
 )
 
 // Changes compares the grid that the latest version was planned on with the one that a run like its own would have now.
@@ -16,9 +15,9 @@ func (d Frontend) Changes(ctx context.Context) (*pb.GetChangesResponse, error) {
 	if err != nil || planned == nil {
 		return changes, err
 	}
-	var grid *pb.Grid
 	s := scenario{name: latest.Basis.Scenario}
-	if err := store.Read(ctx, d.Ledger.Store, append(s.queries(), store.One(gridKey, &grid))...); err != nil || grid == nil {
+	grid, err := d.gridToPlace(ctx, s.queries()...)
+	if err != nil || grid == nil {
 		return changes, err
 	}
 	if patched, err := s.applyTo(grid); err != nil {
@@ -26,7 +25,7 @@ func (d Frontend) Changes(ctx context.Context) (*pb.GetChangesResponse, error) {
 	} else {
 		grid = patched
 	}
-	if grid, err = place(grid, &pb.SubmitRunRequest{}, latest, false); err != nil {
+	if grid, err = place(grid, &pb.SubmitRunRequest{}, latest); err != nil {
 		changes.Incomparable = err.Error()
 		return changes, nil
 	}

@@ -238,8 +238,6 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 		return nil, err
 	}
 	run := &pb.Run{
-		// Ids sort by time of submission, and a restored coordinator cannot repeat one.
-		Id:      fmt.Sprintf("%s-%08x", now.UTC().Format("20060102-150405.000"), uint32(d.Random())),
 		Request: request, Submitted: timestamppb.New(now), Deadline: timestamppb.New(now.Add(request.Deadline.AsDuration())),
 		Progress: &pb.Progress{Stage: pb.Progress_STAGE_QUEUED}, Start: grid.Start, PeriodMinutes: grid.PeriodMinutes,
 		SubmittedBy: audit.CallerOf(ctx).Name, GridRevision: revision,
@@ -253,6 +251,8 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 	if grid, err = d.fixShape(ctx, grid, revision, latest); err != nil {
 		return nil, err
 	}
+	// Ids sort by time of submission, and a restored coordinator cannot repeat one.
+	run.Id = fmt.Sprintf("%s-%08x", now.UTC().Format("20060102-150405.000"), uint32(d.Random()))
 	warnOfDroppedScenario(run, latest)
 	return &publish.Work{Run: run, Grid: grid, GridReadAfter: latest.Version.Number, GridUnconfirmed: unconfirmed, BackTo: backTo}, nil
 }
@@ -260,9 +260,7 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 // gridFor returns the grid in force, with the patch of the request's scenario applied, and its revision.
 func (d Frontend) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (grid *pb.Grid, revision uint64, err error) {
 	s := scenario{name: request.Scenario}
-	var rules *records.Timetable
-	queries := append(s.queries(), store.One(gridKey, &grid), store.Count(gridRevisionKey, &revision), publish.TimetableQuery(&rules))
-	switch err := store.Read(ctx, d.Ledger.Store, queries...); {
+	switch grid, err = d.gridToPlace(ctx, append(s.queries(), store.Count(gridRevisionKey, &revision))...); {
 	case err != nil:
 		return nil, 0, err
 	case grid == nil:
@@ -270,9 +268,17 @@ func (d Frontend) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (gr
 	case request.FromPeriod >= grid.Periods:
 		return nil, 0, machine.InputErrorf("from_period: must be from 0 to %d, not %d (grid.json: periods)", grid.Periods-1, request.FromPeriod)
 	}
-	grid.Day = rules.GetTimetable().GetDay()
 	grid, err = s.applyTo(grid)
 	return grid, revision, err
+}
+
+// gridToPlace reads the grid in force, if there is one, with the length of the day, and some other things.
+func (d Frontend) gridToPlace(ctx context.Context, also ...store.Query) (grid *pb.Grid, err error) {
+	var rules *records.Timetable
+	if err = store.Read(ctx, d.Ledger.Store, append(also, store.One(gridKey, &grid), publish.TimetableQuery(&rules))...); grid != nil {
+		grid.Day = rules.GetTimetable().GetDay()
+	}
+	return grid, err
 }
 
 // followLatest places the grid in time, and checks that the run can follow the latest version.

@@ -8,15 +8,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
 )
 
 // NextGrid returns the areas and limits that a run without options would have now, so that an operator can ask its
 // gateway whether it would decline that run. It is nil if there is no grid on which a run could start.
 func (d Frontend) NextGrid(ctx context.Context) (*pb.Grid, error) {
-	var grid *pb.Grid
-	if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid)); err != nil || grid == nil {
+	grid, err := d.gridToPlace(ctx)
+	if err != nil || grid == nil {
 		return nil, err
 	}
 	latest, err := d.Ledger.LatestBase(ctx)
