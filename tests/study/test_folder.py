@@ -149,7 +149,12 @@ def test_the_grid_and_a_brief_spell_out_every_series(tmp_path: Path) -> None:
     assert (added.name, added.kind, list(added.ramp_mw)) == ("aa", added.KIND_HVDC, [2, 2, 2])
     assert (list(old.reverse_limit_mw), old.HasField("flow_t0_mw")) == ([50, 60, 70], False)
     assert study.brief("b", 2) == border_pb2.Brief(
-        scenario="s", periods=3, period_ms=3_600_000, from_period=2, ties=[added, old]
+        scenario="s",
+        periods=3,
+        period_ms=3_600_000,
+        day_ms=86_400_000,
+        from_period=2,
+        ties=[added, old],
     )
     assert (scenario_names(tmp_path), study.patch_json["b"]) == (["s"], b"")
     with pytest.raises(InputError, match="from_period 3 is outside 0 to 2"):

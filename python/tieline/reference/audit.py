@@ -95,7 +95,7 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
 
 
 def _day_ms(study: Study, result: Result) -> int:
-    """The day of the run that made a result, or 0 if files without a start began with its horizon."""
+    """The day of a result's run, or 0 if its files without a start began with its horizon."""
     if result.start is None:
         return 0
     grid = study.grid

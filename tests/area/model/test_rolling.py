@@ -228,11 +228,11 @@ def test_an_outage_names_a_unit() -> None:
         timed(0, outages={"h": {"from": 1}})
 
 
-def test_ties_keep_their_last_limits() -> None:
+def test_ties_do_not_keep_their_last_limits() -> None:
     tie = {"from": "a", "to": "b", "limit_mw": [1, 2, 3]}
     grid = {"periods": 3, "areas": ["a", "b"], "ties": {"t": tie}, "start": DAWN.isoformat()}
-    placed = parse_grid(Source("grid.json", json.dumps(grid).encode())).at(DAWN + HOUR)
-    assert placed.ties["t"].reverse_limit_mw.tolist() == [2, 3, 3]
+    with pytest.raises(InputError, match=r"ties.t.limit_mw: has no number"):
+        parse_grid(Source("grid.json", json.dumps(grid).encode())).at(DAWN + HOUR)
 
 
 def test_an_area_that_has_lost_its_plan_does_not_say_that_there_is_no_version() -> None:
