@@ -22,7 +22,7 @@ from typing import Any, TypeVar
 
 from tieline.client import Access, Coordinator, Gateway, results
 from tieline.client.coordinator import seconds_taken
-from tieline.operations.cluster.loading import load_own_part
+from tieline.operations.cluster.folder_load import load_own_part
 from tieline.reference.audit import audit
 from tieline.study import load_study, read_result, scenario_names
 from tieline.v1.coordinator_pb2 import Run, Schedule

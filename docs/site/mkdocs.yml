@@ -45,6 +45,7 @@ nav:
       - docs/python.md
       - docs/control-room.md
       - docs/timetable.md
+      - docs/loading.md
       - docs/outages.md
       - docs/acceptance.md
   - Connect to it:

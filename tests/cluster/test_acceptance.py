@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from tieline.client import Access, Coordinator, accepting
+from tieline.client import Access, Coordinator
 
 from tests.cluster.rig import BASIN, DEADLINE_S, NORTH, PERIODS, Done, Rig, tieline, write_json
 
@@ -59,7 +59,7 @@ def test_a_dispatcher_can_narrow_a_tie_but_not_widen_it(rig: Rig, tmp_path: Path
 
     as_party(rig, BASIN, "load", tmp_path).json()
     files = as_party(rig, BASIN, "accepted").json()["files"]
-    assert {file["scenario"] for file in files} == {None, "wide", "closed"}
+    assert {file["scenario"] for file in files} >= {None, "wide", "closed"}
     assert what_if(rig, "--scenario", "wide").json()["outcome"] == "evaluated"
 
 
@@ -99,7 +99,9 @@ def test_an_operator_can_have_its_gateway_forget_an_epoch(rig: Rig) -> None:
     assert what_if(rig).json()["outcome"] == "evaluated"
 
 
-def test_a_local_load_replaces_the_public_files_of_a_dispatcher(rig: Rig, tmp_path: Path) -> None:
+def test_a_local_load_replaces_a_dispatchers_files_only_if_told_to(
+    rig: Rig, tmp_path: Path
+) -> None:
     write_json(rig.study / "scenarios/calm/grid.json", {})
     assert rig("load").status == 0
     grid = json.loads((rig.study / "grid.json").read_bytes())
@@ -110,18 +112,7 @@ def test_a_local_load_replaces_the_public_files_of_a_dispatcher(rig: Rig, tmp_pa
     as_party(rig, None, "load", tmp_path).json()
     assert what_if(rig).json(status=3)["refusal"] == "declined"
 
-    assert rig("load").status == 0
-    assert what_if(rig, "--scenario", "calm").json()["outcome"] == "evaluated"
-
-
-def test_up_accepts_the_ties_of_a_cluster_from_before_areas_accepted_any(rig: Rig) -> None:
-    assert rig("load").status == 0
-    without_ties = accepting.public_grids(rig.study)[""]
-    del without_ties.ties[:], without_ties.stated_reverse_limits[:]
-    accepting.accept(Access.open(rig.folder), {"": without_ties})
-    loaded = json.loads((rig.folder / "loaded.json").read_bytes())
-    write_json(rig.folder / "loaded.json", {k: loaded[k] for k in ("study", "scenarios", "ties")})
+    assert {"grid.json", "scenarios/calm"} <= {*rig("load", "--json").json()["kept"]}
     assert what_if(rig).json(status=3)["refusal"] == "declined"
-
-    rig.up()
-    assert what_if(rig).json()["outcome"] == "evaluated"
+    assert rig("load", "--replace", "grid.json", "--replace", "scenarios/calm").status == 0
+    assert what_if(rig, "--scenario", "calm").json()["outcome"] == "evaluated"

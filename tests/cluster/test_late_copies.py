@@ -15,7 +15,7 @@ from tieline.client import (
     outages,
     revising,
 )
-from tieline.operations.cluster import Cluster, loading
+from tieline.operations.cluster import Cluster, folder_load
 from tieline.study import load_study
 from tieline.v1.acceptance_pb2 import WhatIfCap
 from tieline.v1.gateway_pb2 import LoadAreaResponse
@@ -92,9 +92,8 @@ def test_an_outage_that_is_recorded_again_outlives_a_repair_that_was_held_up(rig
 
 
 @pytest.mark.parametrize("area", [None, NORTH])
-@pytest.mark.parametrize("during_the_load", [False, True])
 def test_a_scenario_that_was_held_up_does_not_outlast_a_load_without_it(
-    rig: Rig, monkeypatch: pytest.MonkeyPatch, area: str | None, during_the_load: bool
+    rig: Rig, area: str | None
 ) -> None:
     cluster = Cluster.open(rig.folder)
     group: Any = group_client(area, cluster.endpoint(area))
@@ -102,10 +101,7 @@ def test_a_scenario_that_was_held_up_does_not_outlast_a_load_without_it(
         group.delete_scenario("late")
         load = partial(group.load_area, b"{}") if area else group.load_scenario
         late = tapped(group, lambda: load("late"), delivered=False)
-        if during_the_load:
-            confirm = type(group).confirm_files
-            monkeypatch.setattr(type(group), "confirm_files", lambda *a: (late(), confirm(*a)))
-        loading.load_own_part(Access.open(cluster.organisation(area)), rig.study)
+        folder_load.load_own_part(Access.open(cluster.organisation(area)), rig.study)
         with suppress(BadRequestError):
             late()
         assert "late" not in group.scenarios().scenarios
@@ -115,6 +111,6 @@ def test_a_load_does_not_stop_a_revised_patch(rig: Rig) -> None:
     cluster = Cluster.open(rig.folder)
     with Gateway(cluster.endpoint(NORTH)) as own:
         late = tapped(own, lambda: own.load_area(b"{}", "own", revised=True), delivered=False)
-        loading.load_own_part(Access.open(cluster.organisation(NORTH)), rig.study)
+        folder_load.load_own_part(Access.open(cluster.organisation(NORTH)), rig.study)
         late()
         assert "own" in own.scenarios().scenarios

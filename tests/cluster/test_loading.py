@@ -13,18 +13,21 @@ from typing import Any
 import pytest
 from tieline.cli import exits
 from tieline.cli.nodes import load
-from tieline.client import Access, BadRequestError, Coordinator, Gateway, outages
+from tieline.client import BadRequestError, Coordinator, Gateway, outages
+from tieline.client.replicas import Replicas
 from tieline.common import changed
 from tieline.generate import Networks, Settings, generate
 from tieline.operations.cluster import (
     Cluster,
     founding,
     layout,
+    leaving,
     lifecycle,
     loading,
     processes,
-    unrecorded,
 )
+from tieline.operations.cluster.folder_load import GroupLoad
+from tieline.operations.cluster.study_files import StudyFiles
 from tieline.v1.coordinator_pb2 import Schedule
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, Rig, tieline, write_json
@@ -128,15 +131,15 @@ def test_a_revision_can_withdraw_the_consent_to_market_flows(tmp_path: Path) -> 
 def test_a_load_that_fails_midway_says_so_and_the_next_repairs_it(
     rig: Rig, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def refuse(*_: object) -> None:
+    def refuse(*_: object, **__: object) -> None:
         raise BadRequestError("the grid has become unusable")
 
     cluster = Cluster.open(rig.folder)
-    monkeypatch.setattr(loading, "accept_study", refuse)
+    monkeypatch.setattr(GroupLoad, "confirm", refuse)
     monkeypatch.setattr(changed, "_changed", type(changed._changed)())
     assert exits.status_of(BadRequestError()) == exits.Status.BAD_INPUT
     with edited(rig.study / AREA, reserves=0), pytest.raises(BadRequestError) as caught:
-        loading.load_checked(cluster, loading.CheckedStudy.read(rig.study))
+        load(rig.folder)
     assert exits.status_of(caught.value) == exits.Status.UNAVAILABLE
     assert rig("load").status == 0
     with Gateway(cluster.endpoint(NORTH)) as gateway:
@@ -171,7 +174,8 @@ def test_no_load_deletes_a_revised_patch(rig: Rig, tmp_path: Path) -> None:
     for scenario in ("calm", "private"):
         assert tieline("revise", revised, "--scenario", scenario, "--dir", own).status == 0
     patch.unlink()
-    assert rig("load").status == 0
+    rig("load").assert_bad_input(f"--keep scenarios/calm/{AREA}")
+    assert rig("load", "--keep", "scenarios/calm").status == 0
     assert {"calm", "private"} <= held()
     assert tieline("load", rig.study, "--dir", own).status == 0
     assert {"calm", "private"} <= held()
@@ -211,206 +215,14 @@ def test_a_change_to_the_study_undoes_no_revision_of_another_file(tmp_path: Path
         write_json(rig.study / "grid.json", grid | {"x-note": "edited"})
         assert (rig("load").status, reserves()) == (0, 1)
         write_json(rig.study / AREA, file | {"reserves": 2})
-        assert (rig("load").status, reserves()) == (0, 2)
+        assert (rig("load").status, reserves()) == (2, 1)
+        assert (rig("load", "--replace", AREA).status, reserves()) == (0, 2)
 
         # A revision that cannot serve the new grid would stop every run.
         revise({"reserves": 3, "network": {"tie_bus": {"later": None}}})
         write_json(rig.study / "grid.json", grid | {"ties": grid["ties"] | {"later": tie}})
-        assert "does not fit" in rig("load").stderr
-        assert reserves() == 2
-
-
-@pytest.fixture
-def upgraded(tmp_path: Path) -> Iterator[Rig]:
-    """An earlier release has loaded the study, and North has revised its reserves to 1."""
-    rig = Rig(tmp_path, 1, "--replicas", 1)
-    shutil.rmtree(rig.study / "scenarios")
-    with rig.running():
-        write_json(patch := tmp_path / "patch.json", {"reserves": 1})
-        assert rig("revise", patch, "--patch", "--area", NORTH).status == 0
-        (rig.folder / "loaded-areas.json").unlink()
-        yield rig
-
-
-def test_a_revision_outlasts_an_upgrade_and_a_later_change_to_the_study(upgraded: Rig) -> None:
-    upgraded.up()
-    with edited(upgraded.study / "grid.json", **{"x-note": "edited"}):
-        assert upgraded("load").status == 0
-    assert file_in_force(upgraded)["reserves"] == 1
-
-
-def load_patches_as_an_earlier_release(rig: Rig) -> Path:
-    """North's patch is its operator's own. This returns the study's, which is Basin's."""
-    write_json(patch := rig.study / f"scenarios/mild/areas/{BASIN}.json", {"reserves": 0})
-    assert rig("load").status == 0
-    with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as gateway:
-        gateway.load_area(b'{"reserves": 1}', "mild")  # An earlier `revise` did not mark it.
-    for record in ("loaded-patches.json", "loaded-areas.json"):
-        (rig.folder / record).unlink()
-    return patch
-
-
-@pytest.mark.parametrize("changed_meanwhile", ["nothing", "the study"])
-def test_an_operators_patch_outlasts_an_upgrade(upgraded: Rig, changed_meanwhile: str) -> None:
-    own = upgraded.folder / "credentials/areas" / NORTH
-    patch = load_patches_as_an_earlier_release(upgraded)
-    if changed_meanwhile == "the study":
-        file = upgraded.study / f"areas/{BASIN}.json"
-        write_json(file, json.loads(file.read_bytes()) | {"reserves": 2})
-    upgraded.up()
-    write_json(patch, {"reserves": 3})
-    assert upgraded("load").status == 0
-    assert "mild" in tieline("scenarios", "--dir", own).stdout
-
-
-@pytest.mark.parametrize("study_patches_north", [False, True])
-def test_a_scenario_that_changes_during_an_upgrade_waits_for_its_patches_owners(
-    upgraded: Rig, tmp_path: Path, study_patches_north: bool
-) -> None:
-    cluster = Cluster.open(upgraded.folder)
-
-    def held(area: str) -> tuple[list[str], list[str]]:
-        with Gateway(cluster.endpoint(area)) as gateway:
-            return [*(listed := gateway.scenarios()).scenarios], [*listed.revised]
-
-    write_json(patch := load_patches_as_an_earlier_release(upgraded), {"reserves": 2})
-    if study_patches_north:
-        write_json(patch.with_name(f"{NORTH}.json"), {"reserves": 2})
-    said = upgraded.up().stderr
-    assert held(NORTH) == (["mild"], [])
-    assert "scenario mild is skipped" in said
-    before = logs(upgraded)
-    delete = f"tieline scenarios --delete mild --dir {cluster.organisation(BASIN)}"
-    for refused in (upgraded.run("--scenario", "mild"), upgraded("load")):
-        assert (refused.status != 0, delete in refused.stderr) == (True, True)
-    assert logs(upgraded) == before
-
-    assert tieline(*delete.split()[1:]).status == 0
-    assert upgraded("load").status != 0
-    write_json(own := tmp_path / "own.json", {"reserves": 1})
-    assert upgraded("revise", own, "--scenario", "mild", "--area", NORTH).status == 0
-    assert upgraded("load").status == 0
-    assert (held(NORTH), held(BASIN)) == ((["mild"], ["mild"]), (["mild"], []))
-    upgraded.run("--scenario", "mild").json()
-
-
-@pytest.mark.parametrize("folder_has_scenario", [True, False])
-def test_an_operators_load_spares_a_patch_that_was_revised_before_an_upgrade(
-    upgraded: Rig, monkeypatch: pytest.MonkeyPatch, folder_has_scenario: bool
-) -> None:
-    own, listed = upgraded.folder / "credentials/areas" / NORTH, Gateway.scenarios
-    load_patches_as_an_earlier_release(upgraded)
-    if not folder_has_scenario:
-        shutil.rmtree(upgraded.study / "scenarios")
-
-    def unmarked(gateway: Gateway) -> Any:
-        """This gateway marks all that it stores. A test in Go has an earlier build's store."""
-        (held := listed(gateway)).unattributed.extend(held.scenarios)
-        return held
-
-    monkeypatch.setattr(Gateway, "scenarios", unmarked)
-    with pytest.raises(BadRequestError, match="tieline scenarios --delete mild"):
-        load(own, upgraded.study)
-    assert "mild" in tieline("scenarios", "--dir", own).stdout
-    assert tieline("scenarios", "--delete", "mild", "--dir", own).status == 0
-    load(own, upgraded.study)
-
-
-def test_a_patch_that_leaves_the_study_takes_no_unmarked_one_with_it(
-    upgraded: Rig, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    own, listed = upgraded.folder / "credentials/areas" / BASIN, Gateway.scenarios
-    write_json(patch := upgraded.study / f"scenarios/mild/areas/{BASIN}.json", {"reserves": 0})
-    assert upgraded("load").status == 0
-    patch.unlink()
-
-    def replaced_by_an_earlier_build(gateway: Gateway) -> Any:
-        (held := listed(gateway)).unattributed.extend(held.scenarios)
-        return held
-
-    monkeypatch.setattr(Gateway, "scenarios", replaced_by_an_earlier_build)
-    for _ in range(2):
-        with pytest.raises(BadRequestError, match=f"{BASIN} keeps its patch"):
-            load(upgraded.folder)
-    assert "mild" in tieline("scenarios", "--dir", own).stdout
-    assert tieline("scenarios", "--delete", "mild", "--dir", own).status == 0
-    load(upgraded.folder)
-
-
-def test_a_scenario_that_was_loaded_during_a_roll_back_leaves_no_patch_in_silence(
-    upgraded: Rig,
-) -> None:
-    write_json(patch := upgraded.study / f"scenarios/mild/areas/{BASIN}.json", {"reserves": 0})
-    assert upgraded("load").status == 0
-    unknown_to_it = {file: file.read_bytes() for file in upgraded.folder.glob("loaded-*.json")}
-    write_json(patch, {"reserves": 2})
-    assert upgraded("load").status == 0
-    for file, content in unknown_to_it.items():
-        file.write_bytes(content)
-    write_json(patch, {"reserves": 0})
-    refused = upgraded("load")
-    assert (refused.status != 0, f"{BASIN} keeps its patch" in refused.stderr) == (True, True)
-
-
-def test_a_revision_outlasts_a_change_to_the_study_during_an_upgrade(upgraded: Rig) -> None:
-    with (
-        edited(upgraded.study / "grid.json", **{"x-note": "edited"}),
-        edited(upgraded.study / f"areas/{BASIN}.json", reserves=2),
-    ):
-        assert f"{NORTH} keeps its file" in upgraded.up().stderr
-    assert file_in_force(upgraded)["reserves"] == 1
-    assert file_in_force(upgraded, BASIN)["reserves"] == 2
-
-
-def test_a_revision_stays_and_the_load_fails_if_its_file_may_have_changed(upgraded: Rig) -> None:
-    (file := upgraded.study / AREA).touch()
-    with edited(upgraded.study / "grid.json", **{"x-note": "edited"}):
-        doubted = upgraded("load")
-        assert (doubted.status, f"tieline revise {file}" in doubted.stderr) == (4, True)
-        assert upgraded("load").status == 0
-    assert file_in_force(upgraded)["reserves"] == 1
-
-
-def test_a_revision_that_is_replaced_in_an_upgrade_can_be_loaded_again(upgraded: Rig) -> None:
-    with edited(upgraded.study / AREA, reserves=2):
-        said = upgraded("load").stderr
-    assert file_in_force(upgraded)["reserves"] == 2
-    (copy,) = upgraded.folder.glob("credentials/areas/*/revision-*.json")
-    assert (str(copy) in said, copy.stat().st_mode & 0o077) == (True, 0)
-    assert upgraded("revise", copy, "--area", NORTH).status == 0
-    assert file_in_force(upgraded)["reserves"] == 1
-
-
-@pytest.mark.parametrize("swapped", [".", "areas"])
-def test_an_old_file_in_a_folder_that_was_swapped_in_may_have_changed(
-    upgraded: Rig, swapped: str
-) -> None:
-    folder = upgraded.study / swapped
-    other = shutil.copytree(folder, upgraded.folder.with_name("other"))
-    (file,) = other.rglob(f"{NORTH}.json")
-    write_json(file, json.loads(file.read_bytes()) | {"reserves": 2})
-    # The other folder is older than the last load, whichever way the file system rounds its times.
-    record = upgraded.folder / "loaded.json"
-    while record.stat().st_mtime_ns <= file.stat().st_ctime_ns:
-        record.touch()
-    with edited(upgraded.study / "grid.json", **{"x-note": "edited"}):
-        folder.rename(upgraded.folder.with_name("replaced"))
-        other.rename(folder)
-        (upgraded.study / "grid.json").touch()
-        assert upgraded("load").status == 4
-    assert file_in_force(upgraded)["reserves"] == 1
-
-
-def test_the_files_of_a_study_in_a_folder_that_was_swapped_in_count_as_written(
-    tmp_path: Path,
-) -> None:
-    write_json(old := tmp_path / "other/study" / AREA, {})
-    (record := tmp_path / "loaded.json").touch()
-    while record.stat().st_mtime_ns <= old.stat().st_ctime_ns:
-        record.touch()
-    assert not unrecorded.written_since(record, tmp_path / "other/study", [old])
-    study = (tmp_path / "other").rename(tmp_path / "current") / "study"
-    assert unrecorded.written_since(record, study, [study / AREA]) == {study / AREA}
+        rig("load").assert_bad_input("does not fit", "later", f"--replace {AREA}")
+        assert (rig("load", "--replace", AREA).status, reserves()) == (0, 2)
 
 
 @pytest.mark.parametrize("revised", [False, True])
@@ -427,7 +239,8 @@ def test_a_load_gives_a_gateway_with_a_new_store_what_it_lacks(
         if revised:
             write_json(revision := tmp_path / "revision.json", file := file | {"reserves": 1})
             assert rig("revise", revision, "--area", NORTH).status == 0
-        assert rig("load").status == 0
+            rig("load").assert_bad_input(AREA)
+        assert rig("load", "--keep", AREA).status == 0
         with Gateway(cluster.endpoint(NORTH)) as north:
             assert "mild" in north.scenarios().scenarios
         assert file_in_force(rig) == file
@@ -447,90 +260,42 @@ def test_an_interrupted_load_lets_no_scenario_run_without_a_new_stores_patch(
         nodes.give_a_new_store(gateway := cluster.replicas(NORTH)[0])
         processes.start(gateway)
         assert rig("revise", rig.study / AREA, "--area", NORTH).status == 0
-        monkeypatch.setattr(loading, "_load_grid", interrupt)  # The ties are accepted by then.
+        monkeypatch.setattr(leaving, "agree", interrupt)  # The ties are accepted by then.
         with pytest.raises(InterruptedError):
-            loading.reload_public_files(cluster)
+            load(rig.folder)
         monkeypatch.undo()
         assert rig.run("--scenario", "mild").status == 0
         with Gateway(cluster.endpoint(NORTH)) as north:
             assert "mild" in north.scenarios().scenarios
 
 
-def test_an_operators_interrupted_load_lets_no_scenario_run_without_its_patch(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("store", ["used", "new", "new, with the public files"])
+def test_an_interrupted_load_leaves_a_file_and_its_patch_both_old_or_both_new(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, store: str
 ) -> None:
-    def interrupt(*_: object) -> None:
+    def stop_after_one_change(*arguments: Any) -> None:
+        change(*arguments)
         raise InterruptedError
 
-    rig = Rig(tmp_path, 1, "--replicas", 1)
-    write_json(rig.study / f"scenarios/mild/{AREA}", {"reserves": 0})
-    with rig.running():
-        nodes.give_a_new_store(gateway := Cluster.open(rig.folder).replicas(NORTH)[0])
-        processes.start(gateway)
-        own = rig.folder / "credentials/areas" / NORTH
-        monkeypatch.setattr(loading, "_load_patch", interrupt)  # The area has its file by then.
-        with pytest.raises(InterruptedError):
-            loading.load_own_part(Access.open(own), rig.study)
-        assert "tieline load" in rig.run("--scenario", "mild").json(3)["reason"]
-        assert tieline("load", rig.study, "--dir", own).status == 0
-        assert rig.run("--scenario", "mild").status == 0
-
-
-def test_an_interrupted_load_after_the_public_files_lets_no_scenario_run_without_its_patch(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def interrupt(*_: object) -> None:
-        raise InterruptedError
-
-    rig = Rig(tmp_path, 1, "--replicas", 1)
-    write_json(rig.study / f"scenarios/mild/{AREA}", {"reserves": 0})
+    rig, change = Rig(tmp_path, 1, "--replicas", 1), Replicas.change
     public = shutil.copytree(rig.study, tmp_path / "public", ignore=shutil.ignore_patterns("areas"))
     with rig.running():
-        nodes.give_a_new_store(gateway := Cluster.open(rig.folder).replicas(NORTH)[0])
-        processes.start(gateway)
-        own = rig.folder / "credentials/areas" / NORTH
-        assert tieline("load", public, "--dir", own).status == 0
-        monkeypatch.setattr(loading, "_load_patch", interrupt)
-        with pytest.raises(InterruptedError):
-            loading.load_own_part(Access.open(own), rig.study)
-        assert f"files of {NORTH}" in rig.run("--scenario", "mild").json(2)["reason"]
-        assert tieline("load", rig.study, "--dir", own).status == 0
-        with Gateway(Cluster.open(rig.folder).endpoint(NORTH)) as north:
-            assert "mild" in north.scenarios().scenarios
-        assert rig.run("--scenario", "mild").status == 0
-
-
-class MixtureError(Exception):
-    """A test that expects a half-loaded study must not take another failure for it."""
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=MixtureError,
-    reason="known issue B67: a gateway takes an area's file and its patches one at a time",
-)
-def test_an_interrupted_load_leaves_a_file_and_its_patch_both_old_or_both_new(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def load_one_file(gateway: Gateway, *arguments: Any, **options: Any) -> object:
-        monkeypatch.setattr(Gateway, "load_area", interrupt)
-        return load_area(gateway, *arguments, **options)
-
-    def interrupt(*_: object, **__: object) -> None:
-        raise InterruptedError
-
-    rig, load_area = Rig(tmp_path, 1, "--replicas", 1), Gateway.load_area
-    with rig.running():
+        cluster, own = Cluster.open(rig.folder), rig.folder / "credentials/areas" / NORTH
+        if store != "used":
+            nodes.give_a_new_store(gateway := cluster.replicas(NORTH)[0])
+            processes.start(gateway)
+        if "public" in store:
+            assert tieline("load", public, "--dir", own).status == 0
         file = json.loads((rig.study / AREA).read_bytes()) | {"reserves": 1}
         write_json(rig.study / AREA, file)
         write_json(rig.study / f"scenarios/mild/{AREA}", {"reserves": 0})
-        own = Access.open(rig.folder / "credentials/areas" / NORTH)
-        monkeypatch.setattr(Gateway, "load_area", load_one_file)
+        monkeypatch.setattr(Replicas, "change", stop_after_one_change)
         with pytest.raises(InterruptedError):
-            loading.load_own_part(own, rig.study)
-        with Gateway(own.endpoint(NORTH)) as north:
-            if (file_in_force(rig) == file) != ("mild" in north.scenarios().scenarios):
-                raise MixtureError
+            load(own, rig.study)
+        with Gateway(cluster.endpoint(NORTH)) as north:
+            assert json.loads(north.area("mild").json) == {"reserves": 0}
+            assert not north.status().no_accepted_ties
+        assert file_in_force(rig) == file
 
 
 def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> None:
@@ -572,14 +337,13 @@ def test_an_operator_corrects_its_periods_before_the_first_run(tmp_path: Path) -
 def test_status_fails_for_an_area_that_has_loaded_nothing(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def load_the_grid_alone(cluster: Cluster, checked: loading.CheckedStudy) -> None:
+    def load_the_grid_alone(cluster: Cluster, checked: StudyFiles) -> None:
         with Coordinator(cluster.endpoint()) as coordinator:
             coordinator.load_grid(checked.study.grid.message())
 
     rig = Rig(tmp_path, 1)
     shutil.rmtree(rig.study / "scenarios")
-    monkeypatch.setattr(loading, "load_checked", load_the_grid_alone)
-    monkeypatch.setattr(loading, "accept_after_upgrade", lambda _: None)
+    monkeypatch.setattr(loading, "load_unattended", load_the_grid_alone)
     with lifecycle.running(rig.folder, layout.Settings(str(rig.study), replicas=1)):
         own = rig.folder / "credentials/areas" / NORTH
         for folder in (own, rig.folder):
@@ -633,8 +397,7 @@ def test_status_fails_while_the_coordinator_has_no_grid(
 ) -> None:
     rig = Rig(tmp_path, 1)
     shutil.rmtree(rig.study / "scenarios")
-    monkeypatch.setattr(loading, "load_checked", lambda *_: None)
-    monkeypatch.setattr(loading, "accept_after_upgrade", lambda _: None)
+    monkeypatch.setattr(loading, "load_unattended", lambda *_: None)
     with lifecycle.running(rig.folder, layout.Settings(str(rig.study), replicas=1)):
         own = rig.folder / "credentials/coordination"
         for folder in (own, rig.folder):

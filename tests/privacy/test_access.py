@@ -60,6 +60,7 @@ AT_COORDINATOR = {
     "ControlRoomService/GetChanges": VIEWERS,
     "ControlRoomService/CreateLogin": VIEWERS,
     "ControlRoomService/GetHealth": VIEWERS | {"coordination/coordinator"},
+    "FolderService/LoadFolder": DISPATCHERS,
     "TrustService/ExchangeTrust": READERS,
     "TrustService/GetCard": GATEWAYS,
 }
@@ -86,6 +87,7 @@ AT_GATEWAY = {
     f"WorkerService/{method}": {"area/north/worker"}
     for method in ("TakeJob", "GetInputs", "KeepJob", "FinishJob", "Probe")
 }
+AT_GATEWAY["FolderService/LoadFolder"] = {"area/north/operator"}
 AT_GATEWAY["ControlRoomService/CreateLogin"] = {"area/north/operator"}
 AT_GATEWAY["ControlRoomService/GetChanges"] = {"area/north/operator"}
 AT_GATEWAY["ControlRoomService/GetHealth"] = {"area/north/operator", "area/north/gateway"}

@@ -20,6 +20,7 @@ import (
 
 const (
 	acceptanceKey = "acceptance"
+	editsKey      = acceptanceKey + "-edits"
 
 	// A cap is enforced with a list of times, which is rewritten for each what-if.
 	largestCap    = 1000
@@ -56,9 +57,11 @@ func AcceptTies(ctx context.Context, s store.Store, area string, request *pb.Acc
 		})
 		accepted.Files = append(kept, files...)
 		// Or the same ties in another order would count as a change.
-		slices.SortStableFunc(accepted.Files, func(a, b *pb.TieLimits) int { return cmp.Compare(a.Scenario, b.Scenario) })
+		slices.SortStableFunc(accepted.Files, byScenario)
 	})
 }
+
+func byScenario(a, b *pb.TieLimits) int { return cmp.Compare(a.Scenario, b.Scenario) }
 
 // acceptanceNote describes what has changed, which includes the scenarios that a request withdraws by not naming them.
 func acceptanceNote(before, after *pb.Acceptance) audit.Note {
@@ -116,7 +119,6 @@ func CapWhatIfs(ctx context.Context, s store.Store, limit *pb.WhatIfCap) (*pb.Ac
 
 // update edits the acceptance, and tries again if someone else has done so meanwhile.
 func update(ctx context.Context, s store.Store, describe func(before, after *pb.Acceptance) audit.Note, edit func(*pb.Acceptance)) (*pb.Acceptance, error) {
-	const editsKey = acceptanceKey + "-edits"
 	for {
 		var edits uint64
 		before := &pb.Acceptance{}

@@ -11,6 +11,7 @@ import (
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/gridpatch"
 )
 
 const (
@@ -135,7 +136,7 @@ func unknownScenario(name string) error {
 
 // patched returns the grid as a scenario has it, or an error that names the field at fault.
 func patched(grid *pb.Grid, name string, patch *pb.GridPatch) (*pb.Grid, error) {
-	grid, err := patchGrid(grid, patch)
+	grid, err := gridpatch.Apply(grid, patch)
 	if err == nil {
 		err = checkGrid(grid)
 	}

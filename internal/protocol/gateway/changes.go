@@ -47,7 +47,7 @@ func Changes(ctx context.Context, area publish.Area) (*pb.GetChangesResponse, er
 		return nil, err
 	}
 	var inForce records.Inputs
-	if err := store.Read(ctx, area.Store, append(filesInForce(sources.GetBrief().GetScenario(), &inForce), store.Count(revisionKey, &inForce.Revision))...); err != nil {
+	if err := readFiles(ctx, area.Store, sources.GetBrief().GetScenario(), &inForce, store.Count(revisionKey, &inForce.Revision)); err != nil {
 		return nil, err
 	}
 	if sources != nil {

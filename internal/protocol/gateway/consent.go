@@ -29,7 +29,7 @@ func (c consent) stillGiven(ctx context.Context, s store.Store, scenario string)
 		return c, nil
 	}
 	var inForce records.Inputs
-	err := store.Read(ctx, s, filesInForce(scenario, &inForce)...)
+	err := readFiles(ctx, s, scenario, &inForce)
 	today := consentOf(&inForce)
 	return consent{c.marketFlows && today.marketFlows, c.offers && today.offers}, err
 }

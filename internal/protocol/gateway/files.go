@@ -5,10 +5,10 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
@@ -21,26 +21,6 @@ import (
 // maxFileGzipBytes leaves room in one write for a run's copy of an area's file and a patch.
 const maxFileGzipBytes = store.MaxChangeBytes / 3
 
-// revisedPrefix marks the patches that an operator has loaded by themselves, and not as part of a study.
-const revisedPrefix = "revised-patch/"
-
-// studyPrefix marks the others. A patch with neither mark is an earlier build's, and may be of either kind.
-const studyPrefix = "study-patch/"
-
-// patchWrites has, by scenario, the store's revisions of the patches and of the study's marks.
-type patchWrites struct{ patches, marks map[string]int64 }
-
-func readPatchWrites(ctx context.Context, s store.Store, also ...store.Query) (patchWrites, error) {
-	w := patchWrites{map[string]int64{}, map[string]int64{}}
-	return w, store.Read(ctx, s, append(also, store.Revisions(patchPrefix, w.patches), store.Revisions(studyPrefix, w.marks))...)
-}
-
-// ofStudy disregards a mark that is older than its patch, which an earlier build has then replaced.
-func (w patchWrites) ofStudy(scenario string) bool {
-	marked, exists := w.marks[scenario]
-	return exists && marked >= w.patches[scenario]
-}
-
 // LoadArea stores an area's file or a scenario's patch. Only the workers interpret its model.
 func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadAreaRequest) (*pb.LoadAreaResponse, error) {
 	file := "areas/" + area + ".json"
@@ -49,49 +29,6 @@ func LoadArea(ctx context.Context, s store.Store, area string, request *pb.LoadA
 		return &pb.LoadAreaResponse{Revision: revision}, err
 	}
 	return &pb.LoadAreaResponse{}, setPatch(ctx, s, "scenarios/"+request.Scenario+"/"+file, request)
-}
-
-// setPatch stores or deletes a patch, and in the same write whether it is a revised one.
-func setPatch(ctx context.Context, s store.Store, file string, request *pb.LoadAreaRequest) (err error) {
-	key, revisedKey := patchPrefix+request.Scenario, revisedPrefix+request.Scenario
-	var next []byte
-	change, note := store.Change{Delete: []store.Span{store.Key(key)}}, audit.Files("deleted %s", file)
-	if len(request.Json) > 0 {
-		if next, err = pack(file, request.Json); err != nil {
-			return err
-		}
-		change, note = store.Change{Put: []store.Entry{{Key: key, Value: next}}}, audit.Files("loaded %s", file)
-	}
-	revised := request.Revised && next != nil
-	if revised {
-		change.Put = append(change.Put, store.Entry{Key: revisedKey})
-	} else {
-		change.Delete = append(change.Delete, store.Key(revisedKey))
-	}
-	ofStudy, studyKey := !request.Revised && next != nil, studyPrefix+request.Scenario
-	if ofStudy {
-		change.Put = append(change.Put, store.Entry{Key: studyKey})
-	} else {
-		change.Delete = append(change.Delete, store.Key(studyKey))
-	}
-	for done := false; !done && err == nil; {
-		var current []byte
-		var wasRevised bool
-		written, readErr := readPatchWrites(ctx, s, store.Bytes(key, &current), store.Has(revisedKey, &wasRevised))
-		if readErr != nil {
-			return readErr
-		}
-		change.If = []store.Condition{{Key: key, Exists: current != nil, Value: current}}
-		switch {
-		case !bytes.Equal(current, next):
-			done, err = audit.Write(ctx, s, change, note)
-		case revised != wasRevised || ofStudy != written.ofStudy(request.Scenario): // No run will differ, so the log has nothing to say.
-			done, err = once.Write(ctx, s, change)
-		default:
-			return nil
-		}
-	}
-	return err
 }
 
 func pack(file string, document []byte) ([]byte, error) {
@@ -108,55 +45,80 @@ func pack(file string, document []byte) ([]byte, error) {
 	return compressed, nil
 }
 
+// heldFile is the area's file in force.
+type heldFile struct {
+	revision    uint64
+	file, aside []byte
+}
+
+func readHeld(ctx context.Context, s store.Store) (held heldFile, err error) {
+	err = store.Read(ctx, s, store.Count(revisionKey, &held.revision), store.Bytes(areaKey, &held.file), store.Bytes(setAsideKey, &held.aside))
+	if err == nil {
+		held.file, err = decompress(held.file)
+	}
+	return held, err
+}
+
+// nextFile is a revision that has yet to be stored.
+type nextFile struct {
+	file    []byte
+	entries []store.Entry
+	note    audit.Note
+}
+
+// next returns the revision that a request makes, with the outages that stay.
+func (h heldFile) next(path string, request *pb.LoadAreaRequest) (nextFile, error) {
+	file, aside, outageChanges, err := keepOutages(h.file, h.aside, request)
+	if err != nil {
+		return nextFile{}, machine.InputErrorf("%s: %w", path, err)
+	}
+	note := audit.Files("loaded revision %d of %s", h.revision+1, path)
+	if outageChanges != "" {
+		note = audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: note.Text + ": " + outageChanges}
+	}
+	compressed, err := pack(path, file)
+	entries := []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, h.revision+1), {Key: setAsideKey, Value: aside}}
+	return nextFile{file, entries, note}, err
+}
+
 // revise makes a file the area's next revision. Loading what it has already changes nothing, so a
 // call whose reply was lost can be repeated.
 func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAreaRequest) (uint64, error) {
 	for {
-		var revision uint64
-		var current, aside []byte
-		err := store.Read(ctx, s, store.Count(revisionKey, &revision), store.Bytes(areaKey, &current), store.Bytes(setAsideKey, &aside))
-		if err == nil {
-			current, err = decompress(current)
-		}
+		held, err := readHeld(ctx, s)
 		if err != nil {
 			return 0, err
 		}
-		next, aside, outageChanges, err := keepOutages(current, aside, request)
-		if err != nil {
-			return 0, machine.InputErrorf("%s: %w", file, err)
+		next, err := held.next(file, request)
+		if err != nil || bytes.Equal(held.file, next.file) {
+			once.Answer(ctx, held.revision)
+			return held.revision, err
 		}
-		compressed, err := pack(file, next)
-		if err != nil || bytes.Equal(current, next) {
-			once.Answer(ctx, revision)
-			return revision, err
+		if replaces := request.Replaces; replaces != 0 && replaces != held.revision {
+			return 0, machine.InputErrorf("%s: was made from revision %d, but the area now has revision %d", file, replaces, held.revision)
 		}
-		if replaces := request.Replaces; replaces != 0 && replaces != revision {
-			return 0, machine.InputErrorf("%s: was made from revision %d, but the area now has revision %d", file, replaces, revision)
-		}
-		note := audit.Files("loaded revision %d of %s", revision+1, file)
-		if outageChanges != "" {
-			note = audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: note.Text + ": " + outageChanges}
-		}
-		once.Answer(ctx, revision+1)
-		revised, err := audit.Write(ctx, s, store.Change{
-			If:  []store.Condition{store.CounterAt(revisionKey, revision)},
-			Put: []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, revision+1), {Key: setAsideKey, Value: aside}},
-		}, note)
+		once.Answer(ctx, held.revision+1)
+		revised, err := audit.Write(ctx, s, store.Change{If: []store.Condition{store.CounterAt(revisionKey, held.revision)}, Put: next.entries}, next.note)
 		if err != nil || revised {
-			return revision + 1, err
+			return held.revision + 1, err
 		}
 	}
 }
 
 // ReadArea reads the latest revision of an area's file.
 func ReadArea(ctx context.Context, s store.Store) (*pb.GetAreaResponse, error) {
-	response := &pb.GetAreaResponse{}
-	var compressed []byte
-	err := store.Read(ctx, s, store.Count(revisionKey, &response.Revision), store.Bytes(areaKey, &compressed))
-	if err == nil {
-		response.Json, err = decompress(compressed)
+	held, err := readHeld(ctx, s)
+	return &pb.GetAreaResponse{Revision: held.revision, Json: held.file}, err
+}
+
+// ReadPatch reads the area's patch for a scenario, with the revision of the file that it applies to.
+func ReadPatch(ctx context.Context, s store.Store, scenario string) (*pb.GetAreaResponse, error) {
+	var files records.Inputs
+	if err := readFiles(ctx, s, scenario, &files, store.Count(revisionKey, &files.Revision)); err != nil {
+		return nil, err
 	}
-	return response, err
+	patch, err := decompress(files.PatchGzip)
+	return &pb.GetAreaResponse{Revision: files.Revision, Json: patch}, err
 }
 
 // Lacks reports whether an area has yet to load its file, and to accept the ties of a grid.
@@ -167,20 +129,6 @@ func Lacks(ctx context.Context, s store.Store) (file, ties bool, err error) {
 	}
 	accepted, err := acceptance.Read(ctx, s)
 	return !loaded, !slices.ContainsFunc(accepted.Files, func(limits *pb.TieLimits) bool { return limits.Scenario == "" }), err
-}
-
-// Scenarios lists those for which the area has a patch.
-func Scenarios(ctx context.Context, s store.Store) (*pb.ListScenariosResponse, error) {
-	var revised []string
-	written, err := readPatchWrites(ctx, s, store.Names(revisedPrefix, &revised))
-	names := slices.Sorted(maps.Keys(written.patches))
-	slices.Sort(revised)
-	// A replica of an earlier release deletes a patch without its mark.
-	revised = slices.DeleteFunc(revised, func(name string) bool { return !slices.Contains(names, name) })
-	unattributed := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		return slices.Contains(revised, name) || written.ofStudy(name)
-	})
-	return &pb.ListScenariosResponse{Scenarios: names, Revised: revised, Unattributed: unattributed}, err
 }
 
 // ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.

@@ -24,7 +24,6 @@ const (
 const (
 	areaKey       = "area"
 	revisionKey   = "revision"
-	patchPrefix   = "patch/"
 	failurePrefix = "failure/"
 )
 
@@ -38,11 +37,6 @@ func planKey(run string, id uint64) string {
 	return fmt.Sprintf("%splan/%016x", publish.Scratch(run), id)
 }
 
-// filesInForce reads the area's file and its patch for a scenario, as part of a larger read.
-func filesInForce(scenario string, into *records.Inputs) []store.Query {
-	return []store.Query{store.Bytes(areaKey, &into.AreaGzip), store.Bytes(patchPrefix+scenario, &into.PatchGzip)}
-}
-
 // joinRun copies the area's files for a brief, unless an earlier leader has, and returns the run's
 // results so far. The run keeps these copies, whatever the operator loads later, until it is overtaken.
 func joinRun(ctx context.Context, s store.Store, order *pb.Order) ([]*records.Result, error) {
@@ -51,8 +45,8 @@ func joinRun(ctx context.Context, s store.Store, order *pb.Order) ([]*records.Re
 	var joined, copied bool
 	var results []*records.Result
 	key, member := publish.InputsKey(brief), publish.Joined(brief.Run)
-	err := store.Read(ctx, s, append(filesInForce(brief.Scenario, &inputs), store.Count(revisionKey, &inputs.Revision),
-		store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))...)
+	err := readFiles(ctx, s, brief.Scenario, &inputs, store.Count(revisionKey, &inputs.Revision),
+		store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))
 	if err != nil || copied {
 		return results, err
 	}
@@ -76,7 +70,7 @@ func joinRun(ctx context.Context, s store.Store, order *pb.Order) ([]*records.Re
 func filesRevised(ctx context.Context, s store.Store, brief *pb.Brief) (bool, error) {
 	var copied *records.Inputs
 	var inForce records.Inputs
-	err := store.Read(ctx, s, append(filesInForce(brief.Scenario, &inForce), store.One(publish.InputsKey(brief), &copied))...)
+	err := readFiles(ctx, s, brief.Scenario, &inForce, store.One(publish.InputsKey(brief), &copied))
 	inForce.Revision = copied.GetRevision() // Only the contents count.
 	return !proto.Equal(copied, &inForce), err
 }

@@ -7,6 +7,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/once"
+	"tieline/internal/protocol/folder"
 	"tieline/internal/protocol/publish"
 )
 
@@ -21,17 +22,21 @@ func (s *Service) LoadGrid(ctx context.Context, request *pb.LoadGridRequest) (*p
 		return nil, machine.InputErrorf("scenario: is loaded as a patch, with LoadScenario")
 	}
 	load := func(ctx context.Context) error { return s.frontend.LoadGrid(ctx, request.Grid) }
-	return &pb.LoadGridResponse{}, s.change(ctx, request, load, "grid.json")
+	return &pb.LoadGridResponse{}, s.change(ctx, request, load, folder.Grid)
+}
+
+func (s *Service) LoadFolder(ctx context.Context, request *pb.LoadFolderRequest) (*pb.LoadFolderResponse, error) {
+	return s.frontend.LoadFolder(ctx, request)
 }
 
 func (s *Service) LoadScenario(ctx context.Context, request *pb.LoadScenarioRequest) (*pb.LoadScenarioResponse, error) {
 	load := func(ctx context.Context) error { return s.frontend.LoadScenario(ctx, request.Scenario, request.Patch) }
-	return &pb.LoadScenarioResponse{}, s.change(ctx, request, load, "scenario "+request.Scenario, once.Scenarios+request.Scenario)
+	return &pb.LoadScenarioResponse{}, s.change(ctx, request, load, folder.Scenario(request.Scenario), once.Scenarios+request.Scenario)
 }
 
 func (s *Service) DeleteScenario(ctx context.Context, request *pb.DeleteScenarioRequest) (*pb.DeleteScenarioResponse, error) {
 	remove := func(ctx context.Context) error { return s.frontend.DeleteScenario(ctx, request.Scenario) }
-	return &pb.DeleteScenarioResponse{}, s.change(ctx, request, remove, "scenario "+request.Scenario)
+	return &pb.DeleteScenarioResponse{}, s.change(ctx, request, remove, folder.Scenario(request.Scenario))
 }
 
 func (s *Service) ConfirmFiles(ctx context.Context, request *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {

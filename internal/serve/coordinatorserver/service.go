@@ -48,6 +48,7 @@ var (
 	policy = rpc.Policy{
 		api.CoordinatorServiceLoadGridProcedure:         dispatchers,
 		api.CoordinatorServiceCheckInputProcedure:       dispatchers,
+		api.FolderServiceLoadFolderProcedure:            dispatchers,
 		api.CoordinatorServiceLoadScenarioProcedure:     dispatchers,
 		api.CoordinatorServiceDeleteScenarioProcedure:   dispatchers,
 		api.CoordinatorServiceListScenariosProcedure:    viewers,
@@ -123,6 +124,7 @@ func (s *Service) Handler() http.Handler {
 	mux.Handle(api.NewCoordinatorServiceHandler(s, rpc.Options(maxRequestBytes), s.withholding(), controlroom.Redacted()))
 	// Most of an order repeats itself. On a lossy line TCP's window shrinks to a few packets, and an
 	// order that overflows it costs another round trip: see journal/many-machines.md.
+	mux.Handle(api.NewFolderServiceHandler(s, rpc.Options(maxRequestBytes)))
 	mux.Handle(api.NewBorderServiceHandler(s.border, rpc.Options(maxRequestBytes),
 		connect.WithCodec(rpc.BoundedCodec{}), connect.WithCompressMinBytes(1<<10)))
 	_, inquiries := api.NewBorderServiceHandler(s.border, rpc.Options(maxInquiryBytes))

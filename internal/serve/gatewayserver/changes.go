@@ -27,6 +27,10 @@ func (s *Service) LoadArea(ctx context.Context, request *pb.LoadAreaRequest) (*p
 	return &pb.LoadAreaResponse{Revision: revision}, err
 }
 
+func (s *Service) LoadFolder(ctx context.Context, request *pb.LoadFolderRequest) (*pb.LoadFolderResponse, error) {
+	return gateway.LoadFolder(ctx, s.area.Store, s.node.Area, request)
+}
+
 func (s *Service) ConfirmFiles(ctx context.Context, request *pb.ConfirmFilesRequest) (*pb.ConfirmFilesResponse, error) {
 	_, err := once.Do(ctx, s.area.Store, request, nil, func(ctx context.Context) error {
 		once.Stop(ctx, once.Scenarios)
@@ -49,7 +53,7 @@ func (s *Service) ForgetEpoch(ctx context.Context, request *pb.ForgetEpochReques
 func (s *Service) AcceptTies(ctx context.Context, request *pb.AcceptTiesRequest) (*pb.AcceptTiesResponse, error) {
 	var things []string
 	for scenario := range request.Grids { // grid.json has the empty name, and so covers every scenario.
-		things = append(things, "the accepted ties/"+scenario)
+		things = append(things, "the accepted ties/"+scenario, acceptance.PathOf(scenario))
 	}
 	accepted, err := s.changeAcceptance(ctx, request, things, func(ctx context.Context) (*pb.Acceptance, error) {
 		return acceptance.AcceptTies(ctx, s.area.Store, s.node.Area, request)
@@ -78,12 +82,17 @@ func (s *Service) changeAcceptance(
 	return acceptance.Read(ctx, s.area.Store)
 }
 
-func (s *Service) GetArea(ctx context.Context, _ *pb.GetAreaRequest) (*pb.GetAreaResponse, error) {
+func (s *Service) GetArea(ctx context.Context, request *pb.GetAreaRequest) (*pb.GetAreaResponse, error) {
 	mark, err := once.Mark(ctx, s.area.Store)
 	if err != nil {
 		return nil, err
 	}
-	file, err := gateway.ReadArea(ctx, s.area.Store)
+	var file *pb.GetAreaResponse
+	if request.Scenario == "" {
+		file, err = gateway.ReadArea(ctx, s.area.Store)
+	} else {
+		file, err = gateway.ReadPatch(ctx, s.area.Store, request.Scenario)
+	}
 	if err == nil {
 		file.Mark = mark
 	}

@@ -34,6 +34,7 @@ var (
 
 	policy = rpc.Policy{
 		api.GatewayServiceLoadAreaProcedure:        operators,
+		api.FolderServiceLoadFolderProcedure:       operators,
 		api.GatewayServiceGetAreaProcedure:         operators,
 		api.GatewayServiceConfirmFilesProcedure:    operators,
 		api.GatewayServiceListScenariosProcedure:   operators,
@@ -96,6 +97,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 func (s *Service) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(api.NewGatewayServiceHandler(s, rpc.Options(maxRequestBytes)))
+	mux.Handle(api.NewFolderServiceHandler(s, rpc.Options(maxRequestBytes)))
 	mux.Handle(api.NewWorkerServiceHandler(s.leadership, rpc.Options(maxRequestBytes)))
 	mux.Handle(controlroom.API(s.room))
 	return policy.Guard(s.node.Area, &s.leadership.mismatches, mux)

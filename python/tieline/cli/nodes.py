@@ -1,6 +1,7 @@
 """`up`, `status`, `load`, `confirm`, `leave`, `forget-epoch`, `down` and `worker`."""
 
 import json
+import posixpath
 from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Annotated
@@ -10,7 +11,8 @@ from typer import Argument, Exit, Option
 from tieline.cli import login, options, waiting
 from tieline.cli.exits import Status, tell
 from tieline.client import Access, BadRequestError, Gateway, group_client
-from tieline.operations.cluster import Cluster, Settings, leaving, loading
+from tieline.operations.cluster import Cluster, Settings, folder_load, leaving, loading
+from tieline.operations.cluster.study_files import StudyFiles
 
 
 def up(
@@ -99,40 +101,57 @@ def load(
         Path | None,
         Argument(metavar="[STUDY]", help="The folder to load. A local cluster does not need it."),
     ] = None,
+    replacing: Annotated[
+        list[str] | None,
+        Option(
+            "--replace",
+            metavar="PATH",
+            help="Load this part of the study even if that undoes a change made elsewhere.",
+        ),
+    ] = None,
+    keeping: Annotated[
+        list[str] | None,
+        Option(
+            "--keep", metavar="PATH", help="At a conflict in this part, leave what is in force."
+        ),
+    ] = None,
     as_json: options.Json = False,
 ) -> None:
-    """Load the grid or your area's file, with their scenarios, for the runs that start next."""
+    """Load what has changed in the grid, your area's file or their scenarios."""
+    choices = folder_load.Choices(
+        replace=[*map(posixpath.normpath, replacing or [])],
+        keep=[*map(posixpath.normpath, keeping or [])],
+    )
     if Cluster.is_in(folder):
         cluster = Cluster.open(folder)
         if study and str(study.resolve()) != cluster.settings.study:
             raise BadRequestError(f"{study}: this cluster's study is {cluster.settings.study}")
-        checked = loading.changed_study(cluster)
-        loading.check_scenarios(cluster, study_changed=checked is not None)
-        if checked and leaving.awaits_stopped_gateway(cluster, checked.study.grid.areas):
-            from tieline.operations.cluster import lifecycle
-
-            lifecycle.up(folder, cluster.settings)  # This loads the study too.
-        elif checked:
-            loading.load_checked(cluster, checked)
-        else:
-            loading.reload_public_files(cluster)
-        loading.load_lost(cluster)
-        loading.load_scenarios(cluster, skip_unusable=False)
-        loading.load_restored(cluster)
-        study, parts = Path(cluster.settings.study), ["grid", *cluster.members]
+        study, kept = Path(cluster.settings.study), _load_local(cluster, choices)
+        parts = ["grid", *cluster.members]
     elif study:
-        parts = loading.load_own_part(access := Access.open(folder), study)
-        loading.refuse_unattributed(access, [area for area in access.areas if area in parts])
+        parts, kept = folder_load.load_own_part(Access.open(folder), study, choices)
     else:
         raise BadRequestError("STUDY: is needed, because --dir is not a local cluster")
     text = f"These are up to date with {study} and its scenarios: {', '.join(parts)}."
-    tell(text, {"study": str(study), "loaded": parts}, as_json=as_json)
+    if kept:
+        text += f" Changes made elsewhere stay in {', '.join(kept)}."
+    tell(text, {"study": str(study), "loaded": parts, "kept": kept}, as_json=as_json)
+
+
+def _load_local(cluster: Cluster, choices: folder_load.Choices) -> list[str]:
+    study = StudyFiles.read(Path(cluster.settings.study))
+    study.read_scenarios()
+    if leaving.awaits_stopped_gateway(cluster, study.study.grid.areas):
+        from tieline.operations.cluster import lifecycle
+
+        lifecycle.restart(cluster)
+    return loading.load(cluster, study, choices)
 
 
 def confirm(folder: options.Dir, as_json: options.Json = False) -> None:
     """After a restore, confirm that the backup's files are current, so that runs can publish."""
     access = Access.open(folder)
-    waiting = loading.unconfirmed_groups(access)
+    waiting = folder_load.unconfirmed_groups(access)
     for area in waiting:
         with group_client(area, access.endpoint(area)) as group:
             group.confirm_files()

@@ -8,7 +8,7 @@ from typer import Option
 from tieline.cli import options
 from tieline.cli.exits import tell
 from tieline.client import Access, BadRequestError, group_client
-from tieline.operations.cluster import Cluster, loading
+from tieline.operations.cluster import Cluster, folder_load
 from tieline.v1.coordinator_pb2 import ListScenariosResponse
 
 
@@ -21,7 +21,7 @@ def scenarios(
     access = Access.open(folder)
     if delete:
         _check_deletable(access, delete)
-        loading.delete_scenario(access, delete)
+        folder_load.delete_scenario(access, delete)
     held = _held(access)
     lines = [*held.scenarios, *(f"{name} (must be loaded again)" for name in held.outdated)]
     report = {"scenarios": list(held.scenarios), "outdated": list(held.outdated)}

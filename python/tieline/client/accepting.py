@@ -4,25 +4,12 @@ See docs/acceptance.md.
 """
 
 from collections.abc import Mapping
-from contextlib import suppress
-from pathlib import Path
 
 from tieline.client.access import Access
 from tieline.client.errors import BadRequestError
 from tieline.client.gateway import Gateway
 from tieline.client.results import ask_gateways
 from tieline.v1.coordinator_pb2 import Grid
-
-
-def public_grids(folder: Path) -> dict[str, Grid]:
-    """grid.json under the empty name, and each usable scenario's version of it under its own."""
-    from tieline.study import InputError, load_study, scenario_names  # slow to import
-
-    grids = {"": load_study(folder, only=[]).grid.message()}
-    for name in scenario_names(folder):
-        with suppress(InputError):  # Whatever loads the scenario itself reports this.
-            grids[name] = load_study(folder, name, only=[]).grid.message()
-    return grids
 
 
 def check_periods(access: Access, grid: Grid) -> None:

@@ -35,7 +35,7 @@ class Gateway(Replicas[GatewayServiceStub]):
         """Stores the area's file, or a scenario's patch on it, which may be empty.
 
         Returns the file's revision. With the `replaces` and the `mark` of a reading, it fails if
-        the file has been changed since. `tieline load` deletes no patch that is `revised`.
+        the file has been changed since. A `revised` patch belongs to no folder.
         """
         request = pb.LoadAreaRequest(
             scenario=scenario,
@@ -47,9 +47,10 @@ class Gateway(Replicas[GatewayServiceStub]):
         )
         return self.change(lambda stub: stub.LoadArea, request, self._patience_s).revision
 
-    def area(self) -> pb.GetAreaResponse:
-        """The latest revision of the area's file."""
-        return self.call(lambda stub: stub.GetArea, pb.GetAreaRequest(), self._patience_s)
+    def area(self, scenario: str = "") -> pb.GetAreaResponse:
+        """The latest revision of the area's file, or its patch for a scenario."""
+        request = pb.GetAreaRequest(scenario=scenario)
+        return self.call(lambda stub: stub.GetArea, request, self._patience_s)
 
     def delete_scenario(self, name: str) -> None:
         """Deletes the area's patch for a scenario, if it has one."""

@@ -67,12 +67,12 @@ def load_keeping_outages(gateway: Gateway, checked: bytes) -> int:
     return _load(gateway, checked, held)
 
 
-def misfit(gateway: Gateway, checked: bytes) -> str:
-    """Why the file in force cannot serve the accepted ties, as a checked one can, or else ""."""
+def misfit(gateway: Gateway, brief: Brief) -> str:
+    """Why the file in force cannot serve a brief's periods and ties, or else ""."""
+    undated = Brief(periods=brief.periods, period_ms=brief.period_ms, ties=brief.ties)
     try:
-        if (file := _held(gateway)[1]).content != checked:
-            brief = _accepted(gateway)
-            _check(brief and _as_consented(brief, file.decode()), file)
+        file = _held(gateway)[1]
+        _check(_as_consented(undated, file.decode()), file)
     except (BadRequestError, EngineError, InputError) as error:
         return str(error)
     return ""

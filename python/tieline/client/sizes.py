@@ -9,6 +9,8 @@ from tieline.client.errors import BadRequestError
 # outages that are carried into a new file.
 MOST_BYTES = 60 << 20
 MOST_COMPRESSED_BYTES = 5 << 20
+# A gateway is sent its file and all its patches in one call, compressed.
+MOST_BYTES_IN_ALL = 60 << 20
 
 
 def check_sizes(by_area: Mapping[str, bytes], scenario: str = "") -> None:
@@ -21,6 +23,14 @@ def check_sizes(by_area: Mapping[str, bytes], scenario: str = "") -> None:
             raise BadRequestError(
                 f"{file}: takes more than {MOST_COMPRESSED_BYTES} bytes when compressed"
             )
+
+
+def check_total(area: str, size: int) -> None:
+    if size > MOST_BYTES_IN_ALL:
+        raise BadRequestError(
+            f"scenarios: their patches for {area} and its ties take more than "
+            f"{MOST_BYTES_IN_ALL} bytes in all, when compressed"
+        )
 
 
 def _is_too_dense(content: bytes) -> bool:

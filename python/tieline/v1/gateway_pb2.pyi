@@ -38,10 +38,10 @@ class LoadAreaRequest(_message.Message):
     """
     outage_changes: _builtins.str
     """How the file's outages differ from the last one's. Unless it is empty, and if `replaces` is given, the
-    file is stored with no outages but its own. Only a gateway of protocol 3 copies the text to its audit log.
+    file is stored with no outages but its own.
     """
     revised: _builtins.bool
-    """The patch belongs to no study's folder, so `tieline load` does not delete it."""
+    """The patch belongs to no study's folder, so the end of a `tieline load` does not stop this request."""
     @_builtins.property
     def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
@@ -86,12 +86,17 @@ Global___LoadAreaResponse: _TypeAlias = LoadAreaResponse  # noqa: Y015
 class GetAreaRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    SCENARIO_FIELD_NUMBER: _builtins.int
+    scenario: _builtins.str
+    """Read this scenario's patch instead of the file."""
     def __init__(
         self,
+        *,
+        scenario: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["scenario", b"scenario"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -106,7 +111,7 @@ class GetAreaResponse(_message.Message):
     MARK_FIELD_NUMBER: _builtins.int
     revision: _builtins.int
     json: _builtins.bytes
-    """Empty if no file has been loaded."""
+    """Empty if there is no such file or patch."""
     mark: _builtins.str
     """For the Ticket of a change."""
     def __init__(

@@ -33,9 +33,9 @@ type LoadAreaRequest struct {
 	// loaded since, the call fails and changes nothing.
 	Replaces uint64 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// How the file's outages differ from the last one's. Unless it is empty, and if `replaces` is given, the
-	// file is stored with no outages but its own. Only a gateway of protocol 3 copies the text to its audit log.
+	// file is stored with no outages but its own.
 	OutageChanges string `protobuf:"bytes,10,opt,name=outage_changes,json=outageChanges,proto3" json:"outage_changes,omitempty"`
-	// The patch belongs to no study's folder, so `tieline load` does not delete it.
+	// The patch belongs to no study's folder, so the end of a `tieline load` does not stop this request.
 	Revised       bool    `protobuf:"varint,61,opt,name=revised,proto3" json:"revised,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -160,7 +160,9 @@ func (x *LoadAreaResponse) GetRevision() uint64 {
 }
 
 type GetAreaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Read this scenario's patch instead of the file.
+	Scenario      string `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,10 +197,17 @@ func (*GetAreaRequest) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_gateway_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *GetAreaRequest) GetScenario() string {
+	if x != nil {
+		return x.Scenario
+	}
+	return ""
+}
+
 type GetAreaResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	// Empty if no file has been loaded.
+	// Empty if there is no such file or patch.
 	Json []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
 	// For the Ticket of a change.
 	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
@@ -683,8 +692,9 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\arevised\x18= \x01(\bR\arevised\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\".\n" +
 	"\x10LoadAreaResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"\x10\n" +
-	"\x0eGetAreaRequest\"U\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\",\n" +
+	"\x0eGetAreaRequest\x12\x1a\n" +
+	"\bscenario\x18\x01 \x01(\tR\bscenario\"U\n" +
 	"\x0fGetAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x12\n" +

@@ -4,9 +4,6 @@ settings.json       what `up` was asked for; all else follows from it
 cluster.json        the nodes and their pids, for other programs to read
 former-areas.json   the areas that have left, whose nodes still run
 loaded.json         digests of the study's files as they were loaded
-loaded-patches.json the same for each scenario's patch of each area
-loaded-scenarios.json
-                    the scenarios' digests when that was written, which show a roll-back
 credentials/        coordination/ and areas/<area>/: each party's own folder
 archive/            coordination/ and areas/<area>/: the versions before the last thousand
 nodes/<name>/       what `tieline enrol` writes, node.log, and data/ for replicated state

@@ -13,6 +13,7 @@ from tieline.common import files
 from tieline.common.named_code import allow_solver
 from tieline.operations.cluster import loading, processes
 from tieline.operations.cluster.layout import Cluster, Settings
+from tieline.operations.cluster.study_files import StudyFiles
 from tieline.operations.cluster.survey import Obstacle, Survey, survey
 
 log = logging.getLogger(__name__)
@@ -46,8 +47,8 @@ def up(folder: Path, settings: Settings) -> Cluster:
             checked = loading.changed_study(cluster)
             coordinators = cluster.replicas(None)
             if checked and survey(cluster, processes.find(coordinators)).group(None):
-                loading.check_grid(cluster, checked.study)
-            if checked and (added := checked.areas_new_to(cluster)):
+                loading.check_grid(cluster, checked)
+            if checked and (added := loading.new_areas(cluster, checked)):
                 from tieline.operations.cluster.founding import extend
 
                 _check_programs(checked, settings)
@@ -55,11 +56,26 @@ def up(folder: Path, settings: Settings) -> Cluster:
         launch = _Launch(cluster)
         if checked:
             launch.wait_out(Survey.leaderless)
-            loading.load_checked(cluster, checked)
-        if launch.wait_out(Survey.obstacles):
-            loading.accept_after_upgrade(cluster)
-            loading.load_scenarios(cluster, skip_unusable=True)
+            loading.load_unattended(cluster, checked)
+        if launch.wait_out(Survey.obstacles) and not checked and loading.is_due(cluster):
+            _load_the_rest(cluster)
     return cluster
+
+
+def _load_the_rest(cluster: Cluster) -> None:
+    """The study's own files are in force, so nothing that stops this load need fail `up`."""
+    from tieline.study import InputError  # slow to import
+
+    try:
+        loading.load_unattended(cluster, StudyFiles.read(Path(cluster.settings.study)))
+    except (InputError, BadRequestError) as error:
+        log.warning("the scenarios are skipped: %s", error)
+
+
+def restart(cluster: Cluster) -> None:
+    """Starts the nodes that are down, and returns when every group has a leader."""
+    with files.locked(cluster.folder / ".nodes.lock"):
+        _Launch(cluster).wait_out(Survey.leaderless)
 
 
 def down(cluster: Cluster) -> None:
@@ -78,10 +94,10 @@ def running(folder: Path, settings: Settings) -> Iterator[Cluster]:
             down(Cluster.open(folder))
 
 
-def _checked_study(settings: Settings) -> loading.CheckedStudy:
+def _checked_study(settings: Settings) -> StudyFiles:
     _check_solver(settings.solver)
     allow_solver(settings.solver)
-    checked = loading.CheckedStudy.read(Path(settings.study))
+    checked = StudyFiles.read(Path(settings.study))
     for area in settings.solve_floor_s.keys() - {"", *checked.study.grid.areas}:
         raise BadRequestError(f"--solve-floor: {area!r} is not among the areas of grid.json")
     for area in set(settings.bids_only) - {"all"}:
@@ -96,7 +112,7 @@ def _checked_study(settings: Settings) -> loading.CheckedStudy:
     return checked
 
 
-def _check_bids_suffice(checked: loading.CheckedStudy, area: str) -> None:
+def _check_bids_suffice(checked: StudyFiles, area: str) -> None:
     from tieline.area.model.inputs import AreaInputs  # slow to import
     from tieline.area.tasks.meshed import check_bids_suffice
 
@@ -104,7 +120,7 @@ def _check_bids_suffice(checked: loading.CheckedStudy, area: str) -> None:
         check_bids_suffice(AreaInputs.from_study(checked.study, area))
 
 
-def _check_programs(checked: loading.CheckedStudy, settings: Settings) -> None:
+def _check_programs(checked: StudyFiles, settings: Settings) -> None:
     from tieline.external.program import ExternalProgram  # slow to import
 
     programs = {area: ExternalProgram(**fields) for area, fields in settings.programs.items()}

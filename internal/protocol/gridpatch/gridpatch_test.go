@@ -1,4 +1,4 @@
-package coordinator
+package gridpatch
 
 import (
 	"testing"
@@ -16,7 +16,7 @@ func parse[M proto.Message](t *testing.T, message M, text string) M {
 	return message
 }
 
-func TestPatchGrid(t *testing.T) {
+func TestApply(t *testing.T) {
 	const (
 		link    = `ties {name: "link" from_area: "a" to_area: "b" kind: KIND_AC `
 		even    = link + `limit_mw: 9 reverse_limit_mw: 9}`
@@ -33,7 +33,7 @@ func TestPatchGrid(t *testing.T) {
 		"a tie is added":                  {``, `ties {tie {name: "link" from_area: "a" to_area: "b" limit_mw: 9} fields: ["from_area", "to_area", "limit_mw"]}`, even},
 	} {
 		grid := parse(t, &pb.Grid{}, c.grid)
-		got, err := patchGrid(grid, parse(t, &pb.GridPatch{}, c.patch))
+		got, err := Apply(grid, parse(t, &pb.GridPatch{}, c.patch))
 		if err != nil || !proto.Equal(got, parse(t, &pb.Grid{}, c.want)) || !proto.Equal(grid, parse(t, &pb.Grid{}, c.grid)) {
 			t.Errorf("%s: got %v, %v from %v", name, got, err, grid)
 		}
@@ -44,7 +44,7 @@ func TestPatchGrid(t *testing.T) {
 		"the name":                     `ties {tie {name: "link"} fields: "name"}`,
 		"no tie":                       `ties {fields: "limit_mw"}`,
 	} {
-		if got, err := patchGrid(parse(t, &pb.Grid{}, even), parse(t, &pb.GridPatch{}, patch)); err == nil {
+		if got, err := Apply(parse(t, &pb.Grid{}, even), parse(t, &pb.GridPatch{}, patch)); err == nil {
 			t.Errorf("a patch of %s gave %v", name, got)
 		}
 	}

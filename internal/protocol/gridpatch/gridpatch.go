@@ -1,4 +1,5 @@
-package coordinator
+// Package gridpatch applies a scenario's public patch to a grid.
+package gridpatch
 
 import (
 	"errors"
@@ -12,10 +13,10 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
-// patchGrid returns a copy of a grid with a scenario's public patch applied and its ties sorted. The
+// Apply returns a copy of a grid with a scenario's public patch applied and its ties sorted. The
 // result is what the JSON Merge Patch (RFC 7386) behind the message gives on the grid.json behind
 // the grid. It does not check the numbers.
-func patchGrid(grid *pb.Grid, patch *pb.GridPatch) (*pb.Grid, error) {
+func Apply(grid *pb.Grid, patch *pb.GridPatch) (*pb.Grid, error) {
 	grid, ties := proto.CloneOf(grid), map[string]*pb.Tie{}
 	for _, tie := range grid.Ties {
 		if !slices.Contains(grid.StatedReverseLimits, tie.Name) && slices.Equal(tie.LimitMw, tie.ReverseLimitMw) {

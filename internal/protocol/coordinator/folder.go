@@ -1,0 +1,148 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
+	"tieline/internal/host/once"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/folder"
+)
+
+// LoadFolder says what loading a dispatcher's folder would do, or loads one of its parts.
+func (d Frontend) LoadFolder(ctx context.Context, request *pb.LoadFolderRequest) (*pb.LoadFolderResponse, error) {
+	if len(request.Parts) > 1 {
+		return nil, machine.InputErrorf("parts: the coordinator loads one in each call")
+	}
+	return folder.Serve(ctx, d.Ledger.Store, request, func(ctx context.Context, load *folder.Load) (func() error, error) {
+		change, err := d.considerFolder(ctx, load, request)
+		return func() error {
+			results := map[string]folder.Digest{}
+			if change != nil {
+				results[request.Parts[0]] = change.result
+			}
+			s := &recording{Store: d.Ledger.Store, record: load.Record(ctx, results)}
+			if change != nil {
+				recorded := d
+				recorded.Ledger.Store = s
+				if err := change.make(recorded); err != nil {
+					return err
+				}
+			}
+			return s.finish(ctx)
+		}, err
+	})
+}
+
+// partChange makes one part as the folder has it.
+type partChange struct {
+	result folder.Digest
+	make   func(Frontend) error
+}
+
+// considerFolder returns the last of the changes that are due, if there is any.
+func (d Frontend) considerFolder(ctx context.Context, load *folder.Load, request *pb.LoadFolderRequest) (change *partChange, err error) {
+	grid, err := d.Grid(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if load.Concerns(folder.Grid) {
+		if request.Grid == nil {
+			return nil, machine.InputErrorf("grid.json: is missing")
+		}
+		source, inForce := asLoaded(request.Grid), asLoaded(grid)
+		due, err := load.Consider(folder.Part{
+			Path: folder.Grid, Source: folder.SumOf(source), InForce: folder.SumOf(inForce), Alike: proto.Equal(gistOf(source), gistOf(inForce)),
+		})
+		if err != nil {
+			return nil, err
+		}
+		if due {
+			grid, change = source, &partChange{folder.SumOf(source), func(d Frontend) error { return d.LoadGrid(ctx, proto.CloneOf(source)) }}
+		}
+	}
+	listed, err := d.Scenarios(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range load.Scenarios(request.Scenarios, listed.Scenarios) {
+		if !load.Concerns(folder.Scenario(name)) {
+			continue
+		}
+		next, err := d.considerScenario(ctx, load, name, request.Scenarios[name], grid)
+		if err != nil {
+			return nil, err
+		}
+		change = cmp.Or(next, change)
+	}
+	return change, nil
+}
+
+func (d Frontend) considerScenario(
+	ctx context.Context, load *folder.Load, name string, files *pb.LoadFolderRequest_Scenario, grid *pb.Grid,
+) (*partChange, error) {
+	var source, inForce *pb.GridPatch
+	if files != nil {
+		source = cmp.Or(files.GridPatch, &pb.GridPatch{})
+	}
+	if err := store.Read(ctx, d.Ledger.Store, store.One(scenarioPrefix+name, &inForce)); err != nil {
+		return nil, err
+	}
+	part := folder.Part{Path: folder.Scenario(name), Source: folder.SumOf(source), InForce: folder.SumOf(inForce)}
+	part.Alike = source != nil && inForce != nil && slices.EqualFunc(source.Ties, inForce.Ties, func(a, b *pb.TiePatch) bool {
+		return proto.Equal(a.Tie, b.Tie) && slices.Equal(a.Fields, b.Fields) && a.Remove == b.Remove
+	})
+	due, err := load.Consider(part)
+	if err != nil || !due {
+		return nil, err
+	}
+	if source == nil {
+		return &partChange{nil, func(d Frontend) error { return d.DeleteScenario(ctx, name) }}, nil
+	}
+	if err = checkScenarioName(name); err == nil && grid != nil {
+		_, err = patched(grid, name, source)
+	}
+	return &partChange{part.Source, func(d Frontend) error { return d.LoadScenario(ctx, name, source) }}, err
+}
+
+// asLoaded returns a grid without what the coordinator adds to grid.json.
+func asLoaded(grid *pb.Grid) *pb.Grid {
+	if grid = proto.CloneOf(grid); grid != nil {
+		grid.Outages, grid.ForgottenOutages, grid.MarkedOutages, grid.LeavingAreas, grid.FormerAreas = nil, nil, nil, nil, nil
+		sortTies(grid)
+	}
+	return grid
+}
+
+// gistOf returns a grid's numbers and names, without the notes on how its file wrote them.
+func gistOf(grid *pb.Grid) *pb.Grid {
+	return &pb.Grid{Periods: grid.GetPeriods(), PeriodMinutes: grid.GetPeriodMinutes(), Areas: grid.GetAreas(), Ties: grid.GetTies(), Start: grid.GetStart()}
+}
+
+// recording adds a load's record to the first write that succeeds, which is that of the change.
+type recording struct {
+	store.Store
+	record store.Change
+}
+
+func (r *recording) Write(ctx context.Context, change store.Change) (bool, error) {
+	change.Put, change.Delete = slices.Concat(change.Put, r.record.Put), slices.Concat(change.Delete, r.record.Delete)
+	done, err := r.Store.Write(ctx, change)
+	if done {
+		r.record = store.Change{}
+	}
+	return done, err
+}
+
+// finish stores the record by itself if there was no change.
+func (r *recording) finish(ctx context.Context) (err error) {
+	if len(r.record.Put) > 0 {
+		_, err = once.Write(ctx, r.Store, r.record)
+	}
+	return err
+}

@@ -1,0 +1,316 @@
+"""Loading a folder into the groups that some keys reach.
+
+Each group says what has changed in the folder since it last loaded it, and whether that has also
+changed at the group. Nothing is loaded anywhere until every group has said that it has no conflict.
+"""
+
+import json
+import logging
+import shlex
+import socket
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from tieline.client import (
+    Access,
+    BadRequestError,
+    Coordinator,
+    Gateway,
+    accepting,
+    group_client,
+    unit_outages,
+)
+from tieline.client.folders import Folders
+from tieline.client.results import ask_gateways
+from tieline.client.tickets import ticket
+from tieline.common import files
+from tieline.operations.cluster.study_files import StudyFiles
+from tieline.v1.folder_pb2 import LoadFolderRequest, LoadFolderResponse
+
+log = logging.getLogger(__name__)
+
+Part = LoadFolderResponse.Part
+Filter = Callable[[Part], bool]
+
+GRID = "grid.json"
+_CHANGES = Part.VERDICT_ADD, Part.VERDICT_REPLACE, Part.VERDICT_DELETE
+# The coordinator is asked about so many bytes of scenarios at a time.
+_BATCH_BYTES = 2 << 20
+
+
+@dataclass(frozen=True)
+class Choices:
+    """How conflicts are settled. A path is relative to the study, and stands for all below it."""
+
+    replace: Sequence[str] = ()
+    keep: Sequence[str] = ()
+    # Parts that are known not to have changed in the folder, although no group has a record of it.
+    unchanged: Sequence[str] = ()
+    # Load what the folder has and the group has deleted.
+    bring_back: bool = False
+
+
+def covers(paths: Iterable[str], part: str) -> bool:
+    return any(path == "." or f"{part}/".startswith(f"{path}/") for path in paths)
+
+
+def _everything(_: Part) -> bool:
+    return True
+
+
+class GroupLoad:
+    """One group's share of a load. The coordinator's has no area."""
+
+    def __init__(
+        self, access: Access, area: str | None, study: StudyFiles, choices: Choices, wanted: Filter
+    ) -> None:
+        self.area, self._endpoint, self._study = area, access.endpoint(area), study
+        self._keys = self._endpoint.credentials.certificate.resolve().parent
+        self._request = study.for_gateway(area) if area else study.for_coordinator()
+        self._request.folder, self._request.loader = _on_this_machine(study.folder, self._keys)
+        self._request.replace.extend(choices.replace)
+        self._request.keep.extend([*choices.keep, *choices.unchanged])
+        self._request.bring_back, self._mark = choices.bring_back, ""
+        with Folders(self._endpoint) as group:
+            self.parts = {part.path: part for part in self._ask(group) if wanted(part)}
+        self._due = {path: part for path, part in self.parts.items() if not part.settled}
+
+    def _ask(self, group: Folders) -> Iterator[Part]:
+        for batch in self._batches():
+            response = group.load(self._with_only(batch))
+            self._mark, self._request.first_load = response.mark, response.first_load
+            others = self._request.scenarios.keys() - {*batch}
+            yield from (part for part in response.parts if _scenario_of(part.path) not in others)
+
+    def _batches(self) -> Iterator[list[str]]:
+        batch, size = list[str](), 0
+        for name, scenario in sorted(self._request.scenarios.items()):
+            if size > _BATCH_BYTES and not self.area:
+                yield batch
+                batch, size = [], 0
+            batch.append(name)
+            size += scenario.ByteSize()
+        yield batch
+
+    def _with_only(self, scenarios: Iterable[str]) -> LoadFolderRequest:
+        whole = self._request
+        return LoadFolderRequest(
+            folder=whole.folder,
+            loader=whole.loader,
+            grid=whole.grid,
+            area_gzip=whole.area_gzip,
+            scenarios={n: whole.scenarios[n] for n in scenarios if n in whole.scenarios},
+            replace=whole.replace,
+            keep=whole.keep,
+            bring_back=whole.bring_back,
+            first_load=whole.first_load,
+        )
+
+    def verdict(self, path: str) -> Part.Verdict.ValueType:
+        return self.parts.get(path, Part()).verdict
+
+    def conflicts(self) -> Iterator[tuple[str, str]]:
+        """Each path that stops the load, and why."""
+        for path, part in self.parts.items():
+            if part.verdict == Part.VERDICT_CONFLICT:
+                source = f"came from {part.loaded_from}" if part.loaded_from else ""
+                yield path, f"{self._name(path)} {source or 'is not what this folder last loaded'}"
+        file = f"areas/{self.area}.json"
+        stays = self.verdict(file) == Part.VERDICT_KEEP and not covers(self._request.keep, file)
+        if self.area and stays and self.verdict(GRID) in _CHANGES:
+            from tieline.client import revising  # slow to import
+
+            with Gateway(self._endpoint) as gateway:
+                if misfit := revising.misfit(gateway, self._study.study.brief(self.area)):
+                    yield file, f"{self._name(file)} does not fit the new grid: {misfit}"
+
+    def _name(self, path: str) -> str:
+        if not self.area:
+            return "what the coordinator has"
+        return f"what {self.area} has" + ("" if self._is_private(path) else " accepted")
+
+    def _is_private(self, path: str) -> bool:
+        return f"/{path}".endswith(f"/areas/{self.area}.json")
+
+    def accept_early(self) -> None:
+        """Accepts the new ties beside the old ones, for as long as a run may be on either."""
+        self.load(lambda part: part.path == GRID, keep_earlier=True)
+
+    def load(self, now: Filter = _everything, *, keep_earlier: bool = False) -> None:
+        """Loads some of the parts that are still due. A gateway changes them together."""
+        if not (parts := [part for part in self._due.values() if now(part)]):
+            return
+        for part in parts:
+            if self._is_private(part.path):
+                self._look_before_replacing(part)
+        with Folders(self._endpoint) as group:
+            for step in [parts] if self.area else [[part] for part in parts]:
+                request = self._with_only(_scenario_of(part.path) for part in step)
+                if not self.area and step[0].path != GRID:
+                    request.ClearField("grid")
+                request.parts.extend(part.path for part in step)
+                request.keep_earlier = keep_earlier
+                request.MergeFrom(LoadFolderRequest(ticket=ticket(self._mark)))
+                self._mark = group.load(request).mark
+        for part in parts:
+            if not (keep_earlier and part.path == GRID):
+                del self._due[part.path]
+            if part.verdict == Part.VERDICT_DELETE and self._matters(part):
+                log.warning("%s is deleted, because the folder no longer has it", part.path)
+
+    def withdraw_earlier(self) -> None:
+        """Has the next `load` end what `accept_early` began, in this command or an earlier one."""
+        if GRID in self.parts:
+            self._due[GRID] = self.parts[GRID]
+
+    def _matters(self, part: Part) -> bool:
+        """A scenario's accepted ties come and go with the grid's limits."""
+        return not self.area or part.path == GRID or self._is_private(part.path)
+
+    def _look_before_replacing(self, part: Part) -> None:
+        """Saves what no folder has, and warns of the outages that the new file ends."""
+        if part.verdict not in (Part.VERDICT_REPLACE, Part.VERDICT_DELETE):
+            return
+        scenario, is_revision = _scenario_of(part.path), part.foreign and not part.loaded_from
+        if scenario and not is_revision:
+            return
+        with Gateway(self._endpoint) as gateway:
+            held = gateway.area(scenario)
+        if is_revision:
+            copy = self._keys / f"revision-{held.revision}{scenario and '-'}{scenario}.json"
+            files.write(copy, held.json, mode=0o600)
+            log.warning("%s: what is replaced is kept as %s", part.path, copy)
+        if self.area and not scenario and b'outages"' in held.json:
+            new = self._study.study.area_json[self.area]
+            unit_outages.carried_over(json.loads(held.json), json.loads(new))
+
+    def kept(self) -> list[str]:
+        """The parts in which the group goes on differing from the folder."""
+        kept = (part for part in self.parts.values() if part.verdict == Part.VERDICT_KEEP)
+        return [part.path for part in kept if self._matters(part)]
+
+    def confirm(self) -> None:
+        """Lets a restored group publish again, unless it was restored during this load."""
+        if self._request.area_gzip or not self.area:
+            with group_client(self.area, self._endpoint) as group:
+                group.confirm_files(self._mark)
+
+
+class FolderLoad:
+    """A load that no group has objected to. Making one changes nothing."""
+
+    def __init__(
+        self,
+        access: Access,
+        groups: Sequence[str | None],
+        study: StudyFiles,
+        choices: Choices,
+        wanted: Filter = _everything,
+    ) -> None:
+        with ThreadPoolExecutor() as pool:
+            self.groups = [
+                *pool.map(lambda a: GroupLoad(access, a, study, choices, wanted), groups)
+            ]
+        self.gateways = [group for group in self.groups if group.area]
+        self._check(choices)
+        if conflicts := [conflict for group in self.groups for conflict in group.conflicts()]:
+            raise BadRequestError(_conflict_message(conflicts))
+
+    def _check(self, choices: Choices) -> None:
+        paths = [path for group in self.groups for path in group.parts]
+        for option, given in (("--replace", choices.replace), ("--keep", choices.keep)):
+            for choice in given:
+                if not any(covers([choice], path) for path in paths):
+                    raise BadRequestError(
+                        f"{option}: {choice} is no part of this load. Give a path within the "
+                        "study, such as grid.json, areas/AREA.json or scenarios/NAME"
+                    )
+        for path in paths:
+            if covers(choices.replace, path) and covers(choices.keep, path):
+                raise BadRequestError(f"--replace and --keep: both cover {path}")
+
+    def at_gateways(self, step: Callable[[GroupLoad], None]) -> None:
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(step, self.gateways))
+
+    def finish(self, *, confirm: bool) -> list[str]:
+        """Returns the parts that were kept."""
+        for group in self.groups if confirm else ():
+            group.confirm()
+        kept = sorted({path for group in self.groups for path in group.kept()})
+        for path in kept:
+            log.warning(
+                "%s stays as another command left it. `tieline load --replace %s` would undo that",
+                path,
+                shlex.quote(path),
+            )
+        return kept
+
+
+def _conflict_message(conflicts: list[tuple[str, str]]) -> str:
+    reasons = dict(reversed(conflicts))  # Every area may say the same of grid.json.
+    paths = [shlex.quote(path) for path in sorted(reasons)]
+    return "\n".join(
+        [
+            "this load could undo a change that was made elsewhere, so nothing was loaded:",
+            *(f"  {path}: {reason}" for path, reason in sorted(reasons.items())),
+            "To take the folder's, run `tieline load` again with --replace "
+            + " --replace ".join(paths),
+            "To leave what is in force and load the rest, run it with --keep "
+            + " --keep ".join(paths),
+            "`tieline audit` shows who changed what.",
+        ]
+    )
+
+
+def _on_this_machine(*paths: Path) -> list[str]:
+    """A path need not be valid text."""
+    names = (f"{socket.gethostname()}:{path.resolve()}" for path in paths)
+    return [name.encode(errors="backslashreplace").decode() for name in names]
+
+
+def _scenario_of(path: str) -> str:
+    return path.split("/")[1] if path.startswith("scenarios/") else ""
+
+
+def load_own_part(
+    access: Access, folder: Path, choices: Choices | None = None
+) -> tuple[list[str], list[str]]:
+    """Loads a party's folder, and returns what that loads and which of its parts were kept.
+
+    A dispatcher loads the grid. An operator accepts its ties, and loads its area's files unless the
+    folder has only public ones. A restored group may publish again once it has its own files.
+    """
+    choices = choices or Choices()
+    areas = access.areas if (folder / "areas").exists() else []
+    study = StudyFiles.read(folder, areas)
+    study.read_scenarios()
+    accepting.check_periods(access, study.study.grid.message())
+    load = FolderLoad(access, [*access.areas] or [None], study, choices)
+    for group in load.groups:
+        if group.area:
+            group.withdraw_earlier()
+        group.load()
+    return areas or ["accepted ties" if access.areas else "grid"], load.finish(confirm=True)
+
+
+def delete_scenario(access: Access, name: str) -> None:
+    """Deletes all of a scenario that the keys reach."""
+    # The coordinator goes first, so that no new run meets the scenario with some patches missing.
+    if not access.is_one_area():
+        with Coordinator(access.endpoint()) as coordinator:
+            coordinator.delete_scenario(name)
+    ask_gateways(access, access.areas, lambda gateway, _: gateway.delete_scenario(name))
+    accepting.withdraw(access, name)
+
+
+def unconfirmed_groups(access: Access) -> list[str | None]:
+    """Of the areas that the keys can load, and None for the coordinator, those that wait for it."""
+    found: list[str | None] = []
+    if not access.is_one_area():
+        with Coordinator(access.endpoint()) as coordinator:
+            found += [None] * coordinator.status().files_unconfirmed
+    statuses = ask_gateways(access, access.areas, lambda gateway, _: gateway.status())
+    return found + [area for area, status in statuses.items() if status.files_unconfirmed]
