@@ -13,7 +13,7 @@ from tieline.common.forgotten_outages import FORGOTTEN
 log = logging.getLogger(__name__)
 
 STATED, RECORDED = "outages", "recorded_outages"
-# Whether an outage was booked ahead. Workers of earlier releases reject any other new field.
+# Whether an outage was booked ahead.
 BOOKED = "x-booked"
 
 Document = dict[str, Any]
