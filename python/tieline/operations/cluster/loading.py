@@ -44,6 +44,11 @@ class _Loaded:
     def write(self, cluster: Cluster) -> None:
         files.write_json(cluster.folder / "loaded.json", asdict(self))
 
+    def without_changes(self, study: str, scenarios: dict[str, str]) -> Self:
+        """If a load is interrupted, no digest may vouch for the mixture that it leaves."""
+        same = {n: old if scenarios.get(n) == old else "" for n, old in self.scenarios.items()}
+        return replace(self, study=study if study == self.study else "", scenarios=same)
+
     def unchanged_parts(self, study: StudyFiles) -> list[str]:
         """What the digests show of a load that the groups have no record of."""
         if self.recorded:
@@ -111,10 +116,10 @@ def _load(cluster: Cluster, study: StudyFiles, choices: Choices, skipped: list[s
         load = _ask(cluster, study, settled, lambda part: not covers(unusable, part.path))
         if load.groups[0].verdict(GRID) != Part.VERDICT_KEEP:
             check_grid(cluster, study)
-        if loaded.recorded:  # If this is interrupted, no digest may vouch for what it leaves.
-            _Loaded("", dict.fromkeys(loaded.scenarios, ""), recorded=True).write(cluster)
-        _carry_out(cluster, study, load)
         digests = {name: scenario.digest for name, scenario in study.scenarios.items()}
+        if loaded.recorded:
+            loaded.without_changes(study.digest, digests).write(cluster)
+        _carry_out(cluster, study, load)
         _Loaded(study.digest, dict.fromkeys(skipped, "") | digests, recorded=True).write(cluster)
     return load
 
