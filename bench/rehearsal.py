@@ -58,7 +58,7 @@ class Rehearsal:
     rounds: int
     solves: dict[str, int]
     history: list[Round]
-    prices: dict[str, list[float]] | None = None  # by tie, for a MW in each open period
+    prices: dict[str, list[float]] | None = None  # by tie, the middle for a MW in each open period
 
 
 @dataclass(frozen=True)
@@ -163,7 +163,10 @@ class _Stage:
             solves=standing["Progress"]["solves"],
             history=history,
             prices={
-                tie: [*map(float, own)] for tie, own in (agreement.get("Prices") or {}).items()
+                tie: [
+                    (float(a) + float(b)) / 2 for a, b in zip(own["From"], own["To"], strict=True)
+                ]
+                for tie, own in (agreement.get("Prices") or {}).items()
             },
         )
 
@@ -215,7 +218,24 @@ class _Stage:
     def _result(self, study: Study, agreement: dict[str, Any]) -> Result:
         flows_mw = {flow["tie"]: flow["mw"] for flow in agreement["Flows"] or []}
         plans = {area: self._states[state].plan_json for area, state in agreement["States"].items()}
-        return Result(None, flows_mw, plans, study.grid.start)
+        base = self._setting.base.result if self._setting.base else None
+        first, per_mwh = self._setting.from_period, 60 / study.grid.period_minutes
+        end_prices, agreed = {}, {}
+        for tie, own in (agreement["Prices"] or {}).items():
+            past = ((base and base.end_prices) or {}).get(tie, {})
+            end_prices[tie] = {
+                end: [
+                    *past.get(end, [None] * first)[:first],
+                    *(
+                        None if text == "NaN" else per_mwh * float(text)
+                        for text in own[end.title()]
+                    ),
+                ]
+                for end in ("from", "to")
+            }
+            was_agreed = ((base and base.prices_agreed) or {}).get(tie, [False] * first)
+            agreed[tie] = [*was_agreed[:first], *own["Agreed"]]
+        return Result(None, flows_mw, plans, study.grid.start, (), end_prices, agreed)
 
 
 def _encode(data: bytes) -> str:

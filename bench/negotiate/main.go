@@ -58,18 +58,27 @@ func main() {
 // agreement has its prices as text, since JSON has no number for one that is not known.
 type agreement struct {
 	*method.Agreement
-	Prices map[string][]string
+	Prices map[string]tiePrices
+}
+
+type tiePrices struct {
+	From, To []string
+	Agreed   []bool
 }
 
 func inJSON(agreed *method.Agreement) *agreement {
 	if agreed == nil {
 		return nil
 	}
-	prices := map[string][]string{}
-	for tie, own := range agreed.Prices {
-		for _, price := range own.Middle {
-			prices[tie] = append(prices[tie], fmt.Sprint(price))
+	texts := func(prices []float64) (texts []string) {
+		for _, price := range prices {
+			texts = append(texts, fmt.Sprint(price))
 		}
+		return texts
+	}
+	prices := map[string]tiePrices{}
+	for tie, own := range agreed.Prices {
+		prices[tie] = tiePrices{texts(own.From), texts(own.To), own.Agreed}
 	}
 	return &agreement{agreed, prices}
 }

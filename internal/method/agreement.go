@@ -20,6 +20,9 @@ type agreement struct {
 	Held bool
 	// Areas are as they confirmed it, but with the supply curves that they had when settling began.
 	Areas []*area
+	// EndPrices has the last that each area has stated for its plan. Appraised says that the stage for that has begun.
+	EndPrices []table.Table
+	Appraised bool
 }
 
 // consider reads an agreement off the confirmed answers in a market, and makes it the run's best unless
@@ -35,7 +38,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 		return false
 	}
 	for _, a := range m.Areas {
-		found.States = append(found.States, a.confirmedState())
+		found.States, found.EndPrices = append(found.States, a.confirmedState()), append(found.EndPrices, m.endPrices(a))
 	}
 	if holding(b) {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
@@ -100,18 +103,14 @@ func (r *Run) canPublish() bool {
 
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
-	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.GapBound, Prices: map[string]TiePrices{}}
+	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.GapBound, Prices: r.tiePrices(), WarmStart: r.warmStart()}
 	result.NoGapBound = r.noGapBound()
 	result.WideGap = r.gapIsWide() && result.NoGapBound == ""
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]
 	}
-	middles, spreads := r.Equilibrium.publishedPrices()
-	result.WarmStart = r.warmStart(r.correctPrices(middles))
-	spreads = r.Equilibrium.Market.knownSpreads(middles, spreads)
 	for k, tie := range r.Coupling.RealTies() {
 		result.Flows = append(result.Flows, &pb.Flow{Tie: tie.Name, Mw: slices.Concat(r.PastMW[k], r.Best.FlowsMW[k])})
-		result.Prices[tie.Name] = TiePrices{Middle: middles[k], Spread: spreads[k]}
 	}
 	result.PhysicalFlows = r.physicalFlows()
 	return result

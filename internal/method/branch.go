@@ -60,7 +60,6 @@ func (b *branch) fork() *branch {
 func (b *branch) advance() {
 	b.withdrawOverdueCalls()
 	b.giveUpSparing()
-	b.giveUpSharpening()
 	for steps := 0; b.Stage != nil && !b.waiting(); steps++ {
 		if steps == mostIdleSteps {
 			b.endStandstill()
@@ -123,8 +122,9 @@ func (b *branch) withdrawOverdueCalls() {
 		} else if o, ok := b.Stage.(*outbidding); ok && r.Budget.spare() < 0 { // A solver may hang at such a price.
 			delete(b.Calls, i)
 			o.Failed = true
-		} else if b.Stage.name() == checkStage && open.Left != 0 && r.Budget.priceCheckIsOverdue(i, taken) {
+		} else if s, ok := b.Stage.(*appraising); ok && open.Left != 0 && r.Budget.appraisalIsOverdue(i, taken, r.Best.hasPrices(i)) {
 			delete(b.Calls, i)
+			s.settle(r, i)
 		}
 	}
 }
@@ -155,6 +155,7 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 			if searches(task) || a.IntegerOnly {
 				task.SearchSeconds = b.run.Budget.searchSeconds(a.Index)
 			}
+			b.proposeInCall(a, task)
 			b.Calls[a.Index] = &call{Round: b.Round + 1, Task: storedTask{task}, Left: b.run.Budget.Left}
 			if last == nil || task.GetTransit() == nil { // A round is named for its solver calls.
 				last = task

@@ -146,12 +146,6 @@ func (b *budget) freeRounds() (rounds int) {
 // dear reports whether calls take long enough for a user to care how many there are.
 func (b *budget) dear() bool { return b.roundTime() >= b.settings.Time.DearRound || b.anySlow() }
 
-// affordsSharpening reports whether rounds are cheap, or no area is slow and so many of them fit into the given time.
-// Where ties are many, pricing stops early on purpose, and a few dear rounds would only delay the run.
-func (b *budget) affordsSharpening(rounds int, within time.Duration) bool {
-	return !b.dear() || !b.anySlow() && !b.ManyTies && time.Duration(rounds)*b.roundTime() <= within
-}
-
 // haste is the factor by which the tests that only save money are widened.
 func (b *budget) haste() float64 {
 	if b.dear() {
@@ -182,14 +176,6 @@ func (b *budget) affordsWaiting() bool {
 
 func (b *budget) slowestCall() time.Duration {
 	return slices.MaxFunc(b.Paces, func(p, q pace) int { return cmp.Compare(p.usual(), q.usual()) }).usual()
-}
-
-// affordsRents reports whether the solves that find an own solver's price on a full tie would take no more than a
-// share of the spare time. A schedule without that price is better than none.
-func (b *budget) affordsRents(area int, share float64) bool {
-	p := b.Paces[area]
-	solve := max(p.usual(), p.Last/2) // A slow area's plan takes two solves at least.
-	return b.Span == 0 || float64(time.Duration(b.settings.Time.RentSolves)*solve) <= share*float64(b.spare())
 }
 
 // late reports whether the run must now do without what it can, because much of its time has gone.
@@ -262,23 +248,21 @@ func (b *budget) affordsALastCall() bool {
 	return b.Left > b.slowestCall()+time.Duration(b.settings.SlowAreas.HeldRounds)*b.lastRound()
 }
 
-// priceCheckEnds is how long a run may take in all to check its prices. Improving may hold an agreement back for as long.
-func (b *budget) priceCheckEnds() time.Duration {
-	s := b.settings.Improve
-	if s.MostTime >= 0 {
-		return min(s.MostTime, b.part(s.MostShare))
+// slowToAppraise reports whether a call to an area is too long to be spent on better prices alone.
+func (b *budget) slowToAppraise(area int) bool {
+	return b.dearToCall(area) || b.Paces[area].usual() > max(b.settings.SlowAreas.BriefCall, b.part(appraisalShare))
+}
+
+// affordsAppraisal reports whether a call to an area would leave the reserve whole.
+func (b *budget) affordsAppraisal(area int) bool { return b.Paces[area].Last <= b.spare() }
+
+// appraisalIsOverdue gives an area time to set up a model or to fail over, and far more if it has stated no prices yet.
+func (b *budget) appraisalIsOverdue(area int, taken time.Duration, hasPrices bool) bool {
+	patience := b.settings.SlowAreas.OverdueCall
+	if !hasPrices {
+		patience *= 10
 	}
-	return b.part(s.MostShare)
-}
-
-// affordsAPriceCheck reports whether a call to any area would end before that.
-func (b *budget) affordsAPriceCheck() bool {
-	return !slices.ContainsFunc(b.Paces, func(p pace) bool { return b.elapsed()+p.Last >= b.priceCheckEnds() })
-}
-
-// priceCheckIsOverdue reports whether that time is over, or a call has taken twice as long as the area's last.
-func (b *budget) priceCheckIsOverdue(area int, taken time.Duration) bool {
-	return b.elapsed() >= b.priceCheckEnds() || taken > 2*max(b.Paces[area].Last, b.settings.SlowAreas.BriefCall)
+	return b.spare() < 0 || taken > patience+4*b.Paces[area].Last
 }
 
 // mayImprove reports whether it may start to look for a better one.

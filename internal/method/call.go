@@ -53,15 +53,18 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 	if answer.GetStatus() != pb.Answer_STATUS_STATE_LOST && !answer.GetNoSolverCall() {
 		r.Solves[a.Index]++
 		// A side branch's call may have waited for a worker, and an offer is as much work as dozens of other calls.
-		// The check of the prices must not change the pace that the next run inherits.
-		if b.isMain() && open.Task.task.GetOffer() == nil && b.Stage.name() != checkStage {
+		// An appraisal must not change the pace that the next run inherits.
+		if b.isMain() && open.Task.task.GetOffer() == nil && b.Stage.name() != appraiseStage {
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
 		}
 	}
-	if b.Stage.name() == checkStage { // The run has its agreement, which no answer can take away.
+	if b.Stage.name() == appraiseStage { // The run has its agreement, which no answer can take away.
 		b.Stage.learn(b, a, open.Task.task, answer)
 		r.advance()
 		return nil
+	}
+	if answer.GetStatus() == pb.Answer_STATUS_SOLVED && len(answer.GetEndPrices()) > 0 {
+		a.Stated = statement{answer.GetState(), b.Market.readEndPrices(a, answer)}
 	}
 	if transit := open.Task.task.GetTransit(); transit != nil && answer.GetStatus() != pb.Answer_STATUS_STATE_LOST {
 		b.Market.learnTransit(a, transit, answer) // The run can do without it, so no failure counts.
@@ -70,11 +73,6 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 	}
 	if o, ok := b.Stage.(*outbidding); ok && answer.GetStatus() != pb.Answer_STATUS_SOLVED && answer.GetStatus() != pb.Answer_STATUS_STATE_LOST {
 		o.Failed = true // No solver is to blame for failing at such a price.
-		r.advance()
-		return nil
-	}
-	if s, ok := b.Stage.(*sharpening); ok && answer.GetStatus() == pb.Answer_STATUS_SOLVER_FAILED {
-		s.GaveUp = true // The run can do without these rounds, whose weights may be what it failed at.
 		r.advance()
 		return nil
 	}
@@ -159,7 +157,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 
 	periods := m.coupling.Periods
 	size := len(a.Ends) * periods
-	if task.GetBound() != nil || task.GetCertify() != nil || task.GetSurvey() != nil || task.GetCheck() != nil || task.GetOffer() != nil {
+	if task.GetBound() != nil || task.GetCertify() != nil || task.GetSurvey() != nil || task.GetCheck() != nil || task.GetOffer() != nil || task.GetAppraise() != nil {
 		size = 0
 	}
 	theveninSize := 0
@@ -174,14 +172,17 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	if task.GetTransit() != nil {
 		multipliersSize = 0
 	}
-	if task.GetBound().GetTerms() != nil && len(answer.GetMultipliers()) > 0 {
-		multipliersSize = len(a.Ends) * periods
-	}
 	if task.GetPlan() != nil || task.GetKeep().GetTerms() != nil {
 		relaxedSize = size
 	}
 	if entries := len(answer.GetShortfall()); entries != 0 && entries != periods {
 		return fmt.Errorf("shortfall: has %d entries for %d periods", entries, periods)
+	}
+	if prices := answer.GetEndPrices(); len(prices) != 0 && len(prices) != len(a.Ends)*periods {
+		return fmt.Errorf("end_prices: has %d numbers instead of %d", len(prices), len(a.Ends)*periods)
+	}
+	if slices.ContainsFunc(answer.GetEndPrices(), func(price float64) bool { return math.Abs(price) >= largestNumber }) {
+		return errors.New("end_prices: is not finite") // NaN is one that the area does not know.
 	}
 	if answer.GetResidual() < 0 {
 		return errors.New("residual: is negative")

@@ -13,10 +13,10 @@ import (
 
 // checkpointFormat begins every checkpoint. Change it when a field changes its meaning: gob would
 // otherwise read an old checkpoint as far as the names match.
-const checkpointFormat = "tieline method 4\n"
+const checkpointFormat = "tieline method 5\n"
 
 func init() {
-	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &sharpening{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &feasibilityCheck{}, &outbidding{}, &priceCheck{}} {
+	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &feasibilityCheck{}, &outbidding{}, &appraising{}} {
 		gob.Register(s)
 	}
 }
@@ -33,10 +33,6 @@ func Restore(checkpoint []byte) (*Run, error) {
 	r := &Run{}
 	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&r.shared); err != nil {
 		return nil, fmt.Errorf("reading a checkpoint: %w", err)
-	}
-	if s := r.Settings; s.SlowAreas.RelievingGap == 0 { // The checkpoint is from a build that lacked some of these.
-		defaults := DefaultSettings()
-		s.Price, s.IntegerOnly, s.SlowAreas = defaults.Price, defaults.IntegerOnly, defaults.SlowAreas
 	}
 	r.link()
 	for _, b := range r.Branches {

@@ -199,7 +199,6 @@ func (c *confirming) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
 	if b.Market.record(a, answer); b.Market.steers(a) {
 		c.Pump.Rerouting.learnCuts(b.Market, a, multipliers, c.Pump.Misses)
 	}
-	b.notePlansPrices(a, answer)
 	a.MarginalCosts = a.Latest.Multipliers
 	a.Latest.Multipliers, a.Confirmed = multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
 }

@@ -19,12 +19,6 @@ type equilibrium struct {
 	LooseBound bool
 	// Converged is false for an inherited market that has passed no stopping test on today's data.
 	Converged bool
-	// Quoted then has, by area, the multipliers of its answers to today's data: see prices.go.
-	Quoted map[int]table.Table
-	// Sharp is nil unless the prices have been worked out further for publication: see sharpening.go.
-	Sharp *sharpPrices
-	// RelaxedCosts is nil until these prices are checked. It then has the marginal costs of each area that has answered: see pricecheck.go.
-	RelaxedCosts []table.Table
 }
 
 func newEquilibrium(m *market, prices table.Table) *equilibrium {

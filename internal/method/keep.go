@@ -127,13 +127,8 @@ func (k *keeping) ask(b *branch, chosen func(*area) bool) {
 		}
 		k.Asked[a.Index] = true
 		task := &pb.KeepTask{TargetsMw: b.run.Coupling.Exports(a.Index, b.run.Base.FlowsMW).Flatten(), Multipliers: a.BoundMultipliers.Flatten()}
-		// So this is also the first round of pricing. A slow area is spared that, unless its price is its own.
-		hurried, isFull := !b.run.Budget.affordsRents(a.Index, b.run.Settings.Time.RentShareOfKeeping), b.baseIsFull
-		if hurried { // Only an own solver leaves the market short of a full tie, and it would not show its price.
-			isFull = func(k, t int) bool { return !b.Market.isFree(k, t) }
-		}
-		if !pricesHaveConverged(b) && (b.StageRounds == 0 || b.Market.hasFullTie(a, isFull)) {
-			task.Terms, task.Hurried = a.terms(), hurried
+		if !pricesHaveConverged(b) && b.StageRounds == 0 { // So this is also the first round of pricing.
+			task.Terms = a.terms()
 		}
 		return &pb.Task{Kind: &pb.Task_Keep{Keep: task}}
 	})
@@ -143,6 +138,7 @@ func (k *keeping) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	m, plan := b.Market, k.Plans[a.Index]
 	plan.Latest.ExportsMW = m.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers()).ExportsMW
 	plan.State, plan.Residual, plan.Confirmed = a.State, a.Residual, answer.GetStatus() == pb.Answer_STATUS_SOLVED
+	plan.Stated = a.Stated
 	terms := task.GetKeep().GetTerms()
 	if plan.Confirmed || terms == nil {
 		a.Residual = 0 // It was not that of a relaxed answer.
@@ -150,9 +146,6 @@ func (k *keeping) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if terms != nil {
 		m.record(a, &pb.Answer{ExportsMw: answer.GetRelaxedExportsMw(), Multipliers: answer.GetMultipliers()})
 		a.Curve = m.asked(a, terms).toward(a.Latest, m.settings.Price.Step)
-		b.noteQuote(a, answer, a.Latest.Multipliers)
-	} else if answer.GetNoPrices() {
-		b.notePlansPrices(a, answer)
 	}
 }
 

@@ -58,8 +58,6 @@ type area struct {
 	OffMW     table.Table // from the targets that it was asked for
 	Shortfall []bool
 	Residual  float64
-	// AtStep, unless it is nil, has the periods in which its last answer in pricing stayed at a step in its costs: see contradiction.go.
-	AtStep []bool
 	// Refinement, added to Residual, makes that comparable with ConfirmedResidual, which is the same sum for the
 	// last plan that it confirmed: see gap.go.
 	Refinement, ConfirmedResidual float64
@@ -67,10 +65,8 @@ type area struct {
 	// proven at BoundMultipliers, against which the residual is measured.
 	State            uint64
 	BoundMultipliers table.Table
-	// WithoutRents has its own multipliers as of the last stopping test, if Latest's include rents: see prices.go.
-	// Unpriced says that Latest's do, and that its own are not known.
-	WithoutRents table.Table
-	Unpriced     bool
+	// Stated has the last end prices that it has stated: see appraisal.go.
+	Stated statement
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
 	// MarginalCosts are the multipliers of the last plan that it was asked to confirm: see refute.go.
@@ -211,6 +207,8 @@ func (m *market) record(a *area, answer *pb.Answer) {
 func (m *market) readPoint(a *area, exportsMW, multipliers []float64) point {
 	return point{table.Unflatten(exportsMW, len(a.Ends), m.coupling.Periods), table.Unflatten(multipliers, len(a.Ends), m.coupling.Periods)}
 }
+
+func (m *market) isFree(k, t int) bool { return m.coupling.Ties[k].IsFree(m.FlowsMW[k], t) }
 
 func (a *area) shortIn(t int) bool { return len(a.Shortfall) > 0 && a.Shortfall[t] }
 

@@ -23,11 +23,9 @@ type planning struct {
 // A plan is what a slow area's latest call gave, besides a point on its supply curve.
 type plan struct {
 	ExportsMW table.Table
-	// Multipliers are an engine's own, before they were tempered.
-	Multipliers table.Table
-	Shortfall   []bool
-	Residual    float64
-	Confirmed   bool
+	Shortfall []bool
+	Residual  float64
+	Confirmed bool
 	// State has the plan. Later tasks go on from BoundState, which has the bound that Residual is against.
 	State, BoundState uint64
 	// Bounded says that the call also proved a bound, at the area's own multipliers.
@@ -117,7 +115,6 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	a.Latest = m.readPoint(a, answer.GetRelaxedExportsMw(), answer.GetMultipliers())
 	asked := m.asked(a, task.GetPlan().GetTerms())
 	if a.IntegerOnly {
-		p.Multipliers = a.Latest.Multipliers
 		m.temper(a, asked)
 	}
 	if b.run.SlowCalls.Count > m.settings.IntegerOnly.GuessingCalls {

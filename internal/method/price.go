@@ -110,10 +110,6 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	case task.GetCertify() != nil:
 		p.Certificate.learn(a, answer)
 	case task.GetBound() != nil:
-		if own := answer.GetMultipliers(); len(own) > 0 {
-			a.WithoutRents = m.readPoint(a, own, own).Multipliers
-		}
-		a.Unpriced = answer.GetNoPrices() && a.WithoutRents == nil
 		if a.Unproven = answer.GetUnproven(); a.StandIn { // It went on from its plan, so this is the plan's residual.
 			bounded := *a.Plan
 			bounded.Residual, bounded.BoundState, a.Plan = a.Residual, a.State, &bounded
@@ -123,7 +119,6 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		m.record(a, answer)
 		p.Heard[a.Index] = true
 		a.Curve, a.Known, a.Plan = asked.toward(a.Latest, p.relaxation(m.settings.Price)), true, nil
-		a.noteSteps(earlier)
 		m.followSecants(a, earlier, b.run.Solves[a.Index])
 		m.stiffenWhereStuck(a, earlier, asked)
 	}

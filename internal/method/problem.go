@@ -52,12 +52,12 @@ type Agreement struct {
 	PhysicalFlows []*pb.Flow
 }
 
-// TiePrices are what a MW for one period was worth on a tie when pricing ended, from FromPeriod on.
+// TiePrices are what a MW for one period is worth on a tie, from FromPeriod on: see appraisal.go.
 type TiePrices struct {
-	// Middle is halfway between the prices at the tie's two ends.
-	Middle []float64
-	// Spread is the price in the tie's to_area less that in its from_area.
-	Spread []float64
+	// From and To are the end prices of its two areas, or NaN where one has stated none. A held area states none.
+	From, To []float64
+	// Agreed says that the tie is free, and that the ends of every free tie in its zone agree.
+	Agreed []bool
 }
 
 // Failure says why a run cannot reach agreement.

@@ -30,6 +30,7 @@ func TestAFeasibilityCheckIsNotReportedAsPricing(t *testing.T) {
 func TestTheTraceHasOneLineForEachRound(t *testing.T) {
 	m := newTrial(t, 1)
 	m.traders["west"].takes = each(3 * time.Second)
+	m.overlapping().traders["west"].marginalCosts = &[2]float64{0, 200}
 	m.version()
 	trace := m.run.TakeTrace()
 	if len(trace) != int(m.run.Round) || len(m.run.TakeTrace()) > 0 {
@@ -41,7 +42,7 @@ func TestTheTraceHasOneLineForEachRound(t *testing.T) {
 			t.Errorf("line %d is %v", n, line)
 		}
 	}
-	if want := []string{"quote", "price", "bound", "price", "fix", "confirm"}; !slices.Equal(slices.Compact(slices.Clone(tasks)), want) {
+	if want := []string{"quote", "price", "bound", "fix", "confirm", "appraise"}; !slices.Equal(slices.Compact(slices.Clone(tasks)), want) {
 		t.Errorf("the tasks were %v, want %v", tasks, want)
 	}
 	first, bound, last := trace[1], trace[slices.Index(tasks, "bound")], trace[len(trace)-1]
@@ -66,9 +67,9 @@ func TestTheTraceReachesTheLastRoundThoughASideBranchWasCutOffInIt(t *testing.T)
 	m.answers = func(call Call) bool { // The side branches get three rounds ahead, and then nobody answers.
 		return len(m.run.Branches) == 1 || call.Branch != 0 && call.Round < m.run.Branches[0].Round+3
 	}
-	m.version()
+	rounds := m.negotiatingRounds()
 	last := slices.MaxFunc(m.run.TakeTrace(), func(a, b *pb.Progress_Sample) int { return cmp.Compare(a.Round, b.Round) })
-	if rounds := m.run.Progress().GetRound(); last.Round != rounds || last.Branch == 0 {
+	if last.Round != rounds || last.Branch == 0 {
 		t.Errorf("the run had %d rounds, and its trace ends with round %d of branch %d", rounds, last.Round, last.Branch)
 	}
 }

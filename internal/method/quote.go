@@ -17,7 +17,7 @@ func startQuoting(*branch) stage { return &quoting{} }
 
 // startCold forgets the warm start. The base version's plans may still stand.
 func startCold(b *branch) stage {
-	b.run.Base = inheritance{FlowsMW: b.run.Base.FlowsMW, Fell: b.run.Base.Fell, Held: b.run.Base.Held, ShownCosts: b.run.Base.ShownCosts}
+	b.run.Base = inheritance{FlowsMW: b.run.Base.FlowsMW, Fell: b.run.Base.Fell, Held: b.run.Base.Held}
 	warm := b.Market
 	b.Market = newMarket(b.run.Coupling)
 	for i, a := range b.Market.Areas {

@@ -76,9 +76,6 @@ func (m *market) leastWeight(t int) float64 {
 	if m.LeastWeights == nil || m.LeastWeights[t] == 0 {
 		return 0
 	}
-	if m.StrainedMW == nil { // The checkpoint is from a build that did not keep it.
-		return m.LeastWeights[t]
-	}
 	price := 0.0
 	for _, a := range m.Areas {
 		if a.Ties > 0 {

@@ -19,7 +19,7 @@ func TestWithNoTimeForImprovingALossFromWholeUnitsDoesNotDelayTheFirstAgreement(
 		}
 		grid, fleets := day.study(seed)
 		m, late := day.trial(t, Problem{Grid: grid, Settings: settings}, fleets), false
-		m.watch = func() { late = late || m.run.canPublish() }
+		m.watch = func() { late = late || m.run.canPublish() && !m.in(appraiseStage) }
 		if agreement, _ := m.playUntilDeadline(); agreement != nil && !m.run.within(m.run.LeastGap, settings.SlowAreas.RelievingGap) {
 			wide++
 		}
@@ -38,7 +38,7 @@ func TestWithNoTimeForImprovingAnAgreementThatStrainsAnAreaIsPublishedAtOnce(t *
 		settings.Improve.MostTime = 0
 		grid, fleets := slowScarceDay.study(seed)
 		m, late := slowScarceDay.trial(t, Problem{Grid: grid, Settings: settings}, fleets), false
-		m.watch = func() { late = late || m.run.canPublish() }
+		m.watch = func() { late = late || m.run.canPublish() && !m.in(appraiseStage) }
 		if m.playUntilDeadline(); late {
 			t.Errorf("with seed %d the run called an area although it had an agreement", seed)
 		}
@@ -73,11 +73,10 @@ func TestAReliefThatIsNotAnsweredEndsInItsOwnTime(t *testing.T) {
 	relieved := 0
 	for seed, m := range strainedTrials(t) {
 		m.answers = func(Call) bool { return m.run.Budget.ReliefEnds == 0 }
-		agreement, _ := m.playUntilDeadline()
-		if m.run.Budget.ReliefEnds == 0 {
+		if untilAppraisal(m); m.run.Budget.ReliefEnds == 0 {
 			continue
 		}
-		if relieved++; agreement == nil || m.now > m.run.Budget.FirstAgreement+3*slowCall {
+		if relieved++; m.run.Best == nil || m.now > m.run.Budget.FirstAgreement+3*slowCall {
 			t.Errorf("with seed %d it agreed at %v, and ended at %v", seed, m.run.Budget.FirstAgreement, m.now)
 		}
 	}
@@ -97,7 +96,7 @@ func TestAReliefEndsWithTheUsersTimeForImproving(t *testing.T) {
 			}
 			return improve.MostTime < 0
 		}
-		if m.playUntilDeadline(); improve.MostTime >= 0 && m.now > improve.MostTime {
+		if untilAppraisal(m); improve.MostTime >= 0 && m.now > improve.MostTime {
 			t.Errorf("with seed %d it had until %v, and ended at %v", seed, improve.MostTime, m.now)
 		}
 	}

@@ -71,9 +71,6 @@ func (w *warmStart) series() map[seriesName]*[]float64 {
 	}
 	for k, tie := range w.Prices {
 		all[seriesName{"price", "", tie.Name}] = &w.Prices[k].Multipliers
-		if len(tie.ShownCosts) > 0 {
-			all[seriesName{"shown cost", "", tie.Name}] = &w.Prices[k].ShownCosts
-		}
 	}
 	for n := range w.Areas {
 		a := &w.Areas[n]

@@ -51,7 +51,7 @@ func TestARunThatOpensEarlierPeriodsStillHasTheVersionsFlowsToKeep(t *testing.T)
 		for _, a := range r.Equilibrium.Market.Areas {
 			a.Curve = point{r.Equilibrium.Prices, r.Equilibrium.Prices}
 		}
-		return r.warmStart(nil)
+		return r.warmStart()
 	}
 	again := New(Problem{Grid: grid, Base: base, WarmStart: Backfill(warmStartFrom(1), warmStartFrom(0))})
 	if !again.Base.Warm || again.Base.FlowsMW == nil {

@@ -126,14 +126,14 @@ func (r *Run) advance() {
 	}
 	main := r.Branches[0]
 	if r.Branches = slices.DeleteFunc(r.Branches, func(b *branch) bool { return b.Stage == nil }); len(r.Branches) == 0 {
-		r.checkPrices(main)
+		r.appraise(main)
 	}
 }
 
 // mustEnd reports whether the run has failed, or must make do with the agreement that it has. The base
 // version's flows do not count as one that it has found.
 func (r *Run) mustEnd(b *branch) bool {
-	return r.Failure != nil || b.Stage != nil && b.Stage.name() != checkStage && r.canPublish() &&
+	return r.Failure != nil || b.Stage != nil && b.Stage.name() != appraiseStage && r.canPublish() &&
 		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough() && !r.relieving())
 }
 

@@ -165,7 +165,7 @@ type ImproveSettings struct {
 	UntroubledRounds int
 	// A run that has an agreement publishes it once it has taken so long. If this is negative, it may take
 	// the UsualTime, or the UsualShare of its own if that is less. Where rounds are slow it gets UsualRounds
-	// after its first agreement, within MostShare of its time. The check of its prices ends within that share too.
+	// after its first agreement, within MostShare of its time.
 	MostTime, UsualTime   time.Duration
 	UsualRounds           int
 	UsualShare, MostShare float64
@@ -237,10 +237,6 @@ type TimeSettings struct {
 	DearRound time.Duration
 	// Pricing ends in time for so many calls to the slowest area, and so many rounds of the others.
 	LaterCalls, LaterRounds int
-	// An own solver usually takes RentSolves more solves to show its price on a full tie. They may take these
-	// shares of the spare time.
-	RentSolves                             int
-	RentShareOfPricing, RentShareOfKeeping float64
 	// A search may take the time left divided by this. An area is not told of a limit that is ample,
 	// so that its answers do not depend on the clock.
 	SearchesToEnd int
@@ -432,7 +428,7 @@ func DefaultSettings() *Settings {
 		},
 		Offers: OfferSettings{Levels: 16, HighestFactor: 200, LowestPrices: 3, SoloTurns: true, Share: 0.85, MostInTurn: 4, FailuresAnArea: 25, MostAreas: 16, Sweeps: 4},
 		Warm:   WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4},
-		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, RentSolves: 3, RentShareOfPricing: 0.33, RentShareOfKeeping: 0.5, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
+		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
 			MostDistance: 2e-3, FirstDistance: 8e-4, MostSetbacks: 4, WaitingRounds: 20, RefutingGap: 0.04, StrainShare: 0.1, MostRefutations: 2, StrainedCalls: 16, RelievingGap: 0.02, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,

@@ -109,17 +109,11 @@ func askForBounds(b *branch, failedTests int, earlier *stoppingTest) *stoppingTe
 		test.Prices, test.Earlier = m.provingPrices(spread, func(*area) bool { return false }), newEquilibrium(m, earlier.Prices)
 	}
 	b.ask(func(a *area) *pb.Task {
-		if a.WithoutRents, a.Unpriced = nil, false; hasTangent(a) {
+		if hasTangent(a) {
 			return nil
 		}
 		a.BoundMultipliers = m.coupling.Rows(a.Index, test.Prices)
-		task := &pb.BoundTask{Multipliers: a.BoundMultipliers.Flatten()}
-		// An engine that reports no prices needs two more calls, which a slow one is spared.
-		spared := a.IntegerOnly && (b.run.Budget.dearToCall(a.Index) || b.run.Budget.hurried())
-		if m.hasFullTie(a, m.isFull) && !spared && b.run.Budget.affordsRents(a.Index, m.settings.Time.RentShareOfPricing) {
-			task.Terms = a.terms()
-		}
-		return &pb.Task{Kind: &pb.Task_Bound{Bound: task}}
+		return &pb.Task{Kind: &pb.Task_Bound{Bound: &pb.BoundTask{Multipliers: a.BoundMultipliers.Flatten()}}}
 	})
 	return test
 }

@@ -31,8 +31,7 @@ const (
 	confirmStage               // close what is left, and have each area validate its plan
 	feasibilityStage           // find out whether even the relaxations can agree exactly
 	outbiddingStage            // find out whether a solver that cannot ignore its costs would deliver at any price
-	sharpenStage               // take the prices that are to be published further than the stopping test needs
-	checkStage                 // see whether the areas' relaxed costs contradict those prices, once the others have ended the run
+	appraiseStage              // have each area state the marginal costs of its plan, once the others have ended the run
 )
 
 type event int
@@ -76,12 +75,8 @@ var transitions = []transition{
 
 	{priceStage, misled, always, startCold},
 	{priceStage, needsPlans, always, startPlanning},
-	{priceStage, finished, worthSharpening, startSharpening},
 	{priceStage, finished, baseMayStand, startKeeping},
 	{priceStage, finished, always, startAttempt},
-
-	{sharpenStage, finished, baseMayStand, startKeeping},
-	{sharpenStage, finished, always, startAttempt},
 
 	{planStage, finished, always, startPricing},
 	{planStage, replanned, always, startCommitting},
@@ -115,7 +110,7 @@ var transitions = []transition{
 
 	{feasibilityStage, finished, always, startMoreAttempts},
 
-	{checkStage, finished, always, endRun},
+	{appraiseStage, finished, always, endRun},
 
 	{anyStage, infeasible, restsOnAPrice, startOutbidding},
 	{anyStage, infeasible, always, endRun},
@@ -159,14 +154,13 @@ var publicStages = map[stageName]pb.Progress_Stage{
 	keepStage:        pb.Progress_STAGE_PRICE,
 	planStage:        pb.Progress_STAGE_PRICE,
 	priceStage:       pb.Progress_STAGE_PRICE,
-	sharpenStage:     pb.Progress_STAGE_PRICE,
 	outbiddingStage:  pb.Progress_STAGE_PRICE,
 	fixStage:         pb.Progress_STAGE_FIX,
 	tradeStage:       pb.Progress_STAGE_FIX,
 	feasibilityStage: pb.Progress_STAGE_FIX,
 	settleStage:      pb.Progress_STAGE_SETTLE,
 	confirmStage:     pb.Progress_STAGE_CONFIRM,
-	checkStage:       pb.Progress_STAGE_CONFIRM,
+	appraiseStage:    pb.Progress_STAGE_CONFIRM,
 }
 
 // publicStage returns to pricing only if the run has had to start over. So holding the base version's flows

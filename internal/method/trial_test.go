@@ -79,13 +79,18 @@ type trader struct {
 	// cannotIgnoreCosts says that its certificates rest on a price. It fails at one whose typical price is over failsAbove, if that is set.
 	cannotIgnoreCosts bool
 	failsAbove        float64
+	// marginalCosts, if set, has the lowest and the highest end price of any plan. Otherwise it takes any that is proposed.
+	marginalCosts *[2]float64
+	// statesNoPrices says that its plans come without end prices.
+	statesNoPrices bool
 	// fleet, if set, gives the answers instead.
 	fleet *fleet
 
-	memories  map[uint64]memory
-	tasks     []*pb.Task
-	exportsMW []float64
-	prices    []float64 // at which it proved its bound
+	memories   map[uint64]memory
+	tasks      []*pb.Task
+	appraisals []*pb.Task
+	exportsMW  []float64
+	prices     []float64 // at which it proved its bound
 }
 
 func newTrader(price float64) *trader {
@@ -191,6 +196,33 @@ func (a *trader) calls(kind string) int {
 }
 
 func (a *trader) reply(task *pb.Task) *pb.Answer {
+	if task.GetAppraise() != nil {
+		return a.appraise(task)
+	}
+	answer := a.solve(task)
+	if answer.Status == pb.Answer_STATUS_SOLVED && !a.statesNoPrices && (task.GetConfirm() != nil || task.GetPlan() != nil || task.GetKeep() != nil) {
+		answer.EndPrices = a.endPrices(task.ProposedPrices, len(answer.ExportsMw))
+	}
+	return answer
+}
+
+// appraise leaves no trace in the area's states or its list of tasks.
+func (a *trader) appraise(task *pb.Task) *pb.Answer {
+	a.appraisals = append(a.appraisals, task)
+	return &pb.Answer{Status: pb.Answer_STATUS_SOLVED, EndPrices: a.endPrices(task.ProposedPrices, len(task.ProposedPrices))}
+}
+
+// endPrices are the nearest to the proposal within its range. Without a proposal they are at the top of that.
+func (a *trader) endPrices(proposed []float64, size int) []float64 {
+	costs := cmp.Or(a.marginalCosts, &[2]float64{-1e6, 1e6})
+	prices := slices.Repeat([]float64{costs[1]}, size)
+	for n, price := range proposed {
+		prices[n] = table.Clamp(price, costs[0], costs[1])
+	}
+	return prices
+}
+
+func (a *trader) solve(task *pb.Task) *pb.Answer {
 	if a.fleet != nil {
 		answer := a.fleet.answer(task)
 		if a.sloppyMW > 0 && task.GetConfirm() != nil {

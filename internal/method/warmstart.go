@@ -25,8 +25,6 @@ type warmStart struct {
 type warmTie struct {
 	Name        string
 	Multipliers []float64
-	// ShownCosts is empty in a version of an earlier release. See correctPrices.
-	ShownCosts []float64
 }
 
 type warmArea struct {
@@ -47,8 +45,6 @@ type inheritance struct {
 	Warm bool
 	// Prices are the multipliers at which the base proved its bound, if the run is warm.
 	Prices table.Table
-	// ShownCosts are those that contradicted its prices, or nil.
-	ShownCosts table.Table
 	// AttainedGap is the base's gap bound over so many periods, or zero if it could not look for a better one.
 	AttainedGap     float64
 	AttainedPeriods int
@@ -59,17 +55,13 @@ type inheritance struct {
 	Fell, Held, Repaired bool
 }
 
-func (r *Run) warmStart(shownCosts table.Table) []byte {
+func (r *Run) warmStart() []byte {
 	e := r.Equilibrium
 	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice}
 	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
 	warm.ForcedMW = r.lastingForcedMW()
 	for k, tie := range r.Coupling.Ties {
-		shown := slices.Repeat([]float64{noCostShown}, r.Coupling.Periods)
-		if shownCosts != nil {
-			shown = shownCosts[k]
-		}
-		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k], shown})
+		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
 	}
 	for _, a := range e.Market.Areas {
 		warm.Areas = append(warm.Areas, warmArea{
@@ -125,7 +117,6 @@ func (r *Run) inherit(problem Problem, m *market) {
 	if len(warm.ForcedMW) > 0 && r.loopsWereForced(warm.ForcedMW[skipped:]) {
 		r.Base.FlowsMW = nil
 	}
-	r.Base.ShownCosts = r.inheritedShownCosts(warm, skipped)
 	prices, areas := r.inheritedPrices(warm, skipped), r.inheritedAreas(warm, m, skipped)
 	if prices == nil || areas == nil {
 		return
@@ -155,20 +146,6 @@ func (r *Run) inheritedPrices(warm *warmStart, skipped int) table.Table {
 		prices = append(prices, warm.Prices[k].Multipliers[skipped:])
 	}
 	return prices
-}
-
-// inheritedShownCosts returns the costs that contradicted the base's prices, or nil if there were none.
-func (r *Run) inheritedShownCosts(warm *warmStart, skipped int) table.Table {
-	if !slices.ContainsFunc(warm.Prices, func(was warmTie) bool { return len(was.ShownCosts) > 0 && slices.Max(was.ShownCosts) > noCostShown }) {
-		return nil
-	}
-	return table.Zeros(len(r.Coupling.Ties), r.Coupling.Periods).Map(func(k, t int) float64 {
-		n := slices.IndexFunc(warm.Prices, func(was warmTie) bool { return was.Name == r.Coupling.Ties[k].Name })
-		if n < 0 {
-			return noCostShown
-		}
-		return warm.Prices[n].ShownCosts[skipped+t]
-	})
 }
 
 // inheritedAreas returns each area with a curve for today's ties and periods, or nil if an area or one

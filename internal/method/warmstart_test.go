@@ -39,8 +39,8 @@ func sameFlows(one, other *Agreement) bool {
 func TestUnchangedDataKeepTheFlowsAfterOneCall(t *testing.T) {
 	base := newTrial(t, 1).version()
 	m := newTrial(t, 1).withStandingPlans().follow(base)
-	if again := m.version(); !sameFlows(base, again) || m.run.Round != 1 {
-		t.Errorf("flows %v became %v, in %d rounds", base.Flows, again.Flows, m.run.Round)
+	if rounds, again := m.negotiatingRounds(), m.version(); !sameFlows(base, again) || rounds != 1 {
+		t.Errorf("flows %v became %v, in %d rounds", base.Flows, again.Flows, rounds)
 	}
 }
 
@@ -70,8 +70,8 @@ func TestASmallUpdateIsAbsorbedAtTheSameFlows(t *testing.T) {
 	base := newTrial(t, 1).version()
 	m := newTrial(t, 1).withStandingPlans().follow(base)
 	m.traders["east"].stands = false
-	if again := m.version(); !sameFlows(base, again) || m.run.Round != 2 || m.traders["hub"].calls("confirm") > 0 {
-		t.Errorf("flows %v became %v, in %d rounds", base.Flows, again.Flows, m.run.Round)
+	if rounds, again := m.negotiatingRounds(), m.version(); !sameFlows(base, again) || rounds != 2 || m.traders["hub"].calls("confirm") > 0 {
+		t.Errorf("flows %v became %v, in %d rounds", base.Flows, again.Flows, rounds)
 	}
 }
 
@@ -188,8 +188,8 @@ func TestACommitmentThatHasBecomeDearIsMendedAtTheSameFlows(t *testing.T) {
 	m := newTrial(t, 1).withStandingPlans().follow(base)
 	east := m.traders["east"]
 	east.stands, east.strainLoss = false, 1000
-	if again := m.version(); !sameFlows(base, again) || m.run.Round != 2 {
-		t.Errorf("flows %v became %v, in %d rounds", base.Flows, again.Flows, m.run.Round)
+	if rounds, again := m.negotiatingRounds(), m.version(); !sameFlows(base, again) || rounds != 2 {
+		t.Errorf("flows %v became %v, in %d rounds", base.Flows, again.Flows, rounds)
 	}
 }
 

@@ -211,8 +211,8 @@ class HangsWhileReading(Valley):
         super().__init__(area)
 
 
-class FailsAtRents(Valley):
-    """Gives up on as many requests that measure a rent as its file says."""
+class FailsAtAppraisals(Valley):
+    """Gives up on as many requests that seek its end prices as its file says."""
 
     def __init__(self, area: Area) -> None:
         super().__init__(area)

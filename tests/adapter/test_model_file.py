@@ -244,11 +244,15 @@ def test_a_bad_file_names_its_field(
         valley(tmp_path, model, **changes)
 
 
-def test_a_confirmed_plan_of_an_own_solver_says_that_it_has_no_prices(tmp_path: Path) -> None:
+def test_a_confirmed_plan_of_an_own_solver_has_end_prices_only_for_a_proposal(
+    tmp_path: Path,
+) -> None:
     """A slow area may be asked only to confirm, and its multipliers are then just the task's."""
     study = valley(tmp_path)
     area_json, brief = study.area_json["valley"], study.brief("valley")
     responder = Responder(GetInputsResponse(area="valley", brief=brief, area_json=area_json))
     confirm = ConfirmTask(targets_mw=[0] * 16, multipliers=[-50] * 16, premiums=[1000] * 16)
-    answer = responder.answer(Job(task=Task(confirm=confirm, typical_price=50))).answer
-    assert (answer.status, answer.no_prices) == (Answer.STATUS_SOLVED, True)
+    for proposed in ([], [50] * 16):
+        task = Task(confirm=confirm, typical_price=50, proposed_prices=proposed)
+        answer = responder.answer(Job(task=task)).answer
+        assert (answer.status, len(answer.end_prices)) == (Answer.STATUS_SOLVED, len(proposed))

@@ -1,12 +1,16 @@
-"""The price of a full tie between areas whose own solvers report no prices."""
+"""The end prices of areas whose own solvers report no prices."""
 
 import json
 import math
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
+from tieline.area.engines.own.appraisal import searched_prices
 from tieline.area.engines.own.model import OwnModel
+from tieline.area.model.inputs import AreaInputs
 from tieline.study import Study, load_study
 
 from bench.rehearsal import Rehearsal, Setting, rehearse
@@ -52,7 +56,7 @@ def test_a_full_tie_that_is_kept_has_todays_price(
     base = play(valleys(tmp_path / "before", ties, 40, 50), negotiator)
     run = play(valleys(tmp_path / "after", ties, exporter, importer), negotiator, base)
     assert run.prices
-    assert run.prices["t0"] == pytest.approx([(exporter + importer) / 2], rel=0.1)
+    assert run.prices["t0"] == pytest.approx([(exporter + importer) / 2], rel=0.01)
 
 
 @pytest.mark.parametrize(
@@ -69,21 +73,21 @@ def test_a_full_tie_of_a_first_run_is_priced_halfway(
 ) -> None:
     run = play(valleys(tmp_path, 1, 400, 50, 9000, **tie), negotiator)
     assert run.prices
-    assert run.prices["t0"] == pytest.approx([25] * 3, rel=0.1)
+    assert run.prices["t0"] == pytest.approx([25] * 3, rel=0.01)
 
 
 @pytest.mark.parametrize(("failures", "known"), [(1, 1), (100, math.nan)])
-def test_a_solver_that_fails_to_show_its_rent_leaves_no_false_price(
+def test_a_solver_that_fails_to_show_its_price_leaves_no_false_price(
     failures: int, known: float, negotiator: Path, tmp_path: Path
 ) -> None:
     run = None
     for importer in (50, 500):
         valleys(folder := tmp_path / str(importer), 1, 400, importer, 9000)
-        failing = {"solver": "tests.adapter.gallery:FailsAtRents", "failures": failures}
+        failing = {"solver": "tests.adapter.gallery:FailsAtAppraisals", "failures": failures}
         patch_file(folder / "areas/a.json", failing)
         run = play(load_study(folder), negotiator, run)
         assert run.prices
-        assert run.prices["t0"][-1] == pytest.approx(known * importer / 2, rel=0.05, nan_ok=True)
+        assert run.prices["t0"][-1] == pytest.approx(known * importer / 2, rel=0.01, nan_ok=True)
 
 
 def engines(folder: Path, exporter: float, importer: float, limit_mw: float) -> Study:
@@ -108,16 +112,19 @@ def test_a_full_tie_between_engines_without_prices_is_priced_halfway(
 ) -> None:
     run = play(engines(tmp_path, exporter, importer, limit_mw), negotiator)
     assert run.prices
-    assert run.prices["t0"] == pytest.approx([(exporter + importer) / 2] * 3, rel=0.05)
+    share = 0.01 if limit_mw else 0.04  # A closed tie has rungs in one call only.
+    assert run.prices["t0"] == pytest.approx([(exporter + importer) / 2] * 3, rel=share)
 
 
-def test_a_full_tie_to_a_slow_engine_without_prices_has_no_price(
+def test_a_slow_engine_without_prices_shows_them_in_the_call_that_makes_its_plan(
     negotiator: Path, tmp_path: Path
 ) -> None:
     setting = Setting(negotiator, floor=lambda *_: 40, floors_only=True, improve_for_s=0)
     run = rehearse(engines(tmp_path, 10, 500, 100), setting)
-    assert run.result and run.prices
-    assert run.prices["t0"] == pytest.approx([math.nan] * 3, nan_ok=True)
+    assert run.result and run.result.end_prices
+    for end, price in (("from", 10), ("to", 500)):
+        assert run.result.end_prices["t0"][end] == pytest.approx([price] * 3, rel=0.04)
+    assert "appraise" not in {line.task for line in run.history}
 
 
 def test_an_engine_of_whole_mw_is_not_given_a_price_that_it_has_not_shown(
@@ -140,6 +147,7 @@ def let_each_solve_take(monkeypatch: pytest.MonkeyPatch, **seconds: float) -> No
 
     monkeypatch.setattr(OwnModel, "solve", timed)
     monkeypatch.setattr("bench.rehearsal._processor_s", lambda: sum(spent))
+    monkeypatch.setattr("tieline.area.engines.own.engine.time", Mock(monotonic=lambda: sum(spent)))
 
 
 @pytest.mark.parametrize(("a", "b"), [(0.3, 40), (40, 0.3)])
@@ -152,7 +160,7 @@ def test_a_full_tie_to_a_slow_own_solver_is_priced_halfway(
         study = valleys(tmp_path / str(importer), 1, 10, importer)
         run = rehearse(study, Setting(negotiator, base=run, improve_for_s=0))
         assert run.prices
-        assert run.prices["t0"] == pytest.approx([(10 + importer) / 2] * 3, rel=0.05)
+        assert run.prices["t0"] == pytest.approx([(10 + importer) / 2] * 3, rel=0.01)
 
 
 @pytest.mark.parametrize(("b", "deadlines_s"), [(40, [350]), (0.3, [250, 100])])
@@ -169,4 +177,27 @@ def test_finding_a_price_does_not_cost_a_run_its_deadline(
         study = valleys(tmp_path / str(importer), 1, 10, importer)
         run = rehearse(study, Setting(negotiator, base=run, deadline_s=deadline_s, improve_for_s=0))
         assert run.prices, run.reason
-        assert run.prices["t0"] == pytest.approx([math.nan] * 3, nan_ok=True)
+        assert all(
+            math.isnan(p) or abs(2 * p / (10 + importer) - 1) < 0.01 for p in run.prices["t0"]
+        )
+
+
+@pytest.mark.parametrize(
+    "tie", [{"limit_mw": -100, "reverse_limit_mw": 100}, {"ramp_mw": 0, "flow_t0_mw": -99.9}]
+)
+def test_a_solver_is_asked_only_within_half_a_mw_of_its_plan(
+    tie: dict[str, Any], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its answers at other flows, whatever is proposed, would give away more of its costs."""
+    model = OwnModel(AreaInputs.from_study(valleys(tmp_path, 1, 400, 50, **tie), "a"))
+    found, solve = [], OwnModel.solve
+
+    def recorded(*arguments: Any, **options: Any) -> Any:
+        found.append((answer := solve(*arguments, **options)).exports_mw)
+        return answer
+
+    monkeypatch.setattr(OwnModel, "solve", recorded)
+    on, at_mw = np.ones_like(model.nothing_fixed(), bool), np.full((1, 3), -99.9)
+    prices = searched_prices(model, on, at_mw, np.array([[-1e5, 400, 1e5]]))
+    assert np.abs(found - at_mw).max() <= 0.5 + 1e-6
+    assert prices == pytest.approx(np.full((1, 3), 400), rel=0.005)

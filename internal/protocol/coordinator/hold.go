@@ -172,7 +172,7 @@ func (r *run) withHeldFlows(grid *pb.Grid, base []*pb.Flow) *pb.Grid {
 }
 
 // stateHolding has a proposal say which areas are held. Nothing is known of their costs today, so it has no
-// gap bound. Their ties keep their prices, and the next run starts from the last prices in which every area
+// gap bound. Their ends keep their prices, and the next run starts from the last prices in which every area
 // had a part.
 func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 	if len(r.held) == 0 {
@@ -181,14 +181,5 @@ func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 	proposal.Key.Held, proposal.Basis.WarmStart = r.held, l.inherited(r)
 	verb := map[bool]string{true: " was held", false: " were held"}[len(r.held) == 1]
 	stateGap(proposal, &method.Agreement{NoGapBound: strings.Join(r.held, " and ") + verb})
-	isHeld := func(price *pb.Price) bool {
-		return slices.ContainsFunc(r.grid.Ties, func(tie *pb.Tie) bool { return tie.Name == price.Tie && publish.IsHeld(tie, r.held) })
-	}
-	proposal.Basis.Prices = slices.DeleteFunc(proposal.Basis.Prices, isHeld)
-	for _, price := range l.pastOfProposal(r).PricesIn(r.horizon()) {
-		if isHeld(price) {
-			proposal.Basis.Prices = append(proposal.Basis.Prices, price)
-		}
-	}
-	slices.SortFunc(proposal.Basis.Prices, func(a, b *pb.Price) int { return strings.Compare(a.Tie, b.Tie) })
+	keepHeldEnds(proposal.Basis.Prices, l.pastOfProposal(r).PricesIn(r.horizon()), r.grid, r.held, int(r.Request.FromPeriod))
 }

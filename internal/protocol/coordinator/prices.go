@@ -11,27 +11,62 @@ import (
 // borderPrices gives an agreement's prices for a MWh, over the whole horizon. The periods before
 // them keep the prices that the base version had, like its flows.
 func borderPrices(grid *pb.Grid, agreed map[string]method.TiePrices, base []*pb.Price) (prices []*pb.Price) {
-	join := func(past, perPeriod []float64) []float64 {
-		perMWh := keptPast(past, int(grid.Periods)-len(perPeriod))
-		for _, price := range perPeriod {
-			perMWh = append(perMWh, price*60/grid.PeriodMinutes)
-		}
-		return perMWh
-	}
 	for _, tie := range grid.Ties {
 		own, found := agreed[tie.Name]
 		if !found {
 			continue
 		}
-		var was *pb.Price
-		if i := slices.IndexFunc(base, func(price *pb.Price) bool { return price.Tie == tie.Name }); i >= 0 {
-			was = base[i]
+		was, first := priceOf(tie.Name, base), int(grid.Periods)-len(own.Agreed)
+		join := func(past, perPeriod []float64) []float64 {
+			perMWh := keptPast(past, first)
+			for _, price := range perPeriod {
+				perMWh = append(perMWh, price*60/grid.PeriodMinutes)
+			}
+			return perMWh
 		}
-		prices = append(prices, &pb.Price{
-			Tie: tie.Name, PerMwh: join(was.GetPerMwh(), own.Middle), SpreadPerMwh: join(was.GetSpreadPerMwh(), own.Spread),
-		})
+		price := &pb.Price{
+			Tie: tie.Name, FromPerMwh: join(was.GetFromPerMwh(), own.From), ToPerMwh: join(was.GetToPerMwh(), own.To),
+			PerMwh: was.GetPerMwh(), SpreadPerMwh: was.GetSpreadPerMwh(), Agreed: slices.Concat(make([]bool, first), own.Agreed),
+		}
+		copy(price.Agreed[:first], was.GetAgreed())
+		deriveMiddles(price, first)
+		prices = append(prices, price)
 	}
 	return prices
+}
+
+// keepHeldEnds gives each held area's ends their prices of the base version, since its plan is the same.
+func keepHeldEnds(prices, base []*pb.Price, grid *pb.Grid, held []string, first int) {
+	for _, tie := range grid.Ties {
+		price, was := priceOf(tie.Name, prices), priceOf(tie.Name, base)
+		if price == nil {
+			continue
+		}
+		if slices.Contains(held, tie.FromArea) {
+			price.FromPerMwh = keptPast(was.GetFromPerMwh(), int(grid.Periods))
+		}
+		if slices.Contains(held, tie.ToArea) {
+			price.ToPerMwh = keptPast(was.GetToPerMwh(), int(grid.Periods))
+		}
+		deriveMiddles(price, first)
+	}
+}
+
+// deriveMiddles sets the middles and the spreads from a period on. Earlier ones stay, since they may be from a
+// version that has no end prices.
+func deriveMiddles(price *pb.Price, first int) {
+	price.PerMwh, price.SpreadPerMwh = keptPast(price.PerMwh, first), keptPast(price.SpreadPerMwh, first)
+	for t := first; t < len(price.FromPerMwh); t++ {
+		from, to := price.FromPerMwh[t], price.ToPerMwh[t]
+		price.PerMwh, price.SpreadPerMwh = append(price.PerMwh, (from+to)/2), append(price.SpreadPerMwh, to-from)
+	}
+}
+
+func priceOf(tie string, prices []*pb.Price) *pb.Price {
+	if i := slices.IndexFunc(prices, func(price *pb.Price) bool { return price.Tie == tie }); i >= 0 {
+		return prices[i]
+	}
+	return nil
 }
 
 // physicalFlows extends an agreement's physical flows over the whole horizon in the same way.

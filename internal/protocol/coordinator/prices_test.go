@@ -2,19 +2,47 @@ package coordinator
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
 )
 
+func describePrice(p *pb.Price) string {
+	return fmt.Sprint(p.FromPerMwh, p.ToPerMwh, p.PerMwh, p.SpreadPerMwh, p.Agreed)
+}
+
 func TestPricesAreForAMWhAndKeepTheirPast(t *testing.T) {
-	grid := &pb.Grid{Periods: 3, PeriodMinutes: 15, Ties: []*pb.Tie{{Name: "old"}, {Name: "new"}}}
-	agreed := method.TiePrices{Middle: []float64{10, 20}, Spread: []float64{0, -1}}
-	base := []*pb.Price{{Tie: "old", PerMwh: []float64{7, 8, 9}, SpreadPerMwh: []float64{1, 2, 3}}}
-	prices := borderPrices(grid, map[string]method.TiePrices{"old": agreed, "new": agreed}, base)
-	for i, want := range []string{"[7 40 80] [1 0 -4]", "[NaN 40 80] [NaN 0 -4]"} {
-		if got := fmt.Sprint(prices[i].PerMwh, prices[i].SpreadPerMwh); got != want {
+	grid := &pb.Grid{Periods: 3, PeriodMinutes: 15, Ties: []*pb.Tie{{Name: "kept"}, {Name: "old"}, {Name: "new"}}}
+	own := method.TiePrices{From: []float64{10, 20}, To: []float64{10, math.NaN()}, Agreed: []bool{true, false}}
+	base := []*pb.Price{
+		{Tie: "kept", FromPerMwh: []float64{6, 0, 0}, ToPerMwh: []float64{8, 0, 0}, PerMwh: []float64{7, 0, 0}, SpreadPerMwh: []float64{2, 0, 0}, Agreed: []bool{true, false, true}},
+		{Tie: "old", PerMwh: []float64{7, 8, 9}, SpreadPerMwh: []float64{1, 2, 3}}, // It was stored without end prices.
+	}
+	prices := borderPrices(grid, map[string]method.TiePrices{"kept": own, "old": own, "new": own}, base)
+	for i, want := range []string{
+		"[6 40 80] [8 40 NaN] [7 40 NaN] [2 0 NaN] [true true false]",
+		"[NaN 40 80] [NaN 40 NaN] [7 40 NaN] [1 0 NaN] [false true false]",
+		"[NaN 40 80] [NaN 40 NaN] [NaN 40 NaN] [NaN 0 NaN] [false true false]",
+	} {
+		if got := describePrice(prices[i]); got != want {
+			t.Errorf("%s has %s, want %s", prices[i].Tie, got, want)
+		}
+	}
+}
+
+func TestOnlyAHeldAreasOwnEndKeepsItsPrices(t *testing.T) {
+	grid := &pb.Grid{Periods: 2, PeriodMinutes: 60, Ties: []*pb.Tie{{Name: "out", FromArea: "held", ToArea: "b"}, {Name: "in", FromArea: "b", ToArea: "held"}}}
+	unknown, stated, agreed := []float64{math.NaN()}, []float64{50}, []bool{false}
+	var base []*pb.Price
+	for _, tie := range grid.Ties {
+		base = append(base, &pb.Price{Tie: tie.Name, FromPerMwh: []float64{1, 10}, ToPerMwh: []float64{3, 30}, PerMwh: []float64{2, 20}, SpreadPerMwh: []float64{2, 20}})
+	}
+	prices := borderPrices(grid, map[string]method.TiePrices{"out": {From: unknown, To: stated, Agreed: agreed}, "in": {From: stated, To: unknown, Agreed: agreed}}, base)
+	keepHeldEnds(prices, base, grid, []string{"held"}, 1)
+	for i, want := range []string{"[1 10] [3 50] [2 30] [2 40] [false false]", "[1 50] [3 30] [2 40] [2 -20] [false false]"} {
+		if got := describePrice(prices[i]); got != want {
 			t.Errorf("%s has %s, want %s", prices[i].Tie, got, want)
 		}
 	}

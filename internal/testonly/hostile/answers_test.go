@@ -117,6 +117,7 @@ func obliging(task *pb.Task) *pb.Answer {
 		return answer
 	}
 	targetsMW, multipliers := toy.Terms(task)
+	answer.EndPrices = task.ProposedPrices
 	answer.ExportsMw = targetsMW
 	answer.Multipliers = slices.Repeat([]float64{-30}, len(targetsMW))
 	if copy(answer.Multipliers, multipliers); task.GetTransit() != nil {
@@ -150,6 +151,7 @@ func (n *negotiation) trick(request method.Call, trick int, number float64, shap
 	default:
 		set(answer.ProtoReflect(), answerFields().Get(trick-overwrite), number, shape, int(n.grid.Periods))
 		if n.send(request.CallName, answer) == nil && answer.Status == pb.Answer_STATUS_SOLVED {
+			answer.EndPrices = slices.DeleteFunc(slices.Clone(answer.EndPrices), math.IsNaN) // It may not know one.
 			wantFinite(n.t, answer)
 		}
 	}

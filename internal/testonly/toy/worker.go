@@ -85,7 +85,9 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 			}
 			plan.FlowsMW[tie.Name] = mw
 		}
-		result.PlanJson = encode(plan)
+		result.PlanJson, result.Answer.EndPrices = encode(plan), slices.Repeat([]float64{price}, len(targetsMW))
+	case task.GetAppraise() != nil:
+		result.Answer.EndPrices = slices.Repeat([]float64{price}, len(task.ProposedPrices))
 	}
 	return result
 }

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from typing import TYPE_CHECKING, Self
 
@@ -33,9 +34,12 @@ class ScheduleData:
     areas: Sequence[str]  # those of which the reader is shown every tie
     ties: Mapping[str, Tie]
     flows_mw: Mapping[str, Sequence[float]]
-    prices_per_mwh: Mapping[str, Sequence[float]]
+    prices_per_mwh: Mapping[str, Sequence[float]]  # halfway between the two end prices
     gap_note: str | None = None  # says so if the gap is wide, or why it has no bound
     held: Sequence[str] = ()  # the areas that kept their plans and flows of the version before
+    # By tie and then by "from" or "to": that area's marginal cost, or NaN where it is unknown.
+    end_prices_per_mwh: Mapping[str, Mapping[str, Sequence[float]]] = field(default_factory=dict)
+    agreed: Mapping[str, Sequence[bool]] = field(default_factory=dict)  # see `prices_agreed`
 
     @classmethod
     def from_message(cls, detail: GetDetailResponse) -> Self:
@@ -45,6 +49,7 @@ class ScheduleData:
         # An area is shown its own ties only, and so knows no net export that depends on others.
         hidden = [tie for tie in grid.ties if tie.name not in flows_mw]
         unknown = {area for tie in hidden for area in (tie.from_area, tie.to_area)}
+        no_prices = [math.nan] * grid.periods
         return cls(
             version=run.version or None,
             run=run.id,
@@ -61,6 +66,14 @@ class ScheduleData:
             ties={tie.name: tie for tie in grid.ties if tie.name in flows_mw},
             flows_mw=flows_mw,
             prices_per_mwh={price.tie: list(price.per_mwh) for price in detail.prices},
+            end_prices_per_mwh={
+                price.tie: {
+                    "from": list(price.from_per_mwh or no_prices),
+                    "to": list(price.to_per_mwh or no_prices),
+                }
+                for price in detail.prices
+            },
+            agreed={p.tie: list(p.agreed) or [False] * grid.periods for p in detail.prices},
         )
 
     def __repr__(self) -> str:
@@ -97,6 +110,10 @@ class ScheduleData:
             ties=ties,
             flows_mw={name: self.flows_mw[name] for name in ties},
             prices_per_mwh={n: prices for n, prices in self.prices_per_mwh.items() if n in ties},
+            end_prices_per_mwh={
+                n: ends for n, ends in self.end_prices_per_mwh.items() if n in ties
+            },
+            agreed={name: agreed for name, agreed in self.agreed.items() if name in ties},
         )
 
     @property
@@ -106,8 +123,22 @@ class ScheduleData:
 
     @property
     def prices(self) -> DataFrame:
-        """The border price of a MWh, by tie."""
+        """The border price of a MWh, by tie. It is halfway between the two end prices."""
         return self.table(self.prices_per_mwh, "tie")
+
+    @property
+    def end_prices(self) -> DataFrame:
+        """Each end's marginal cost of a MWh, by tie and then by "from" or "to"."""
+        import pandas as pd
+
+        ends = self.end_prices_per_mwh
+        tables = {tie: self.table(prices, "end") for tie, prices in ends.items()}
+        return pd.concat(tables, axis=1, names=["tie"]) if tables else self.table({}, "tie")
+
+    @property
+    def prices_agreed(self) -> DataFrame:
+        """By tie: it is not full, and its ends are within 5%, as on every such tie in its zone."""
+        return self.table(self.agreed, "tie")
 
     @property
     def net_exports(self) -> DataFrame:

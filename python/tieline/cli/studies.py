@@ -157,18 +157,27 @@ def check(
             help="For an intraday result, the result folder of the version before it.",
         ),
     ] = None,
+    # Off because it solves a linear programme for each area, where the rest is arithmetic. Turn it
+    # on before money changes hands at those prices. See journal/end-prices.md.
+    prices: Annotated[
+        bool, Option("--prices", help="Also check that each end price is a marginal cost, to 1%.")
+    ] = False,
     engines: options.Engines = None,
     as_json: options.Json = False,
 ) -> None:
     """Check a result and calculate its cost. The exit status is 1 if it is invalid."""
     from tieline.reference.audit import audit
+    from tieline.reference.prices import wrong_prices
     from tieline.study import load_study, read_result
 
     if from_period and base is None:
         raise BadRequestError("--from-period: needs --base")
     earlier = read_result(base) if base else None
     loaded = load_study(study, scenario).with_programs(options.programs(engines))
-    verdict = audit(loaded, read_result(result), from_period, earlier)
+    found = read_result(result)
+    if prices and found.end_prices is None:
+        raise BadRequestError(f"--prices: {result / 'schedule.json'} has no end_prices")
+    verdict = audit(loaded, found, from_period, earlier, also=wrong_prices if prices else None)
     violations = [str(violation) for violation in verdict.violations]
     if as_json:
         figures = {"cost": verdict.cost, "mismatch_mw": verdict.mismatch_mw}

@@ -1,5 +1,6 @@
 """Checks a whole result against a study, for tests and benchmarks: no operator holds both."""
 
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from itertools import combinations
 
@@ -18,6 +19,8 @@ from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1.border_pb2 import Flow
 
 AGREEMENT_MW = 0.5  # between any two parties' figures for a tie
+
+PlanCheck = Callable[[AreaInputs, Plan, Result], Iterable[Violation]]
 
 
 @dataclass(frozen=True)
@@ -43,10 +46,18 @@ class Audit:
         return sum(known) if len(known) == len(self.area_costs) else None
 
 
-def audit(study: Study, result: Result, from_period: int = 0, base: Result | None = None) -> Audit:
+def audit(
+    study: Study,
+    result: Result,
+    from_period: int = 0,
+    base: Result | None = None,
+    *,
+    also: PlanCheck | None = None,
+) -> Audit:
     """Validate every plan, and compare them with each other and with the schedule.
 
-    An intraday or rolled result needs `base`, the version that it continues.
+    An intraday or rolled result needs `base`, the version that it continues. Each valid plan
+    is `also` given to a check that needs a solver, such as that of its end prices.
     """
     day_ms, periods = _day_ms(study, result), study.grid.periods
     study = replace(study, grid=study.grid.at(result.start, from_period, day_ms))
@@ -72,6 +83,8 @@ def audit(study: Study, result: Result, from_period: int = 0, base: Result | Non
             continue
         verdict = validate(inputs, plan)
         findings.violations += verdict.violations
+        if also and verdict.valid:
+            findings.violations += also(inputs, plan, result)
         costs[area] = verdict.cost
         if verdict.cost is not None:
             plans[area] = plan

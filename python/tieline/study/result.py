@@ -30,6 +30,9 @@ class Result:
     plan_json: Mapping[str, bytes]  # by area, as its gateway serves it
     start: datetime | None = None  # of period 0, in a study with times
     held: Sequence[str] = ()  # the areas that kept their plans of the version before
+    # By tie and then by "from" or "to", for a MWh, with None where one is unknown.
+    end_prices: Mapping[str, Mapping[str, Sequence[float | None]]] | None = None
+    prices_agreed: Mapping[str, Sequence[bool]] | None = None  # by tie
 
 
 class _Versioned(Model):
@@ -40,6 +43,8 @@ class _Schedule(_Versioned):
     flows: dict[str, list[Number]]
     start: Time | None = None
     held: list[str] = Field(default_factory=list)
+    end_prices: dict[str, dict[str, list[float | None]]] | None = None
+    prices_agreed: dict[str, list[bool]] | None = None
 
 
 def write_result(folder: Path, result: Result) -> None:
@@ -49,7 +54,9 @@ def write_result(folder: Path, result: Result) -> None:
     flows = {tie: [float(mw) for mw in flow] for tie, flow in result.flows_mw.items()}
     start = {"start": time_text(result.start)} if result.start else {}
     held = {"held": list(result.held)} if result.held else {}
-    schedule = {"version": result.version, **start, **held, "flows": flows}
+    schedule: dict[str, object] = {"version": result.version, **start, **held, "flows": flows}
+    prices = {"end_prices": result.end_prices, "prices_agreed": result.prices_agreed}
+    schedule |= {key: value for key, value in prices.items() if value is not None}
     folder.mkdir(parents=True, exist_ok=True)
     if documents:
         (folder / "dispatch").mkdir(exist_ok=True)
@@ -100,4 +107,5 @@ def read_result(folder: Path) -> Result:
         if parse(_Versioned.model_validate, plan).version != schedule.version:
             raise InputError(plan.name, "version", "differs from the version of schedule.json")
     plan_json = {area: plan.content for area, plan in plans.items()}
-    return Result(schedule.version, schedule.flows, plan_json, schedule.start, tuple(schedule.held))
+    held, prices = tuple(schedule.held), (schedule.end_prices, schedule.prices_agreed)
+    return Result(schedule.version, schedule.flows, plan_json, schedule.start, held, *prices)

@@ -11,7 +11,17 @@ if TYPE_CHECKING:
     from tieline.api.schedule_data import ScheduleData
     from tieline.area.model.plan import Plan
 
-SCHEDULE_COLUMNS = "version", "tie", "from_area", "to_area", "period", "start", "mw", "price"
+_PRICE_COLUMNS = "price", "from_price", "to_price", "price_agreed"
+SCHEDULE_COLUMNS = (
+    "version",
+    "tie",
+    "from_area",
+    "to_area",
+    "period",
+    "start",
+    "mw",
+    *_PRICE_COLUMNS,
+)
 PLAN_COLUMNS = "version", "kind", "name", "period", "start", "mw", "on", "reserve_mw"
 
 _FORMULA_SIGNS = "=", "+", "-", "@", "'"
@@ -31,10 +41,12 @@ def plan_csv(plan: Plan, schedule: ScheduleData) -> str:
 def _schedule_rows(schedule: ScheduleData) -> Iterator[Row]:
     starts = _starts(schedule)
     for name, tie in schedule.ties.items():
-        prices = schedule.prices_per_mwh.get(name)
+        ends = schedule.end_prices_per_mwh.get(name, {})
+        agreed = [int(value) for value in schedule.agreed.get(name, ())]
+        columns = schedule.prices_per_mwh.get(name), ends.get("from"), ends.get("to"), agreed
         for period, mw in enumerate(schedule.flows_mw[name]):
-            when, price = (period, starts[period]), prices[period] if prices else None
-            yield schedule.version, name, tie.from_area, tie.to_area, *when, mw, price
+            when, prices = (period, starts[period]), (c[period] if c else None for c in columns)
+            yield schedule.version, name, tie.from_area, tie.to_area, *when, mw, *prices
 
 
 def _plan_rows(plan: Plan, schedule: ScheduleData) -> Iterator[Row]:

@@ -64,12 +64,7 @@ class Bidding:
         """
         if not answer.exports_mw.size:
             return np.zeros_like(answer.exports_mw)
-        prices, at_mw = self.bids.prices, answer.exports_mw[..., None]
-        starts_mw, ends_mw = self.bids.edges_mw[..., :-1], self.bids.edges_mw[..., 1:]
-        taken = starts_mw < np.minimum(at_mw, ends_mw) - TOLERANCE_MW
-        refused = ends_mw > np.maximum(at_mw, starts_mw) + TOLERANCE_MW
-        most = np.where(taken, prices, np.inf).min(axis=-1)
-        least = np.where(refused, prices, -np.inf).max(axis=-1)
+        least, most = self.bids.price_range(answer.exports_mw, TOLERANCE_MW)
         if answer.prices is not None:
             return answer.prices.clip(least, most)
         # The median of the ranges' ends is the price that is nearest to all of them together.

@@ -7,6 +7,7 @@ from typing import Self
 
 import numpy as np
 
+from tieline.area.engines.appraisal import Appraiser
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
 from tieline.area.engines.offers import commit_against_bids, makes_offers, net_exports_mw
@@ -53,6 +54,7 @@ class BuiltinEngine:
 
     # Its model allows a shortfall, which the validator does not. Other targets may cure that.
     status_if_rejected = Answer.STATUS_NOT_CONFIRMED
+    appraises_quickly = True
 
     def __init__(self, inputs: AreaInputs, solver: str, settings: SearchSettings) -> None:
         self._inputs, self._solver_name, self._settings = inputs, solver, settings
@@ -65,6 +67,7 @@ class BuiltinEngine:
     def twin(self) -> Self:
         """An engine that shares this one's model, and has a solver of its own."""
         twin = copy(self)
+        vars(twin).pop("_appraiser", None)
         if isinstance(solver := vars(twin).pop("_solver", None), HasTwins):
             twin._solver = solver.twin()
         return twin
@@ -72,8 +75,10 @@ class BuiltinEngine:
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         return self._optimum(terms, self._solver.solve(terms, fixings))
 
-    def own_multipliers(self, terms: Terms, relaxed: Optimum) -> Floats:
-        return relaxed.multipliers
+    def end_prices(
+        self, on: Bools, exports_mw: Floats, proposed: Floats, shortfall_price: float
+    ) -> Floats:
+        return self._appraiser.end_prices(on, exports_mw, proposed, shortfall_price)
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         """Where the commitments on a loop do not fit together, the prices rise without end. They
@@ -157,6 +162,10 @@ class BuiltinEngine:
     def _solver(self) -> Relaxation:
         return choose_solver(self._solver_name)(self._problem)
 
+    @cached_property
+    def _appraiser(self) -> Appraiser:
+        return Appraiser(self._problem, self._solver_name)
+
     def base_commitment(self) -> Bools | None:
         """A unit that the base version lacks is off, and so is one that has since broken down."""
         if self._inputs.base is None:
@@ -181,6 +190,8 @@ class BuiltinEngine:
             shortfall=solution.shortfall_mw > NOISE_MW,
             plan=lambda: assemble_plan(self._inputs, self._problem, solution),
             price_noise=solution.price_noise,
+            # With market flows, the prices at its buses include what those are worth.
+            end_prices=None if self._problem.market_flows else solution.marginal_cost,
         )
 
 

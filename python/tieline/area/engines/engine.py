@@ -25,6 +25,7 @@ class Optimum:
     shortfall: Bools  # [period]
     plan: Callable[[], Plan]  # only for an integral optimum
     price_noise: float = 0.0  # a multiplier that is smaller than this may as well be zero
+    end_prices: Floats | None = None  # of an integral optimum, if its solve has shown them
     timed_out: bool = False  # the task's time ended a search that could have gone on
 
     @property
@@ -56,6 +57,8 @@ class Engine(Protocol):
     status_if_rejected: Answer.Status.ValueType
     """What to report when the validator rejects one of this engine's plans."""
     makes_offers: bool
+    appraises_quickly: bool
+    """If not, `end_prices` would hold up the call that makes a plan."""
     can_ignore_costs: bool
     """If not, `least_exports` holds only up to some price, and proves nothing."""
 
@@ -63,8 +66,11 @@ class Engine(Protocol):
         """Solve the convex relaxation under the fixings."""
         ...
 
-    def own_multipliers(self, terms: Terms, relaxed: Optimum) -> Floats:
-        """Those of an optimum with nothing fixed, without the rent of any tie that is held."""
+    def end_prices(
+        self, on: Bools, exports_mw: Floats, proposed: Floats, shortfall_price: float
+    ) -> Floats:
+        """The marginal costs of this unit commitment near these exports, on the ties alone."""
+        ...
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         """Solve with this unit commitment, or one that differs only where its multipliers are

@@ -31,6 +31,15 @@ class Bids:
         """What the area is paid for going from `base_mw` to these exports."""
         return float(np.vdot(self.prices, self._within(exports_mw) - self._within(self.base_mw)))
 
+    def price_range(self, exports_mw: Floats, noise_mw: float) -> tuple[Floats, Floats]:
+        """The prices of the first step that these exports refuse, and of the last one taken."""
+        starts_mw, ends_mw = self.edges_mw[..., :-1], self.edges_mw[..., 1:]
+        at_mw = exports_mw[..., None]
+        taken = starts_mw < np.minimum(at_mw, ends_mw) - noise_mw
+        refused = ends_mw > np.maximum(at_mw, starts_mw) + noise_mw
+        least = np.where(refused, self.prices, -np.inf).max(axis=-1)
+        return least, np.where(taken, self.prices, np.inf).min(axis=-1)
+
     def call(
         self, ties: Sequence[TieEnd], time_limit_s: float, warm_start: Dispatch | None = None
     ) -> Call:

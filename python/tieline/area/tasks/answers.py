@@ -1,28 +1,29 @@
 """The answer to each of the coordinator's tasks, for any engine. border.proto defines the tasks."""
 
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import replace
 from decimal import ROUND_CEILING, Context
+from typing import TypeVar
 
 import numpy as np
 
+from tieline.area.engines.appraisal import unless_it_fails
 from tieline.area.engines.engine import NOISE_MW, Engine, Optimum
 from tieline.area.engines.own.engine import NoPlanError
-from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.patience import Attempt, relative_gap, until_good
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.tasks.standing import standing_json, standing_plan
-from tieline.area.tasks.state import NO_PLAN, State
+from tieline.area.tasks.state import NO_PLAN, NO_PRICES, State
 from tieline.area.tasks.transit import with_transit
 from tieline.area.validator import validate
-from tieline.common.arrays import Floats
-from tieline.common.engine_error import EngineError
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Terms
 from tieline.v1.border_pb2 import Answer, FixTask, KeepTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
+
+AnyState = TypeVar("AnyState", bound=State)
 
 
 class Tasks:
@@ -58,6 +59,7 @@ class Tasks:
             "keep": self._keep,
             "plan": self._plan,
             "transit": self._transit,
+            "appraise": self._appraise,
         }[job.task.WhichOneof("kind") or ""]
         try:
             return answer(job.task, state)
@@ -88,23 +90,7 @@ class Tasks:
         multipliers = self._terms.table(task.bound.multipliers)
         bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
         state = self._with_bound(task, multipliers, state, bounds.integral)
-        answer = Answer(residual=round_up(state.value() - bounds.relaxed))
-        answer.no_prices = bool(self._inputs.own)
-        if self._inputs.own and task.bound.HasField("terms"):
-            terms = self._terms.quadratic(task, task.bound.terms)
-            own = self._own_multipliers(terms, state)
-            answer.multipliers[:], answer.no_prices = [] if own is None else _flat(own), own is None
-        return solved(state, answer)
-
-    def _own_multipliers(
-        self, terms: Terms, state: State, relaxed: Optimum | None = None
-    ) -> Floats | None:
-        """None if the solver fails twice. The run can do without these prices, and says so."""
-        for _ in range(2):
-            with suppress(EngineError, NoSolutionError):
-                relaxed = relaxed or self._engine.solve(terms, _nothing_fixed(state))
-                return self._engine.own_multipliers(terms, relaxed)
-        return None
+        return solved(state, Answer(residual=round_up(state.value() - bounds.relaxed)))
 
     def _with_bound(
         self, task: Task, multipliers: Floats, state: State, found: float | None = None
@@ -167,9 +153,7 @@ class Tasks:
             return Attempt(found, found.timed_out, _gap(task, state, found))
 
         optimum = until_good(search, task.search_seconds or np.inf)
-        reply = self._validated(state, optimum, remember=state.plan.size > 0)
-        reply.answer.no_prices = bool(self._inputs.own)
-        return reply
+        return self._validated(task, state, optimum, remember=state.plan.size > 0)
 
     def _plan(self, task: Task, state: State) -> FinishJobRequest:
         terms = self._terms.quadratic(task, task.plan.terms)
@@ -185,7 +169,9 @@ class Tasks:
         whole = FixTask(share=1, polish=True)
         fixings, optimum = self._fixed(task, state, terms, _nothing_fixed(state), whole)
         state = replace(state, fixings=fixings)
-        reply = self._validated(state, replace(optimum, multipliers=multipliers), remember=True)
+        reply = self._validated(
+            task, state, replace(optimum, multipliers=multipliers), remember=True
+        )
         reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
         reply.answer.bounded = bound > -np.inf
         return reply
@@ -197,17 +183,39 @@ class Tasks:
         if state.plan.size and not inputs.own:
             plan = Plan.from_json(inputs.name, inputs.brief.periods, state.plan.tobytes())
             targets_mw = self._terms.table(task.transit.targets_mw)
+            targets_mw = np.where(_has_one_price(state), targets_mw, state.exports_mw)
             plan, exports_mw = with_transit(inputs, plan, state.exports_mw, targets_mw)
             if validate(inputs, plan).valid:
                 answer, state = (
                     Answer(exports_mw=_flat(exports_mw)),
-                    replace(state, exports_mw=exports_mw),
+                    replace(state, exports_mw=exports_mw, planned_mw=exports_mw),
                 )
-                reply = _confirmed(state, answer, plan, remember=True)
+                reply = confirmed(state, answer, plan, remember=True)
         reply.answer.no_solver_call = True
         return reply
 
-    def _validated(self, state: State, optimum: Optimum, *, remember: bool) -> FinishJobRequest:
+    def _appraise(self, task: Task, state: State) -> FinishJobRequest:
+        return solved(state, Answer(end_prices=_flat(self._end_prices(task, state))))
+
+    def _end_prices(self, task: Task, state: State) -> Floats:
+        """Any rows for market flows are zero."""
+        proposed, ties = self._terms.table(task.proposed_prices), len(self._inputs.brief.ties)
+        prices, shortfall_price = np.zeros_like(proposed), self._terms.shortfall_price(task)
+        prices[:ties] = self._engine.end_prices(
+            state.on, state.planned_mw[:ties], proposed[:ties], shortfall_price
+        )
+        return prices
+
+    def _appraised(self, task: Task, state: State, otherwise: Floats | None = None) -> State:
+        """Appraise a valid plan in the same call, if the task has a proposal for that."""
+        prices = None
+        if task.proposed_prices and self._engine.appraises_quickly:
+            prices = unless_it_fails(lambda: self._end_prices(task, state))
+        return with_end_prices(state, otherwise if prices is None else prices)
+
+    def _validated(
+        self, task: Task, state: State, optimum: Optimum, *, remember: bool
+    ) -> FinishJobRequest:
         state, plan = _after(state, optimum), optimum.plan()
         verdict = validate(self._inputs, plan)
         if verdict.violations or verdict.cost is None:
@@ -216,31 +224,31 @@ class Tasks:
             reply.failure = "\n".join(map(str, verdict.violations))
             return reply
         # The validator's cost, not the solver's: the bound must hold for the plan as published.
-        state = replace(state, cost=verdict.cost)
+        state = replace(state, cost=verdict.cost, planned_mw=optimum.exports_mw)
+        state = self._appraised(task, state, otherwise=optimum.end_prices)
         after = replace(state, confirmed_residual=state.residual())
-        reply = _confirmed(after, _answer(optimum), plan, remember=remember)
+        reply = confirmed(after, _answer(optimum), plan, remember=remember)
         change = state.residual() - state.confirmed_residual
         if self._engine.makes_offers and np.isfinite(change):  # Its offers reveal far more anyway.
             reply.answer.residual_change = float(f"{change:.2g}")
         return reply
 
     def _keep(self, task: Task, state: State) -> FinishJobRequest:
-        relaxed = own = None
+        relaxed = None
         if task.keep.HasField("terms"):
             terms = self._terms.quadratic(task, task.keep.terms)
             relaxed = self._engine.solve(terms, _nothing_fixed(state))
-            if not (self._inputs.own and task.keep.hurried):
-                own = self._own_multipliers(terms, state, relaxed)
             state = _after(state, relaxed)
         state = self._from_base(task, task.keep.multipliers, state)
         standing = standing_plan(self._inputs, self._terms.table(task.keep.targets_mw))
         if relaxed and standing and self._is_outdated(task, state, *standing):
             standing = None
+        if standing:
+            state = self._appraised(task, replace(state, planned_mw=standing[1]))
         reply = kept(self._inputs, standing, self._base_plan_json, task.keep, state)
-        reply.answer.no_prices = bool(self._inputs.own) and own is None
         if relaxed:
             reply.answer.relaxed_exports_mw[:] = _flat(relaxed.exports_mw)
-            reply.answer.multipliers[:] = _flat(relaxed.multipliers if own is None else own)
+            reply.answer.multipliers[:] = _flat(relaxed.multipliers)
             if not reply.plan_json:
                 reply.answer.residual = round_up(state.residual())
         return reply
@@ -268,9 +276,10 @@ class Tasks:
         return state if on is None else replace(state, on=on)
 
 
-def _confirmed(state: State, answer: Answer, plan: Plan, *, remember: bool) -> FinishJobRequest:
-    """Answer with a valid plan. Only a slow area remembers it, since that makes a state large."""
+def confirmed(state: State, answer: Answer, plan: Plan, *, remember: bool) -> FinishJobRequest:
+    """Answer with a valid plan. Few areas remember it, since that makes a state large."""
     answer.residual = round_up(state.residual()) if state.bound > -np.inf else 0
+    answer.end_prices[:] = _flat(state.end_prices)
     plan_json = plan.to_json()
     if remember:
         state = replace(state, plan=np.frombuffer(plan_json, np.uint8))
@@ -291,6 +300,7 @@ def kept(
     if standing:
         cost, exports_mw = standing
         reply.answer.exports_mw[:] = _flat(exports_mw)
+        reply.answer.end_prices[:] = _flat(state.end_prices)
         reply.answer.residual = round_up(
             replace(state, cost=cost, exports_mw=exports_mw).residual()
         )
@@ -298,6 +308,18 @@ def kept(
     else:
         reply.answer.status = Answer.STATUS_NOT_CONFIRMED
     return reply
+
+
+def with_end_prices(state: AnyState, prices: Floats | None) -> AnyState:
+    return replace(state, end_prices=NO_PRICES if prices is None else prices)
+
+
+def _has_one_price(state: State) -> Bools:
+    """The periods in which a transit leaves the end prices right. In any other, the area's network
+    is congested, and another dispatch would suit the new flows better."""
+    if not state.end_prices.size:
+        return np.ones(state.exports_mw.shape[1], bool)
+    return np.asarray(np.isclose(state.end_prices, state.end_prices[0], rtol=1e-4).all(axis=0))
 
 
 def round_up(residual: float) -> float:

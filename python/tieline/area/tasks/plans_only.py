@@ -1,6 +1,5 @@
 """The answers of an integer-only area, whose engine takes bids and returns whole plans."""
 
-from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -8,13 +7,13 @@ import numpy as np
 from tieline.area.engines.bidding import Bidding, limits_mw, without_ramps
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.own.model import NoSolutionError
-from tieline.area.engines.own.rents import held_by_ramp
 from tieline.area.engines.patience import Attempt, relative_gap, until_good
 from tieline.area.engines.planner import Bids, Planner, WholePlan
-from tieline.area.engines.probing import probed_prices
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.tasks.answers import kept, round_up, solved
+from tieline.area.model.plan import Plan
+from tieline.area.tasks.answers import confirmed, kept, round_up, solved, with_end_prices
+from tieline.area.tasks.engine_prices import EnginePrices
 from tieline.area.tasks.standing import standing_plan
 from tieline.area.tasks.state import State
 from tieline.area.validator import Verdict, validate
@@ -26,8 +25,6 @@ from tieline.solvers.relaxation import Terms
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
-_WHOLE_MW = 1.0  # An engine that trades whole MW stops that far short of a limit.
-
 
 @dataclass(frozen=True)
 class PlanState(State):
@@ -35,6 +32,12 @@ class PlanState(State):
 
     proves: bool = False  # the engine's latest plan came with a bound
     lacks_prices: bool = False  # it came without prices
+
+    def shown_prices(self) -> Floats | None:
+        """What its exports last showed of its prices, unless it reports them."""
+        if not self.lacks_prices:
+            return None
+        return self.end_prices if self.end_prices.size else np.full_like(self.planned_mw, np.nan)
 
 
 class PlansOnlyTasks:
@@ -51,7 +54,7 @@ class PlansOnlyTasks:
         """The prover is a planner for `inputs.as_published()`, if there are such inputs."""
         self._inputs, self._planner, self._base_plan_json = inputs, planner, base_plan_json
         self._reader, self._settings = planner.terms, settings
-        self._prover = prover or planner
+        self._prover, self._prices = prover or planner, EnginePrices(inputs, planner)
 
     def do(self, job: Job) -> FinishJobRequest:
         answer = {
@@ -60,6 +63,7 @@ class PlansOnlyTasks:
             "bound": self._bound,
             "certify": self._certify,
             "keep": self._keep,
+            "appraise": self._appraise,
         }.get(job.task.WhichOneof("kind") or "")
         blank = PlanState.blank(0, *self._reader.shape)
         if answer is None or (job.task.HasField("keep") and not job.state):
@@ -88,18 +92,19 @@ class PlansOnlyTasks:
     def _planned(self, task: Task, terms: Terms, state: PlanState) -> FinishJobRequest:
         ties = [without_ramps(tie) if task.plan.exploring else tie for tie in self._planner.ties]
         bidding = Bidding(ties, terms, task.typical_price, self._settings)
-        found, verdict = self._good_plan(task, bidding.bids, state)
+        bids = self._prices.bids(task, bidding.bids, state.shown_prices())
+        found, verdict = self._good_plan(task, bids, state)
         prices = bidding.prices(found, has_network=self._planner.has_network)
         answer = Answer(exports_mw=found.exports_mw.flat, multipliers=(-prices).flat)
         state = replace(state, exports_mw=found.exports_mw, proves=found.bound is not None)
         state = replace(state, lacks_prices=found.prices is None)
         if verdict.cost is not None:
             state = replace(state, cost=verdict.cost)
-        reply = solved(state, answer)
         if verdict.valid:
-            reply.answer.residual = round_up(state.residual()) if state.bound > -np.inf else 0
-            reply.plan_json = found.plan.to_json()
-            return reply
+            state = with_end_prices(state, self._prices.of_new_plan(task, bids, found))
+            state = replace(state, planned_mw=found.exports_mw)
+            return confirmed(state, answer, found.plan, remember=not task.plan.exploring)
+        reply = solved(state, answer)
         # Other targets may cure a broken ramp or a shortfall. Anything else is the engine's fault.
         reply.answer.status = Answer.STATUS_NOT_CONFIRMED
         if found.shortfall is not None and found.shortfall.any():
@@ -131,30 +136,13 @@ class PlansOnlyTasks:
         state = replace(state, bound=state.value() if bound is None else bound)
         residual, unproven = round_up(state.residual()), bound is None
         answer = Answer(residual=residual, unproven=unproven, no_solver_call=not state.proves)
-        answer.no_prices = bool(state.lacks_prices)
-        if state.lacks_prices and task.bound.HasField("terms"):
-            answer.no_solver_call = False
-            with suppress(EngineError, NoSolutionError, OutOfTimeError):  # It can do without them.
-                answer.multipliers[:] = (-self._probed_prices(task, state)).flat
         return solved(state, answer)
 
-    def _probed_prices(self, task: Task, state: PlanState) -> Floats:
-        """There are none if a price on a held tie is not known."""
-        ties, mw = self._planner.ties, state.exports_mw
-        limits = limits_mw(ties, self._reader.shape[1])
-        guess = -self._reader.table(task.bound.terms.multipliers)
-        prices = probed_prices(
-            lambda bids: self._planner.plan(bids, _limit_s(self._planner, task)),
-            mw,
-            limits,
-            guess,
-            task.typical_price,
-        )
-        held = (mw < limits[0] + _WHOLE_MW) | (mw > limits[1] - _WHOLE_MW)
-        for row, tie in enumerate(ties):
-            held[row] |= held_by_ramp(tie, mw[row])
-        unknown = np.isnan(prices)
-        return np.empty(0) if (unknown & held).any() else np.where(unknown, guess, prices)
+    def _appraise(self, task: Task, state: PlanState) -> FinishJobRequest:
+        plan = Plan.from_json(self._inputs.name, self._inputs.brief.periods, state.plan.tobytes())
+        limit_s, earlier = _limit_s(self._planner, task), state.shown_prices()
+        prices = self._prices.in_another_call(task, plan, state.planned_mw, limit_s, earlier)
+        return solved(state, Answer(end_prices=[] if prices is None else prices.flat))
 
     def _certify(self, task: Task, state: PlanState) -> FinishJobRequest:
         """The engine proves nothing of what it can export. The relaxation of a pglib-uc file does,
@@ -178,6 +166,10 @@ class PlansOnlyTasks:
         if state.bound == -np.inf:
             return self._declined(state)
         standing = standing_plan(self._inputs, self._reader.table(task.keep.targets_mw))
+        if standing and (base := self._inputs.base):
+            state = with_end_prices(state, self._prices.of_kept_plan(task, base, standing[1]))
+            plan = np.frombuffer(base.to_json(), np.uint8)
+            state = replace(state, planned_mw=standing[1], plan=plan)
         reply = kept(self._inputs, standing, self._base_plan_json, task.keep, state)
         reply.answer.no_solver_call = True
         return reply

@@ -16,6 +16,7 @@ from tieline.common.arrays import Bools, Floats
 from tieline.solvers.relaxation import FREE, Fixings
 
 NO_PLAN = np.zeros(0, np.uint8)
+NO_PRICES = np.zeros((0, 0))
 
 
 @dataclass(frozen=True)
@@ -29,8 +30,12 @@ class State:
     bound: float  # proven, on cost + sum(bound_multipliers * exports)
     bound_multipliers: Floats
     confirmed_residual: float  # of the latest plan that was confirmed
-    # The JSON of the valid plan behind `exports_mw`, or NO_PLAN. It is kept for a TransitTask.
+    # The JSON of the latest valid plan, or NO_PLAN. A transit needs it, and so does an engine's
+    # appraisal.
     plan: NDArray[np.uint8]
+    # The latest valid plan's exports, and the end prices that were stated with it, or NO_PRICES.
+    planned_mw: Floats
+    end_prices: Floats
 
     @classmethod
     def blank(cls, units: int, ties: int, periods: int) -> Self:
@@ -44,14 +49,15 @@ class State:
             bound_multipliers=np.zeros(by_tie),
             confirmed_residual=np.nan,
             plan=NO_PLAN,
+            planned_mw=np.zeros(by_tie),
+            end_prices=NO_PRICES,
         )
 
     @classmethod
     @overhead
     def from_bytes(cls, data: bytes) -> Self:
-        """A field that an earlier release did not write has its default."""
-        buffer = io.BytesIO(raw := zlib.decompress(data))
-        return cls(*(np.load(buffer)[()] for _ in fields(cls) if buffer.tell() < len(raw)))
+        buffer = io.BytesIO(zlib.decompress(data))
+        return cls(*(np.load(buffer)[()] for _ in fields(cls)))
 
     @overhead
     def to_bytes(self) -> bytes:

@@ -18,6 +18,7 @@ from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import Terms
 
 _WIDEST_MARKET_FLOW_MW = 1e5  # it has no limit
+_LEAST_DOUBLINGS = 7  # An appraisal needs the steps, even on a tie that is closed.
 
 
 def bid_curves_for(
@@ -51,7 +52,9 @@ def _on_sum(
     pin_price: ArrayLike,
 ) -> Iterator[Charge]:
     """Charge price * d + weight * d**2 / 2 + pin_price * abs(d) for d = the sum - target_mw."""
-    doublings = np.ceil(np.log2(max((high_mw - low_mw).max() / FIRST_BREAKPOINT_MW, 2)))
+    doublings = np.ceil(
+        np.log2(max((high_mw - low_mw).max() / FIRST_BREAKPOINT_MW, 2**_LEAST_DOUBLINGS))
+    )
     breakpoints_mw = np.append(0, FIRST_BREAKPOINT_MW * 2 ** np.arange(doublings + 1))[:, None]
     slopes = weight * (breakpoints_mw[:-1] + breakpoints_mw[1:]) / 2 + pin_price
     above_mw = np.diff(np.minimum(breakpoints_mw, high_mw - target_mw), axis=0)

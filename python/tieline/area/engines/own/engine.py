@@ -5,6 +5,7 @@ priced, never imposed. So each request has a solution if the first has, and the 
 notion of shortfall. journal/own-solver.md has the measurements.
 """
 
+import time
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -12,8 +13,8 @@ from typing import Any
 import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
+from tieline.area.engines.own.appraisal import searched_prices
 from tieline.area.engines.own.model import NoSolutionError, OwnAnswer, OwnModel
-from tieline.area.engines.own.rents import rents_at_limits
 from tieline.area.engines.patience import Attempt, relative_gap, until_good
 from tieline.area.engines.recommit import fixed_except, to_release
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
@@ -27,6 +28,7 @@ from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
 from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
 _DEARER_STILL = 1000
+_QUICK_SOLVE_S = 2.0  # An appraisal takes about three of its easiest solves.
 
 
 class NoPlanError(InfeasibleAreaError):
@@ -57,13 +59,15 @@ class OwnEngine:
         self.terms = self._model.terms
         self.decisions = len(self._model.solver.decisions)
         self.can_ignore_costs = self._model.solver.can_ignore_costs
-        self._has_relaxed = self._has_whole = False
+        self._has_relaxed = self._has_whole = self.appraises_quickly = False
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
         return self._optimum(terms, self._solve(terms, fixings))
 
-    def own_multipliers(self, terms: Terms, relaxed: Optimum) -> Floats:
-        return relaxed.multipliers + rents_at_limits(self._model, terms, relaxed.exports_mw)
+    def end_prices(
+        self, on: Bools, exports_mw: Floats, proposed: Floats, shortfall_price: float
+    ) -> Floats:
+        return searched_prices(self._model, on, exports_mw, proposed)
 
     def settle(self, terms: Terms, on: Bools, converged: Floats) -> Optimum:
         return self.solve(terms, on.astype(np.int8))
@@ -204,6 +208,7 @@ class OwnEngine:
 
     def _ask(self, terms: Terms, fixings: Fixings, *, integral: bool, **options: Any) -> OwnAnswer:
         solve = partial(self._model.solve, terms, fixings, integral=integral, **options)
+        began_s = time.monotonic()
         try:
             answer = solve()
         except NoSolutionError:
@@ -216,6 +221,7 @@ class OwnEngine:
             except NoSolutionError:
                 raise error from None
         self._has_relaxed = True
+        self.appraises_quickly |= time.monotonic() - began_s < _QUICK_SOLVE_S
         self._has_whole |= not fractional(answer.on).any()
         return answer
 

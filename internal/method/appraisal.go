@@ -1,0 +1,253 @@
+package method
+
+import (
+	"math"
+	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// The published prices are the areas' own. Each states the marginal costs of its confirmed plan at its ties, which
+// are its end prices. At a step in its costs it has a range of them, and takes the nearest to those that are proposed.
+// Every answer is right whatever was proposed, so the proposals only bring the ends together, and the run can stop at
+// any moment. journal/end-prices.md has the measurements.
+
+const (
+	// An area is called so often for its prices alone, unless a call takes over this share of the run's time.
+	mostAppraisals, appraisalShare = 3, 0.01
+	// Two ends agree within this share of their prices. An answer within the second share is the proposal itself.
+	agreedShare, sameShare = 0.05, 1e-4
+)
+
+// A statement is the end prices of the plan in one of an area's states. NaN stands for one that is not known.
+type statement struct {
+	State  uint64
+	Prices table.Table
+}
+
+func (m *market) readEndPrices(a *area, answer *pb.Answer) table.Table {
+	return table.Unflatten(answer.GetEndPrices(), len(a.Ends), m.coupling.Periods)[:a.Ties]
+}
+
+// endPrices are those of the area's confirmed plan.
+func (m *market) endPrices(a *area) table.Table {
+	if a.Stated.Prices != nil && a.Stated.State == a.confirmedState() {
+		return a.Stated.Prices
+	}
+	return everywhere(a.Ties, m.coupling.Periods, math.NaN())
+}
+
+func everywhere(rows, periods int, value float64) table.Table {
+	return table.Of(rows, periods, func(int, int) float64 { return value })
+}
+
+// convergedPrices are the area's own as pricing left them. A multiplier is what it pays to export, so a price is its negative.
+func (b *branch) convergedPrices(a *area) table.Table {
+	if e := b.run.Equilibrium; e != nil {
+		a = e.Market.Areas[a.Index]
+	}
+	return a.Curve.Multipliers.Map(func(i, t int) float64 { return -a.Curve.Multipliers[i][t] })
+}
+
+// proposeInCall has an area appraise a plan in the call that makes it, if the run may not wait for another. An engine
+// always does, since in another call it might choose another unit commitment. So does any area for a plan that it
+// keeps, which no solve has priced.
+func (b *branch) proposeInCall(a *area, task *pb.Task) {
+	budget, makesPlan := b.run.Budget, task.GetPlan() != nil || task.GetConfirm() != nil
+	if task.GetKeep() != nil || makesPlan && (a.IntegerOnly || budget.slowToAppraise(a.Index) || budget.late()) {
+		task.ProposedPrices = b.convergedPrices(a).Flatten()
+	}
+}
+
+// appraising is the last stage. It begins when the run has its final agreement, which no answer can change or take away.
+type appraising struct {
+	// By area: what its answers have shown its prices to be at least, and at most.
+	Lowest, Highest []table.Table
+	// Final marks the areas that are not to be called again.
+	Final []bool
+}
+
+// appraise takes up a main branch that has ended with an agreement.
+func (r *Run) appraise(main *branch) {
+	if r.Failure != nil || r.Best == nil || r.Best.Appraised {
+		return
+	}
+	if r.Best.Appraised = true; r.Best.Areas != nil {
+		main.Market = main.Market.with(r.Best.Areas)
+	}
+	s := &appraising{Final: make([]bool, len(r.Names))}
+	for i, a := range main.Market.Areas {
+		a.State = r.Best.States[i]
+		s.Lowest = append(s.Lowest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(-1)))
+		s.Highest = append(s.Highest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(1)))
+		if a.Ties == 0 || r.isHeld(i) || r.Budget.slowToAppraise(i) && r.Best.hasPrices(i) {
+			s.settle(r, i)
+		}
+	}
+	main.Stage, main.StageRounds, main.Round, main.Attempt = s, 0, r.Round, attempt{}
+	if main.advance(); main.Stage != nil {
+		r.Branches = []*branch{main}
+	}
+}
+
+func (g *agreement) hasPrices(area int) bool {
+	return slices.ContainsFunc(g.EndPrices[area].Flatten(), func(price float64) bool { return !math.IsNaN(price) })
+}
+
+// settle makes do with the prices that an area has stated. The others are then drawn toward those.
+func (s *appraising) settle(r *Run, area int) {
+	s.Final[area] = true
+	s.bound(area, r.Best.EndPrices[area], func(int, int) (bool, bool) { return true, true })
+}
+
+// bound takes each known price as a lower bound, an upper one, both or neither. The latest prevails.
+func (s *appraising) bound(area int, prices table.Table, is func(i, t int) (lower, upper bool)) {
+	lowest, highest := s.Lowest[area], s.Highest[area]
+	for i, row := range prices {
+		for t, price := range row {
+			lower, upper := is(i, t)
+			if lower && !math.IsNaN(price) {
+				lowest[i][t], highest[i][t] = price, max(highest[i][t], price)
+			}
+			if upper && !math.IsNaN(price) {
+				lowest[i][t], highest[i][t] = min(lowest[i][t], price), price
+			}
+		}
+	}
+}
+
+func (*appraising) name() stageName { return appraiseStage }
+
+func (s *appraising) step(b *branch) event {
+	r := b.run
+	if b.StageRounds < mostAppraisals {
+		proposals := s.proposals(b)
+		b.ask(func(a *area) *pb.Task {
+			stated, proposed := r.Best.EndPrices[a.Index].Flatten(), proposals[a.Index].Flatten()
+			accepted := slices.EqualFunc(stated, proposed[:len(stated)], func(x, y float64) bool { return r.near(x, y, sameShare) })
+			if s.Final[a.Index] || accepted || !r.Budget.affordsAppraisal(a.Index) {
+				return nil
+			}
+			return &pb.Task{ProposedPrices: proposed, Kind: &pb.Task_Appraise{Appraise: &pb.AppraiseTask{}}}
+		})
+	}
+	if len(b.Calls) == 0 {
+		return finished
+	}
+	return pending
+}
+
+// proposals gives each zone the price that is nearest to all its ends' ranges together, which is the median of their
+// bounds. Pricing's mean decides between equally near ones. An end that cannot have that price is proposed its nearest.
+func (s *appraising) proposals(b *branch) (proposals []table.Table) {
+	r, m := b.run, b.Market
+	for _, a := range m.Areas {
+		proposals = append(proposals, b.convergedPrices(a))
+	}
+	for t := range r.Coupling.Periods {
+		for _, zone := range r.zones(t) {
+			var bounds []float64
+			sum := 0.0
+			for _, n := range zone {
+				for i := range m.Areas[n].Ties {
+					bounds, sum = append(bounds, s.Lowest[n][i][t], s.Highest[n][i][t]), sum+proposals[n][i][t]
+				}
+			}
+			common := median(append(bounds, 2*sum/float64(len(bounds))))
+			for _, n := range zone {
+				for i := range m.Areas[n].Ties {
+					proposals[n][i][t] = table.Clamp(common, s.Lowest[n][i][t], s.Highest[n][i][t])
+				}
+			}
+		}
+	}
+	return proposals
+}
+
+// learn takes an area's whole answer or none of it, since its prices are marginal costs only together.
+func (s *appraising) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	r := b.run
+	if answer.GetStatus() == pb.Answer_STATUS_SOLVER_FAILED && !r.Budget.slowToAppraise(a.Index) {
+		return // The next round asks again.
+	}
+	if answer.GetStatus() != pb.Answer_STATUS_SOLVED || len(answer.GetEndPrices()) == 0 {
+		s.settle(r, a.Index)
+		return
+	}
+	prices, proposed := b.Market.readEndPrices(a, answer), table.Unflatten(task.GetProposedPrices(), len(a.Ends), r.Coupling.Periods)
+	r.Best.EndPrices[a.Index] = prices
+	s.bound(a.Index, prices, func(i, t int) (lower, upper bool) {
+		differs := !r.near(prices[i][t], proposed[i][t], sameShare)
+		return differs && prices[i][t] > proposed[i][t], differs && prices[i][t] < proposed[i][t]
+	})
+	if r.Budget.slowToAppraise(a.Index) {
+		s.settle(r, a.Index)
+	}
+}
+
+// near is false if either price is not known. Prices close to zero are measured against a fiftieth of the typical one.
+func (r *Run) near(price, other, share float64) bool {
+	return math.Abs(price-other) <= share*max(math.Abs(price), math.Abs(other), r.Equilibrium.Market.TypicalPrice/50)
+}
+
+// isFree reports whether neither a limit nor a ramp holds a tie's agreed flow.
+func (r *Run) isFree(k, t int) bool {
+	flowsMW := r.Best.FlowsMW[k]
+	lowMW, highMW := r.Coupling.Ties[k].RangeMW(flowsMW, t)
+	return lowMW+toleratedMW < flowsMW[t] && flowsMW[t] < highMW-toleratedMW
+}
+
+// zones groups the areas that the free ties of a period join.
+func (r *Run) zones(t int) (zones [][]int) {
+	seen := make([]bool, len(r.Names))
+	for first := range seen {
+		if seen[first] {
+			continue
+		}
+		zone := []int{first}
+		seen[first] = true
+		for n := 0; n < len(zone); n++ {
+			for _, end := range r.Coupling.Ends[zone[n]] {
+				for _, side := range r.Coupling.Ties[end.Tie].Sides {
+					if !r.Coupling.Ties[end.Tie].Market && !seen[side.Area] && r.isFree(end.Tie, t) {
+						zone, seen[side.Area] = append(zone, side.Area), true
+					}
+				}
+			}
+		}
+		zones = append(zones, zone)
+	}
+	return zones
+}
+
+// tiePrices puts the areas' last statements side by side, unaltered.
+func (r *Run) tiePrices() map[string]TiePrices {
+	ties, prices := r.Coupling.RealTies(), map[string]TiePrices{}
+	for _, tie := range ties {
+		own := TiePrices{Agreed: make([]bool, r.Coupling.Periods)}
+		for _, side := range tie.Sides {
+			if stated := r.Best.EndPrices[side.Area][side.End]; r.Coupling.Ends[side.Area][side.End].Sign > 0 {
+				own.From = stated
+			} else {
+				own.To = stated
+			}
+		}
+		prices[tie.Name] = own
+	}
+	for t := range r.Coupling.Periods {
+		for _, zone := range r.zones(t) {
+			var free []TiePrices
+			for k, tie := range ties {
+				if slices.Contains(zone, tie.Sides[0].Area) && r.isFree(k, t) {
+					free = append(free, prices[tie.Name])
+				}
+			}
+			agreed := !slices.ContainsFunc(free, func(own TiePrices) bool { return !r.near(own.From[t], own.To[t], agreedShare) })
+			for _, own := range free {
+				own.Agreed[t] = agreed
+			}
+		}
+	}
+	return prices
+}

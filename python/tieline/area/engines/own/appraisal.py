@@ -1,0 +1,78 @@
+"""The end prices of an operator's solver, which can fix its decisions but reports no prices.
+
+The MW around the plan's export is offered in steps of falling price, and the solver stops where
+they pass its marginal cost. Each request spreads the steps over the range that the last one left.
+"""
+
+from functools import partial
+
+import numpy as np
+
+from tieline.area.engines.appraisal import REACH_MW
+from tieline.area.engines.own.model import NoSolutionError, OwnModel
+from tieline.common.arrays import Bools, Floats
+from tieline.common.solver_interface import Charge
+from tieline.solvers.relaxation import prices_only
+
+# A price is sought by its level: it is sinh(level) hundredths of a usual price from the proposal.
+_UNIT, _MOST_LEVEL = 0.01, 14.0
+_ACCURACY = 0.005  # the widest range that counts as one price, as a share of it
+_MOST_REQUESTS = 12
+_UNLIMITED_MW = 1e6
+
+
+def searched_prices(model: OwnModel, on: Bools, exports_mw: Floats, proposed: Floats) -> Floats:
+    """[tie, period]. All come from the last request, with NaN where that left too wide a range."""
+    terms, shape = prices_only(np.zeros(model.terms.shape), 0), proposed.shape
+    charges, typical = model.curves(terms), model.solver.typical_price
+    others = [_without_limits(charge) for charge in charges[proposed.size :]]
+    # A solver may keep its model, so each charge keeps its number of steps.
+    charges, proposed = charges[: proposed.size], proposed.ravel()
+    unit, starts_mw = _UNIT * (typical + np.abs(proposed)), exports_mw.ravel() - REACH_MW
+    ranges = np.tile([_MOST_LEVEL, -_MOST_LEVEL], (len(charges), 1))
+    for _ in range(_MOST_REQUESTS):
+        ladders = [_ladder(span, len(c.blocks)) for span, c in zip(ranges, charges, strict=True)]
+        offers = [
+            _offer(charge, starts_mw[n], proposed[n] + unit[n] * np.sinh(ladders[n]))
+            for n, charge in enumerate(charges)
+        ]
+        solve = partial(model.solve, terms, on.astype(np.int8), curves=offers + others)
+        try:
+            answer = solve()
+        except NoSolutionError:  # The plan itself is a solution, so that was a lapse.
+            answer = solve()
+        shares = (answer.exports_mw[: shape[0]].ravel() - starts_mw) / (2 * REACH_MW)
+        ranges = np.array([_range(*pair) for pair in zip(ladders, shares, strict=True)])
+        most, least = proposed + unit * np.sinh(ranges.T)
+        prices = proposed.clip(least, most)
+        known = most - least <= _ACCURACY * np.maximum(np.abs(prices), typical / 5)
+        if (known | np.isinf(ranges).any(axis=1)).all():
+            break
+    # A solver that stopped short of its optimum may have stopped at any step.
+    is_optimal = answer.gap <= _ACCURACY * _UNIT * typical
+    return np.where(known & np.isfinite(prices) & is_optimal, prices, np.nan).reshape(shape)
+
+
+def _ladder(span: Floats, steps: int) -> Floats:
+    """Falling levels. The outermost stay, since another tie's new steps may move this price."""
+    high, low = span.clip(-_MOST_LEVEL, _MOST_LEVEL)
+    inner = np.linspace(high, low, steps - 2)
+    return np.array([_MOST_LEVEL, *inner, -_MOST_LEVEL])
+
+
+def _offer(charge: Charge, start_mw: float, prices: Floats) -> Charge:
+    width_mw = 2 * REACH_MW / len(prices)
+    blocks = [(0.0, width_mw, -price) for price in prices.tolist()]
+    return charge._replace(target_mw=float(start_mw), blocks=blocks)
+
+
+def _range(ladder: Floats, share: float) -> tuple[float, float]:
+    """The levels of the last step that was taken, and of the first that was left, even in part."""
+    levels, taken = [np.inf, *ladder, -np.inf], np.clip(share, 0, 1) * len(ladder)
+    return levels[int(np.ceil(taken - 0.05))], levels[int(np.floor(taken + 0.05)) + 1]
+
+
+def _without_limits(charge: Charge) -> Charge:
+    """The ramps, the range of the net export and the market flows are no part of its costs."""
+    empty = [(0.0, 0.0, 0.0)] * (len(charge.blocks) - 1)
+    return charge._replace(blocks=[(-_UNLIMITED_MW, _UNLIMITED_MW, 0.0), *empty])

@@ -1,0 +1,85 @@
+"""End prices from an engine that takes bids, by way of rungs: very narrow steps in those bids.
+
+An engine that reports prices gets one rung, at the proposed price, so that it reports that one if
+it can. Any other gets a ladder of them, and the rung at which its export stops shows its price.
+"""
+
+import numpy as np
+
+from tieline.area.engines.appraisal import REACH_MW
+from tieline.area.engines.planner import Bids, WholePlan
+from tieline.common.arrays import Floats
+
+_ONE_RUNG_MW = 4e-4
+# About 10 W. It is no round number, so that an engine which rounds its exports gives itself away.
+_LADDER_RUNG_MW = 1.03e-5
+_ROUNDED_MW = 1e-4
+# A price under this share of the typical one is measured against that share.
+_LEAST_SHARE = 0.2
+# In typical prices. Rungs are 4% apart up to ten, and 8% apart beyond that and below zero.
+_LEVELS = np.r_[np.arange(-4, 0, 0.08), np.arange(0, 4.6, 0.04), np.arange(4.6, 10, 0.08)]
+_LADDER = _LEAST_SHARE * np.sinh(_LEVELS)
+# More lie around the proposal, and around the price that it last showed, as shares of those.
+_NEAR_PROPOSAL, _NEAR_EARLIER = np.linspace(-0.0175, 0.0175, 8), np.linspace(-0.045, 0.045, 10)
+_PROHIBITIVE = 3000  # in typical prices
+_WIDEST_SHARE = 0.09  # a price is unknown if the rungs leave a wider range of it
+
+
+def _size(prices: Floats, typical: float) -> Floats:
+    return np.asarray(np.hypot(prices, _LEAST_SHARE * typical))
+
+
+def bids_near(exports_mw: Floats, limits_mw: Floats, proposed: Floats, typical: float) -> Bids:
+    """Offer to trade within reach of some exports at the proposal, and no further at any price."""
+    low_mw, high_mw = np.minimum(limits_mw[0], exports_mw), np.maximum(limits_mw[1], exports_mw)
+    near_mw = [(exports_mw + mw).clip(low_mw, high_mw) for mw in (-REACH_MW, REACH_MW)]
+    far = _PROHIBITIVE * typical + np.abs(proposed)
+    prices = np.dstack([proposed + far, proposed, proposed - far])
+    return Bids(np.dstack([low_mw, *near_mw, high_mw]), prices, exports_mw)
+
+
+def with_rungs(bids: Bids, proposed: Floats, typical: float, earlier: Floats | None) -> Bids:
+    """Put each rung where its price belongs among the steps, which shrink to make room for it.
+
+    An engine without prices has `earlier` ones, which may be NaN.
+    """
+    added, rung_mw = proposed[..., None], _ONE_RUNG_MW
+    if earlier is not None:
+        shown = np.where(np.isnan(earlier), proposed, earlier)[..., None]
+        ladders = [
+            added + _size(added, typical) * _NEAR_PROPOSAL,
+            shown + _size(shown, typical) * _NEAR_EARLIER,
+            np.zeros_like(added) + typical * _LADDER,
+        ]
+        added, rung_mw = np.dstack(ladders), _LADDER_RUNG_MW
+    prices = np.dstack([bids.prices, added])
+    order = np.argsort(-prices, axis=-1, kind="stable")
+    first = np.zeros((*proposed.shape, 1), int)
+    steps = np.dstack([first, (order < bids.prices.shape[-1]).cumsum(axis=-1)])
+    rungs = np.arange(steps.shape[-1]) - steps
+    edges_mw = np.take_along_axis(bids.edges_mw, steps, axis=-1)
+    low_mw, high_mw, ladder_mw = edges_mw[..., :1], edges_mw[..., -1:], added.shape[-1] * rung_mw
+    along = (edges_mw - low_mw) / np.maximum(high_mw - low_mw, ladder_mw)
+    edges_mw = edges_mw + (high_mw - low_mw > ladder_mw) * (rungs * rung_mw - along * ladder_mw)
+    return Bids(edges_mw, np.take_along_axis(prices, order, axis=-1), bids.base_mw)
+
+
+def shown_prices(
+    bids: Bids, found: WholePlan, proposed: Floats, typical: float, *, has_network: bool
+) -> Floats:
+    """What a plan for bids with a ladder shows, with NaN where it shows nothing."""
+    in_units = found.exports_mw / _ROUNDED_MW
+    if np.allclose(in_units, in_units.round(), rtol=0, atol=1e-4):
+        return np.full_like(proposed, np.nan)
+    least, most = bids.price_range(found.exports_mw, _LADDER_RUNG_MW / 4)
+    if not has_network:  # A tie that is closed has no rungs, but the price of the others.
+        least, most = np.broadcast_arrays(least.max(axis=0), most.min(axis=0), proposed)[:2]
+    with np.errstate(invalid="ignore"):
+        middle = (least + most) / 2
+        known = np.isfinite(middle) & (
+            np.abs(most - least) <= _WIDEST_SHARE * _size(middle, typical)
+        )
+        is_proposal = (
+            np.abs(most - proposed) + np.abs(least - proposed) <= _size(proposed, typical) / 100
+        )
+    return np.where(known, np.where(is_proposal, proposed, middle), np.nan)
