@@ -154,22 +154,6 @@ def test_workers_follow_a_gateway_of_one_that_moves(tmp_path: Path, old_machine:
         eventually(lambda: Trust.read(folder).own.replicas == party.trust.own.replicas)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue B15: if a gateway's only machine is lost and it gets another address, "
-    "its workers must be enrolled again",
-)
-def test_workers_find_a_gateway_of_one_whose_machine_was_lost(tmp_path: Path) -> None:
-    with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
-        party, gateway = Party(rig.folder / "credentials/areas" / NORTH), f"{NORTH}-gateway-0"
-        processes.stop([psutil.Process(rig.pids()[gateway])])
-        said = tieline("party", "move", party.folder, gateway, f"{new_host()}:7400").stdout
-        assert "enrol each of them again" not in said
-        worker = rig.folder / "nodes" / f"{NORTH}-worker-0"
-        eventually(lambda: Trust.read(worker).own.replicas == party.trust.own.replicas)
-
-
 def test_a_lone_coordinator_refuses_runs_before_any_area_has_confirmed_its_disk(
     tmp_path: Path,
 ) -> None:

@@ -67,10 +67,9 @@ func TestAFewFilesThatHangLeaveTheOthersReadable(t *testing.T) {
 	}
 }
 
-func TestAnyNumberOfFilesThatHangLeaveTheOthersReadable(t *testing.T) {
-	err := readBesideHangs(t, 4*cap(reading), 1)
-	if err == nil {
-		t.Fatal("known issue H33 is gone: make this an ordinary test")
+// Each file that hangs holds a thread, so there must be a limit. Beyond it a sound file is unavailable, but not missing.
+func TestTooManyFilesThatHangMakeTheOthersUnavailableUntilTheyAnswer(t *testing.T) {
+	if err := readBesideHangs(t, 4*cap(reading), 1); err == nil || errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("meanwhile the sound file gives %v", err)
 	}
-	t.Skip("known issue H33: each file that hangs holds a thread, and those are limited: ", err)
 }

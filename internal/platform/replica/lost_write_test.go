@@ -59,7 +59,7 @@ func TestReplicasWaitInsteadOfLosingIt(t *testing.T) {
 }
 
 // This crash is the machine's, and leaves no mark. The other two cannot tell this story from the one above, in which they must wait.
-func TestAMajorityGoesOnAfterACrashWhileOneMemberIsDead(t *testing.T) {
+func TestAfterAMachinesCrashAMajorityWaitsForTheDeadMemberOrAnEmptyReplacement(t *testing.T) {
 	g := startGroup(t, 3)
 	dead, crashed, third := g.members[0], g.members[1], g.members[2]
 	g.crash(dead)
@@ -67,17 +67,10 @@ func TestAMajorityGoesOnAfterACrashWhileOneMemberIsDead(t *testing.T) {
 	g.expect("version", "1", crashed, third)
 	g.crash(crashed)
 	g.start(crashed)
-	eventually(t, func() error {
-		_, err := get(t, crashed, "version")
-		if err == nil {
-			t.Fatal("known issue B19 is gone: a majority goes on after a crash while the third replica is dead")
-		}
-		if strings.Contains(err.Error(), "nor does "+dead.Name+", which may hold writes") {
-			return nil
-		}
-		return err
-	})
-	t.Skip("known issue B19: with one replica of three dead and another restarted after a crash of its machine, the group waits for the dead one, although a majority can reach each other")
+	g.awaitWaiting(crashed, "nor does "+dead.Name+", which may hold writes")
+	wipe(t, dead.DataDir)
+	g.start(dead)
+	g.expect("version", "1", g.members...)
 }
 
 type bareNode struct {
