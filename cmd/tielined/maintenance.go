@@ -7,10 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
@@ -23,7 +25,7 @@ func maintenanceCommands() []*cobra.Command {
 	return []*cobra.Command{
 		nodeCommand("init CONFIG", "Create an empty store. Do this only once, before a new group's first start", found),
 		withKeepFlag(withArchiveFlag(nodeCommand("backup CONFIG FILE", "Write a backup of the running group to a file, and keep the earlier ones beside it", backup))),
-		withArchiveFlag(nodeCommand("restore CONFIG FILE", "Restore a stopped group from a backup. Do this on one replica only", restore)),
+		withArchiveFlag(restoreCommand()),
 		nodeCommand("override CONFIG", "Let waiting replicas continue without members that are permanently lost", override),
 	}
 }
@@ -122,7 +124,33 @@ func fileToReplace(path string) (string, error) {
 	return filepath.EvalSymlinks(path)
 }
 
-func restore(command *cobra.Command, node *config.Node, args []string) error {
+// restoreCommand's flags are what only a person can decide. The restored group names the one that it waits for.
+func restoreCommand() *cobra.Command {
+	orders := &records.RestoreOrders{}
+	command := nodeCommand("restore CONFIG FILE", "Restore a stopped group from a backup. Do this on one replica only",
+		func(command *cobra.Command, node *config.Node, args []string) error {
+			return restore(command, node, args, orders)
+		})
+	command.Flags().BoolVar(&orders.Refounded, "refounded", false, "this is the right backup, although the group has been founded again since")
+	command.Flags().Uint64Var(&orders.GiveUpThrough, "give-up", 0, "make the versions up to `N` void for good if they cannot be rebuilt (coordinator only)")
+	command.Flags().StringVar(&orders.BelievedArea, "believe", "", "take the word of `AREA` for versions that the backup cannot verify (coordinator only)")
+	return command
+}
+
+func checkOrders(node *config.Node, orders *records.RestoreOrders) error {
+	if node.Area != "" && (orders.GiveUpThrough > 0 || orders.BelievedArea != "") {
+		return errors.New("--give-up and --believe are only for the coordinator")
+	}
+	if areas := node.Credentials.Areas(); orders.BelievedArea != "" && !slices.Contains(areas, orders.BelievedArea) {
+		return fmt.Errorf("--believe: %q is not among the admitted areas, %s", orders.BelievedArea, strings.Join(areas, ", "))
+	}
+	return nil
+}
+
+func restore(command *cobra.Command, node *config.Node, args []string, orders *records.RestoreOrders) error {
+	if err := checkOrders(node, orders); err != nil {
+		return err
+	}
 	file, err := os.Open(args[0])
 	if err != nil {
 		return err
@@ -136,12 +164,13 @@ func restore(command *cobra.Command, node *config.Node, args []string) error {
 		err = archive.CheckPacked(archived, node)
 	}
 	if err == nil {
-		err = replica.Restore(node, state)
+		err = replica.Restore(node, state, orders)
 	}
 	if err != nil {
 		return fmt.Errorf("restoring %s: %w", args[0], err)
 	}
-	discarded, err := archive.Discard(command.Context(), node, func(use func(store.Store) error) error {
+	replaced := includesArchive(command) && archive.HasFiles(archived)
+	discarded, err := archive.Discard(command.Context(), node, replaced, func(use func(store.Store) error) error {
 		return replica.ViewBackup(node, io.NewSectionReader(state, 0, state.Size()), use)
 	})
 	if err == nil && discarded {

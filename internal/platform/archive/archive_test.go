@@ -39,7 +39,7 @@ func moveAll(t *testing.T, a publish.Archive, keep uint64) (err error) {
 func TestArchivedVersionsAndTheirRunsStayReadable(t *testing.T) {
 	k := committed(t, 0)
 	a := publish.Archive{Store: k, Shelf: Folder(t.TempDir())}
-	if err := moveAll(t, a, 2); err != nil || len(k) != 2*3+4 {
+	if err := moveAll(t, a, 2); err != nil || len(k) != 2*3+3 {
 		t.Fatalf("the store still has %d keys: %v", len(k), err)
 	}
 	ledger := publish.Ledger{Store: a}

@@ -97,7 +97,7 @@ func eachFile(archived *io.SectionReader, visit func(packed) error) error {
 func CheckPacked(archived *io.SectionReader, node *config.Node) error {
 	return eachPacked(archived, node, func(folder Folder, file packed) error {
 		there, err := folder.getAdmitted(file.Key)
-		otherOwner := there.Owner != "" && file.Owner != "" && there.Owner != file.Owner
+		otherOwner := publish.OwnersDiffer(there.Owner, file.Owner)
 		rebuilt := strings.HasPrefix(file.Key, "basis/") || strings.HasPrefix(file.Key, "run/") // by an earlier restore, perhaps
 		switch {
 		case errors.Is(err, fs.ErrNotExist), errors.Is(err, errDamaged):
@@ -109,9 +109,16 @@ func CheckPacked(archived *io.SectionReader, node *config.Node) error {
 	})
 }
 
+// HasFiles reports whether the second part of a backup is not empty.
+func HasFiles(archived *io.SectionReader) bool {
+	n, _ := archived.ReadAt(make([]byte, 1), 0)
+	return n > 0
+}
+
 // Discard removes the files of an earlier restore whose group was never reconciled, and reports whether it did.
-// They stay if they are of the backup that `view` shows, which may lack them.
-func Discard(ctx context.Context, node *config.Node, view func(func(store.Store) error) error) (bool, error) {
+// They stay if they are of the backup that `view` shows, which may lack them. If it has none to replace them,
+// they also stay if nothing shows whose they are.
+func Discard(ctx context.Context, node *config.Node, replaced bool, view func(func(store.Store) error) error) (bool, error) {
 	if node.Archive == nil {
 		return false, nil
 	}
@@ -121,7 +128,8 @@ func Discard(ctx context.Context, node *config.Node, view func(func(store.Store)
 	}
 	var ours bool
 	err := view(func(copied store.Store) error {
-		ours = checkWaiting(ctx, copied, node) == nil
+		err := checkWaiting(ctx, copied, node)
+		ours = err == nil || !replaced && errors.Is(err, publish.ErrNoHistory)
 		return nil
 	})
 	if err != nil || ours {

@@ -22,8 +22,8 @@ import (
 )
 
 // Folder has a file for each key, such as version/000000000007.gz. All of a group's replicas share
-// it. Gzip's checksum shows damage, and its header a file under the wrong name. The header's comment,
-// which earlier releases ignore, has the file's serial and owner.
+// it. Gzip's checksum shows damage, and its header a file under the wrong name. The header's comment
+// has the file's serial and owner.
 type Folder string
 
 func (f Folder) path(key string) string {

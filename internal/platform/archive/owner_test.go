@@ -19,7 +19,7 @@ import (
 
 // gateway returns an area's store with five versions of a system, and a folder behind it.
 func gateway(t *testing.T, system, area string, folder Folder) publish.Archive {
-	k := storetest.Memory{}
+	k := storetest.Memory{store.ServiceKey: {Key: store.ServiceKey, Value: fmt.Appendf(nil, "%x", system)}}
 	for n := uint64(1); n <= 5; n++ {
 		var plan bytes.Buffer
 		writer := gzip.NewWriter(&plan)
@@ -33,17 +33,32 @@ func gateway(t *testing.T, system, area string, folder Folder) publish.Archive {
 	return publish.Archive{Store: k, Shelf: folder, Area: area}
 }
 
-// anonymous writes as the releases did whose files named no group.
-type anonymous struct{ Folder }
+// naming is what archived files have borne at some time.
+type naming string
 
-func (f anonymous) Put(key, _ string, value []byte) error { return f.Folder.Put(key, "", value) }
+const unnamed, byRun, byParty, byService naming = "nothing", "the first run", "the party", "the service"
 
-// archiveTwo archives two versions, as this release does or as an earlier one did.
-func archiveTwo(t *testing.T, a publish.Archive, earlier bool) publish.Archive {
-	writer := a
-	if earlier {
-		writer.Shelf = anonymous{a.Shelf.(Folder)}
-		defer delete(a.Store.(storetest.Memory), "archive-owner")
+var namings = []naming{unnamed, byRun, byParty, byService}
+
+// renamed gives its files another owner.
+type renamed struct {
+	Folder
+	owner string
+}
+
+func (f renamed) Put(key, _ string, value []byte) error { return f.Folder.Put(key, f.owner, value) }
+
+func archiveTwo(t *testing.T, a publish.Archive, by naming) publish.Archive {
+	k, writer := a.Store.(storetest.Memory), a
+	switch by {
+	case unnamed:
+		writer.Shelf = renamed{a.Shelf.(Folder), ""}
+	case byRun:
+		owner := fmt.Sprintf("area %s, since run %s", a.Area, k[store.ServiceKey].Value)
+		writer.Shelf, k["archive-owner"] = renamed{a.Shelf.(Folder), owner}, store.Entry{Key: "archive-owner", Value: []byte(owner)}
+	case byParty:
+		defer maps.Copy(k, storetest.Memory{store.ServiceKey: k[store.ServiceKey]})
+		delete(k, store.ServiceKey)
 	}
 	if err := moveAll(t, writer, 3); err != nil {
 		t.Fatal(err)
@@ -57,25 +72,25 @@ func read(t *testing.T, a publish.Archive, key string) (value []byte, err error)
 }
 
 func TestAnotherGroupsFolderIsNeitherServedNorWrittenTo(t *testing.T) {
-	for _, earlier := range []bool{false, true} {
+	for _, by := range namings {
 		for _, other := range [][2]string{{"trial", "north"}, {"live", "south"}} {
-			theirs := archiveTwo(t, gateway(t, other[0], other[1], Folder(t.TempDir())), earlier).Shelf.(Folder)
-			ours := archiveTwo(t, gateway(t, "live", "north", Folder(t.TempDir())), earlier)
+			theirs := archiveTwo(t, gateway(t, other[0], other[1], Folder(t.TempDir())), by).Shelf.(Folder)
+			ours := archiveTwo(t, gateway(t, "live", "north", Folder(t.TempDir())), by)
 			ours.Shelf = theirs
 			for _, key := range []string{"version/000000000001", "plan/000000000001"} {
 				if _, err := read(t, ours, key); err == nil {
-					t.Errorf("%s of %v was served (earlier release: %v)", key, other, earlier)
+					t.Errorf("%s of %v was served (named by %v)", key, other, by)
 				}
 			}
 			if ours.Check(t.Context()) == nil || moveAll(t, ours, 1) == nil {
-				t.Errorf("the folder of %v was used (earlier release: %v)", other, earlier)
+				t.Errorf("the folder of %v was used (named by %v)", other, by)
 			}
 
 			// It does not help to move the first file that is in the way.
 			fresh := gateway(t, "live", "north", theirs)
 			for range 2 {
 				if before := len(fresh.Store.(storetest.Memory)); moveAll(t, fresh, 1) == nil || len(fresh.Store.(storetest.Memory)) != before {
-					t.Errorf("a first version went to the folder of %v (earlier release: %v)", other, earlier)
+					t.Errorf("a first version went to the folder of %v (named by %v)", other, by)
 				}
 				_ = os.Remove(theirs.path("version/000000000001"))
 			}
@@ -83,19 +98,42 @@ func TestAnotherGroupsFolderIsNeitherServedNorWrittenTo(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleasesArchiveAndBackupAdoptTheGroupsIdentity(t *testing.T) {
-	live := archiveTwo(t, gateway(t, "live", "north", Folder(t.TempDir())), true)
-	restored := live
-	restored.Store = maps.Clone(live.Store.(storetest.Memory))
-	for _, a := range []publish.Archive{live, restored} {
-		if err := errors.Join(a.Check(t.Context()), moveAll(t, a, 1), a.Check(t.Context())); err != nil {
-			t.Fatal(err)
-		}
-		for n := range 5 {
-			if plan, err := read(t, a, fmt.Sprintf("plan/%012d", n+1)); plan == nil || err != nil {
-				t.Errorf("plan %d: %v", n+1, err)
+func TestOldFilesStayReadableBesideThoseThatBearTheService(t *testing.T) {
+	for _, by := range namings {
+		live := archiveTwo(t, gateway(t, "live", "north", Folder(t.TempDir())), by)
+		restored, refounded := live, gateway(t, "live", "north", live.Shelf.(Folder))
+		restored.Store = maps.Clone(live.Store.(storetest.Memory))
+		for _, a := range []publish.Archive{live, restored, refounded} {
+			if err := errors.Join(a.Check(t.Context()), moveAll(t, a, 1), a.Check(t.Context())); err != nil {
+				t.Fatal(by, err)
+			}
+			for n := range 5 {
+				if plan, err := read(t, a, fmt.Sprintf("plan/%012d", n+1)); plan == nil || err != nil {
+					t.Errorf("named by %s, plan %d: %v", by, n+1, err)
+				}
 			}
 		}
+		if file, err := live.Shelf.Get("plan/000000000004"); file.Owner != "area north, service 6c697665" {
+			t.Errorf("after files named by %s, a new one bears %q: %v", by, file.Owner, err)
+		}
+	}
+}
+
+// The two have the same runs, as when a trial begins with a copy of the versions.
+func TestAFileOfAnotherServiceIsNotServedWhateverItHolds(t *testing.T) {
+	ours := archiveTwo(t, gateway(t, "live", "north", Folder(t.TempDir())), byService)
+	ours.Store.(storetest.Memory)[store.ServiceKey] = store.Entry{Key: store.ServiceKey, Value: []byte("another")}
+	if _, err := read(t, ours, "plan/000000000001"); err == nil {
+		t.Error("it was served")
+	}
+}
+
+func TestAStoreThatHasYetToLearnItsServiceLeavesNoVersionToAServicesFile(t *testing.T) {
+	live := archiveTwo(t, gateway(t, "live", "north", Folder(t.TempDir())), byService)
+	restored := gateway(t, "live", "north", live.Shelf.(Folder))
+	k := restored.Store.(storetest.Memory)
+	if delete(k, store.ServiceKey); moveAll(t, restored, 1) == nil || k["plan/000000000001"].Value == nil {
+		t.Error("version 1 has left the store")
 	}
 }
 
@@ -111,31 +149,6 @@ func TestLeadersThatTakeTurnsDoNotMakeTheirOwnDisksPassForASharedFolder(t *testi
 		})
 		if moved || err == nil || k["version/000000000001"].Value == nil {
 			t.Errorf("leader %d moved a version: %v", i, err)
-		}
-	}
-}
-
-func TestLeadersOfTwoReleasesThatTakeTurnsLeaveEveryFileReadable(t *testing.T) {
-	a := gateway(t, "live", "north", Folder(t.TempDir()))
-	// A new leader writes version 1's files, which no replica of the earlier release can confirm.
-	unconfirmed := func(context.Context, []string, string) error { return errors.New("404") }
-	if moved, _ := a.MoveOne(t.Context(), 1, unconfirmed); moved {
-		t.Fatal("version 1 has left the store")
-	}
-	earlier := a
-	earlier.Shelf = anonymous{a.Shelf.(Folder)}
-	for _, keep := range []uint64{4, 3} {
-		if err := moveAll(t, earlier, keep); err != nil {
-			t.Fatal(err)
-		}
-		delete(a.Store.(storetest.Memory), "archive-owner")
-	}
-	if err := moveAll(t, a, 1); err != nil {
-		t.Fatal(err)
-	}
-	for n := 1; n <= 4; n++ {
-		if value, err := read(t, a, fmt.Sprintf("plan/%012d", n)); err != nil || value == nil {
-			t.Errorf("the plan of version %d cannot be read: %v", n, err)
 		}
 	}
 }

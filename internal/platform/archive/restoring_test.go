@@ -19,7 +19,7 @@ import (
 // restore does to a keeper's archive what the command does with the backup of a system, and returns its store.
 func (k *Keeper) restore(t *testing.T, system string) storetest.Memory {
 	source := keeperOfOne(t, "north").node
-	copied := archiveTwo(t, gateway(t, system, "north", Folder(source.Archive.Dir)), false).Store.(storetest.Memory)
+	copied := archiveTwo(t, gateway(t, system, "north", Folder(source.Archive.Dir)), byService).Store.(storetest.Memory)
 	var backup bytes.Buffer
 	if err := Pack(t.Context(), copied, source, &backup); err != nil {
 		t.Fatal(err)
@@ -33,7 +33,7 @@ func (k *Keeper) restore(t *testing.T, system string) storetest.Memory {
 }
 
 func (k *Keeper) discard(t *testing.T, backup store.Store) error {
-	_, err := Discard(t.Context(), k.node, func(use func(store.Store) error) error { return use(backup) })
+	_, err := Discard(t.Context(), k.node, false, func(use func(store.Store) error) error { return use(backup) })
 	return err
 }
 
@@ -87,22 +87,26 @@ func TestABackupsFilesEnterAnEmptyArchiveOnceTheGroupIsReconciled(t *testing.T) 
 }
 
 // The oldest files of a system that has been upgraded name no group, and the later store is many versions ahead of them.
-func TestASecondRestoreKeepsTheFilesOfAnEarlierRelease(t *testing.T) {
-	for _, whose := range [][2]string{{"live", "north"}, {"trial", "north"}, {"live", "south"}} {
+func TestASecondRestoreKeepsOldFilesThatItCannotJudgeUnlessItHasOthers(t *testing.T) {
+	for _, c := range []struct {
+		area           string
+		replaced, kept bool
+	}{{"north", false, true}, {"north", true, false}, {"south", false, false}} {
 		k := keeperOfOne(t, "north")
 		folder := Folder(k.node.Archive.Dir)
 		if err := os.Mkdir(string(folder.restoring()), 0o700); err != nil {
 			t.Fatal(err)
 		}
-		archiveTwo(t, gateway(t, whose[0], whose[1], folder.restoring()), true)
-		later := archiveTwo(t, gateway(t, "live", "north", Folder(t.TempDir())), true)
+		archiveTwo(t, gateway(t, "live", c.area, folder.restoring()), unnamed)
+		later := archiveTwo(t, gateway(t, "live", "north", Folder(t.TempDir())), unnamed)
 		moving := moveAll(t, later, 1)
 		_, writing := later.Store.Write(t.Context(), store.Change{Put: []store.Entry{store.Counter("archived", 100)}})
-		if err := errors.Join(moving, writing, k.discard(t, later.Store)); err != nil {
+		_, err := Discard(t.Context(), k.node, c.replaced, func(use func(store.Store) error) error { return use(later.Store) })
+		if err := errors.Join(moving, writing, err); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := folder.Get("plan/000000000001"); (err == nil) != (whose == [2]string{"live", "north"}) {
-			t.Errorf("the files of %v: %v", whose, err)
+		if _, err := folder.Get("plan/000000000001"); (err == nil) != c.kept {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }
@@ -127,7 +131,7 @@ func TestAnotherGroupsFolderNeverReplacesTheSpares(t *testing.T) {
 	if err := errors.Join(k.moveAll(t, live), os.RemoveAll(point), os.Mkdir(point, 0o700)); err != nil {
 		t.Fatal(err)
 	}
-	archiveTwo(t, gateway(t, "a trial with a long name", "north", Folder(point)), false)
+	archiveTwo(t, gateway(t, "a trial with a long name", "north", Folder(point)), byService)
 	for _, s := range []store.Store{live, storetest.Memory{}} {
 		_ = (&Keeper{node: k.node, log: k.log, alone: true}).moveAll(t, s)
 	}

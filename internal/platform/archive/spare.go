@@ -56,7 +56,7 @@ func (s spares) needed() bool {
 	return sameDevice(string(f), string(f)+"/..") || sameDevice(string(f), filepath.Dir(string(s.folder)))
 }
 
-// keepAll is keep for every file, since a restore or an earlier release may have written some.
+// keepAll is keep for every file, since a restore may have written some.
 func (s spares) keepAll() error {
 	keys, err := s.archive.keys()
 	if err != nil {

@@ -44,7 +44,7 @@ func TestBackupsThatAreTakenUnderHeavyWritesCanBeRestored(t *testing.T) {
 			return err
 		})
 		wipe(t, spare.DataDir)
-		if err := replica.Restore(spare.Node, &file); err != nil {
+		if err := replica.Restore(spare.Node, &file, nil); err != nil {
 			t.Fatalf("backup %d succeeded, but: %v", count, err)
 		}
 	}

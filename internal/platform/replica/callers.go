@@ -15,7 +15,7 @@ import (
 
 // This is how a replica bears witness that another has not run since it crashed: see rejoin.Mark.
 
-// neverWritten begins the key that a leader deletes, to commit an entry for a caller. In earlier builds it is the whole key.
+// neverWritten begins the key that a leader deletes, to commit an entry for a caller.
 const neverWritten = "replica/never-written"
 
 // keyFor names the caller, if it has signed its request.
@@ -43,8 +43,6 @@ func (r *Replica) countLoggedCaller(entry *raftpb.Entry) {
 	if query, named := strings.CutPrefix(key, neverWritten+"?"); named {
 		signature, _ := url.ParseQuery(query) // keyFor has encoded it
 		r.countCaller(signature)
-	} else if key == neverWritten {
-		r.skipCallers(positionOf(entry))
 	}
 }
 

@@ -27,7 +27,6 @@ func TestAWitnessLearnsFromItsLogWhoMayHaveRejoined(t *testing.T) {
 		"another life":     {deleting(keyFor(httptest.NewRequest("POST", "/?member=b&life=between", nil))), 3, rejoin.Position{}},
 		"the present life": {deleting(keyFor(httptest.NewRequest("POST", "/?member=b&life=present", nil))), 2, rejoin.Position{}},
 		"an operator":      {deleting(keyFor(httptest.NewRequest("POST", "/", nil))), 2, rejoin.Position{}},
-		"an earlier build": {deleting("replica/never-written"), 2, end},
 		"a snapshot":       {func(w disk.LogWatcher) { w.Replacing(end) }, 2, end},
 	} {
 		r := &Replica{group: disk.Group{PeerURLs: map[string]string{"b": "https://b"}}}

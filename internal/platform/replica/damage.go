@@ -99,7 +99,7 @@ func (r *Replica) countOthers(ctx context.Context) (voting, readable int) {
 
 // complain tells a member that the state which it sent was damaged, if that is what err means.
 func (p peers) complain(ctx context.Context, source string, err error) {
-	if !errors.Is(err, disk.ErrUnusable) || errors.Is(err, disk.ErrGap) {
+	if !errors.Is(err, disk.ErrUnusable) {
 		return
 	}
 	if body, err := p.post(ctx, source, damagedPath); err == nil {

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"slices"
 	"time"
@@ -138,20 +137,4 @@ func Reveal(made **Replica) Option {
 	return func(s *settings) {
 		*made = (*Replica)(unsafe.Add(unsafe.Pointer(s), -int(unsafe.Offsetof(Replica{}.settings))))
 	}
-}
-
-// RestoreAsBefore leaves no record of where the first generation ends, like the releases of protocol 3.
-func RestoreAsBefore(node *config.Node, backup io.Reader) error {
-	dir, err := disk.Open(node.DataDir, groupOf(node))
-	if err != nil {
-		return err
-	}
-	image, err := dir.Receive(backup)
-	if err == nil {
-		log := &image.Log
-		log.Term = uint64(time.Now().UnixMilli())
-		log.Generation, log.Entries = log.Term, append(log.Entries, disk.Entry{Term: log.Term})
-		err = dir.Install(image)
-	}
-	return errors.Join(err, dir.Close())
 }

@@ -2,9 +2,9 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -12,27 +12,19 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/durable"
+	"tieline/internal/platform/identity"
 	"tieline/internal/platform/replica/disk"
-	"tieline/internal/platform/replica/rejoin"
 )
 
-// An identity is a party, and then what tells this group from that party's others: see rejoin.Unnamed.
+// A group's first leader draws its identity, which every disk and backup then has under store.IdentityKey. The service's
+// is derived from the coordinator's, so that is a secret. Only the party, which comes first, may be shown.
 const afterParty = " / "
 
-func partyOf(node *config.Node) string {
-	if node.Area == "" {
+func partyOf(area string) string {
+	if area == "" {
 		return "the coordinator"
 	}
-	return "the gateway of " + node.Area
-}
-
-// checkParty refuses a state that was another party's. One that has no identity passes.
-func checkParty(node *config.Node, identity []byte) error {
-	if identity != nil && !strings.HasPrefix(string(identity), partyOf(node)+afterParty) {
-		party, _, _ := strings.Cut(string(identity), afterParty)
-		return fmt.Errorf("it belongs to another group: to %s, and this is %s", party, partyOf(node))
-	}
-	return nil
+	return "the gateway of " + area
 }
 
 // naming returns what a claim must also write, to give the group an identity if it has none.
@@ -40,62 +32,10 @@ func (r *Replica) naming(stored []store.Entry) []store.Entry {
 	if len(stored) > 0 {
 		return nil
 	}
-	identity := identityBeforeRestore(r.node, uint64(r.etcd.Load().server.Cluster().ID())) // The cluster's id is the generation.
-	if identity == nil {
-		identity = []byte(partyOf(r.node) + afterParty + rand.Text())
-	}
-	return []store.Entry{{Key: disk.IdentityKey, Value: identity}}
+	return []store.Entry{{Key: store.IdentityKey, Value: []byte(partyOf(r.node.Area) + afterParty + rand.Text())}}
 }
 
-// identityBeforeRestore returns the noted identity if a generation began after the note was written, and otherwise nil. An earlier
-// release has then restored a backup, which Restore would have given that identity. Any older disk may be another group's.
-func identityBeforeRestore(node *config.Node, generation uint64) []byte {
-	noted := notedIdentity(node)
-	note, err := os.Stat(identityFile(node))
-	if err != nil || checkParty(node, noted) != nil || generation == 1 || int64(generation) < note.ModTime().UnixMilli() {
-		return nil
-	}
-	return noted
-}
-
-// awaitsNotedIdentity reports whether this replica would give a state the identity in its note, which must then stay.
-func awaitsNotedIdentity(node *config.Node, image disk.Image) bool {
-	if identityBeforeRestore(node, image.Log.Generation) == nil || checkAuthorities(node, image) != nil {
-		return false
-	}
-	stored, err := image.StoredIdentity()
-	return err == nil && stored == nil
-}
-
-// noteIdentity takes the identity and the landmarks from the state that this member holds, which may be blank.
-func (r *Replica) noteIdentity(image disk.Image) (err error) {
-	var identity []byte
-	var landmarks rejoin.Landmarks
-	if image.Database != "" {
-		if identity, err = image.StoredIdentity(); err == nil {
-			landmarks, err = image.Landmarks()
-		}
-	}
-	r.identity.Store(&identity)
-	r.landmarks.Store(&landmarks)
-	r.forked.Store(image.Database != "" && image.Forked())
-	return err
-}
-
-// renewLandmarks reports whether it could. A group that has just been founded started with none.
-func (r *Replica) renewLandmarks(e *etcd) bool {
-	if r.forked.Load() {
-		return true
-	}
-	landmarks, err := disk.MoreLandmarks(e.server, *r.landmarks.Load())
-	if err == nil {
-		r.landmarks.Store(&landmarks)
-		r.forked.Store(r.readOwnCopy(context.Background(), disk.ForkKey) != nil)
-	}
-	return err == nil
-}
-
-// storedIdentity returns what this member's database has under disk.IdentityKey, or nil.
+// storedIdentity returns the identity in this member's database, or nil.
 func (r *Replica) storedIdentity() []byte {
 	if known := r.identity.Load(); known != nil && *known != nil {
 		return *known
@@ -103,93 +43,119 @@ func (r *Replica) storedIdentity() []byte {
 	if r.held.Load() != nil || r.etcd.Load() == nil {
 		return nil
 	}
-	identity := r.readOwnCopy(context.Background(), disk.IdentityKey)
-	r.identity.Store(&identity)
-	return identity
+	stored := r.readOwnCopy(context.Background(), store.IdentityKey)
+	r.identity.Store(&stored)
+	return stored
 }
 
-// reportedIdentity is for a report. A member that is stopping must not read its database any more.
-func (r *Replica) reportedIdentity(log disk.Log) string {
-	if r.closed.Err() != nil {
-		return ""
-	}
-	return log.Identity(r.storedIdentity())
+// A group of one has no other disk to compare its own with, and a larger one may be given another group's disks all
+// at once. So each replica keeps a copy of the identity outside data_dir, its note. An empty note is an administrator's
+// word that the state is this group's, whatever its authorities.
+
+func notePath(node *config.Node) string { return node.TLS.Trust + ".group" }
+
+// notedIdentity is nil if there is no readable note.
+func notedIdentity(node *config.Node) []byte {
+	sealed, _ := os.ReadFile(notePath(node))
+	noted, _ := disk.Unseal(store.IdentityKey, sealed)
+	return noted
 }
 
-// A group of one has no other disk to compare its own with, and a larger one may be given another group's
-// disks all at once. So each replica notes its identity outside data_dir, as long as it can write there, and
-// until it is founded, restored or given another member's state: but see awaitsNotedIdentity.
-
-func identityFile(node *config.Node) string { return node.TLS.Trust + ".group" }
-
-func hasNote(node *config.Node) bool {
-	_, err := os.Stat(identityFile(node))
-	return err == nil
+func hasEmptyNote(node *config.Node) bool {
+	note, err := os.Stat(notePath(node))
+	return err == nil && note.Size() == 0
 }
 
-func forgetIdentity(node *config.Node) error {
-	if !hasNote(node) {
-		return nil
-	}
-	return os.Remove(identityFile(node))
-}
-
-// rememberIdentity reports false if the group has no identity yet.
-func (r *Replica) rememberIdentity() bool {
-	identity := r.storedIdentity()
-	if identity == nil || bytes.Equal(identity, notedIdentity(r.node)) {
-		return identity != nil
-	}
-	err := durable.Replace(identityFile(r.node), func(file *os.File) error {
-		_, err := file.Write(disk.Seal(disk.IdentityKey, identity))
+func writeNote(node *config.Node, content []byte) error {
+	return durable.Replace(notePath(node), func(file *os.File) error {
+		_, err := file.Write(content)
 		return err
 	})
-	if err != nil {
-		r.log.Warn("cannot note the group's identity, so another group's disk would go unnoticed", "cause", err)
+}
+
+func removeNote(node *config.Node) error {
+	if _, err := os.Stat(notePath(node)); err != nil {
+		return nil
+	}
+	return os.Remove(notePath(node))
+}
+
+// rememberIdentity reports false if there is none to note yet. Until it is reconciled, a backup may be another founding's.
+func (r *Replica) rememberIdentity(ctx context.Context) bool {
+	stored := r.storedIdentity()
+	if stored == nil || r.readOwnCopy(ctx, store.RestoredKey) != nil {
+		return false
+	}
+	if !bytes.Equal(stored, notedIdentity(r.node)) {
+		if err := writeNote(r.node, disk.Seal(store.IdentityKey, stored)); err != nil {
+			r.log.Warn("cannot note the group's identity, so another group's disk would go unnoticed", "cause", err)
+		}
 	}
 	return true
 }
 
-// notedIdentity is nil if there is no readable note.
-func notedIdentity(node *config.Node) []byte {
-	sealed, _ := os.ReadFile(identityFile(node))
-	if noted, err := disk.Unseal(disk.IdentityKey, sealed); err == nil {
-		return noted
+// adopt keeps the note from contradicting a state that this replica has accepted, or an identity that it has yet to get.
+func adopt(node *config.Node, image disk.Image) error {
+	switch {
+	case image.Bears(notedIdentity(node)):
+		return nil
+	case checkAuthorities(node, image) != nil:
+		return writeNote(node, nil)
 	}
-	return nil
+	return removeNote(node)
 }
 
-// checkBackup refuses the backup of an earlier founding too. That may be the right one, after a mistaken founding, but only
-// a person can tell it from a trial's.
-func checkBackup(node *config.Node, image disk.Image) error {
-	identity, err := image.StoredIdentity()
-	if err = cmp.Or(err, checkParty(node, identity)); err == nil {
-		err = checkSystem(node, image, identity)
+var (
+	errOtherFounding = errors.New("it belongs to another group than the one in which this replica last ran, such as an earlier founding")
+	errOtherSystem   = errors.New("it belongs to another group, whose system has none of this one's authorities")
+)
+
+// checkState says why a disk or a backup is not this group's, as far as a replica can tell by itself.
+func checkState(node *config.Node, image disk.Image, stored []byte) error {
+	if party, _, _ := strings.Cut(string(stored), afterParty); stored != nil && !isOfParty(node, stored) {
+		return errOtherParty(node, party)
 	}
-	if err != nil || !differsFromNote(node, identity) {
+	if noted := notedIdentity(node); image.Bears(noted) {
+		return nil // Every authority may have been replaced since.
+	} else if stored != nil && noted != nil {
+		return errOtherFounding
+	}
+	if err := checkAuthorities(node, image); err != errOtherSystem || !hasEmptyNote(node) {
 		return err
 	}
-	return fmt.Errorf("it belongs to another group than the one in which this replica last ran, such as an earlier founding. "+
-		"If it is the right backup, remove %s", identityFile(node))
+	return nil
 }
 
-func differsFromNote(node *config.Node, identity []byte) bool {
-	noted := notedIdentity(node)
-	return identity != nil && noted != nil && !bytes.Equal(noted, identity)
+func isOfParty(node *config.Node, stored []byte) bool {
+	return bytes.HasPrefix(stored, []byte(partyOf(node.Area)+afterParty))
 }
 
-// checkOwnDisk refuses a disk that this replica can tell by itself to be another group's.
-func (r *Replica) checkOwnDisk(image disk.Image) error {
-	identity := r.storedIdentity()
-	if err := checkParty(r.node, identity); err != nil {
-		return fmt.Errorf("this replica's disk cannot be used: %w", err)
-	}
-	if differsFromNote(r.node, identity) {
-		return fmt.Errorf("this replica's disk belongs to another group than %s names: give it its own data_dir back, or an empty one",
-			identityFile(r.node))
-	}
-	if err := checkSystem(r.node, image, identity); err != nil {
-		return fmt.Errorf("this replica's disk cannot be used: %w. Otherwise give it its own data_dir back, or an empty one", err)
+func errOtherParty(node *config.Node, party string) error {
+	return fmt.Errorf("it belongs to another group: to %s, and this is %s", party, partyOf(node.Area))
+}
+
+// checkAuthorities compares the credentials with the trust file that a state has stored, if any. That needs no note.
+func checkAuthorities(node *config.Node, image disk.Image) error {
+	document, _ := image.Latest(trustKey) // The inspection has read every record.
+	switch stored, err := identity.ParseTrust(document); {
+	case err != nil:
+		return nil
+	case stored.Own.Area != node.Area:
+		return errOtherParty(node, partyOf(stored.Own.Area))
+	case !node.Credentials.OfOneSystem(stored):
+		return errOtherSystem
 	}
 	return nil
+}
+
+func checkOwnDisk(node *config.Node, image disk.Image, stored []byte) error {
+	switch err := checkState(node, image, stored); err {
+	case nil:
+		return nil
+	case errOtherFounding, errOtherSystem:
+		return fmt.Errorf("this replica's disk cannot be used: %w. Give it its own data_dir back, or an empty one. "+
+			"If it is the right disk, make %s an empty file", err, notePath(node))
+	default:
+		return fmt.Errorf("this replica's disk cannot be used: %w. Give it its own data_dir back, or an empty one", err)
+	}
 }

@@ -3,16 +3,16 @@ package replica_test
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"os"
-	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/platform/identity/identitytest"
 	"tieline/internal/platform/replica"
-	"tieline/internal/platform/replica/rejoin"
 	"tieline/internal/platform/replica/replicatest"
 )
 
@@ -80,119 +80,6 @@ func TestAGroupKnowsThatAllItsDisksAreAnotherGroups(t *testing.T) {
 	}
 }
 
-// An earlier release reports no identity, and its disks have none.
-func TestDisksDifferByTheirRecordsAlone(t *testing.T) {
-	g, trial := startGroup(t, 1), &group{t: t}
-	trial.adopt(replicatest.Coordinator(t, g.authorities, 1))
-	trial.start(trial.members...)
-	reportAfter := func(g *group, member, value string) rejoin.Report {
-		g.put(member, value)
-		g.stop(g.members...)
-		g.start(g.members...)
-		g.expect(member, value, g.members...)
-		report, err := replica.Backup(t.Context(), g.members[0].Node, io.Discard)
-		must(t, err)
-		report.Member, report.State, report.Identity = member, rejoin.Waiting, rejoin.Unnamed
-		return report
-	}
-	heard := []rejoin.Report{reportAfter(g, "a", "ours"), reportAfter(g, "b", "ours"), reportAfter(trial, "c", "theirs")}
-	if strangers, err := rejoin.Strangers(heard, 3); err != nil || !slices.Equal(strangers, []string{"c"}) {
-		t.Errorf("the strangers among %+v are %v: %v", heard, strangers, err)
-	}
-}
-
-// The two groups have the same authorities, so only their records differ.
-func TestAShorterDiskOfAnotherGroupAndAnEarlierReleaseIsLeftAlone(t *testing.T) {
-	g, trial := startGroup(t, 1), &group{t: t}
-	trial.adopt(replicatest.Coordinator(t, g.authorities, 1))
-	trial.start(trial.members...)
-	trial.put("version", "theirs")
-	trial.stop(trial.members...)
-	trial.start(trial.members...)
-	trial.expect("version", "theirs", trial.members...)
-	theirs, err := replica.Backup(t.Context(), trial.members[0].Node, io.Discard)
-	must(t, err)
-	theirs.Member, theirs.State, theirs.Identity = "stranger", rejoin.Waiting, rejoin.Unnamed
-	theirs.Last = rejoin.Position{Term: 2, Index: 2}
-
-	decide := func(self rejoin.Report) error {
-		leader, err := replica.Backup(t.Context(), g.members[0].Node, io.Discard)
-		must(t, err)
-		_, err = rejoin.Decide(rejoin.Evidence{Self: self, Others: []string{leader.Member, "third"}, Latest: rejoin.Survey{leader.Member: leader}})
-		return err
-	}
-	g.put("version", "ours")
-	eventually(t, func() error { // The group has never restarted.
-		if err := decide(theirs); err != rejoin.ErrForeign {
-			return fmt.Errorf("the decision is %v", err)
-		}
-		return nil
-	})
-
-	backup := g.backup()
-	restart := func(value string) {
-		g.put("later", value)
-		g.stop(g.members...)
-		g.start(g.members...)
-		g.put("version", value)
-	}
-	restart("after the backup")
-	older, err := replica.Backup(t.Context(), g.members[0].Node, io.Discard)
-	must(t, err)
-	older.Member, older.State, older.Identity = "copy", rejoin.Waiting, rejoin.Unnamed
-	g.stop(g.members...)
-	wipe(t, g.members[0].DataDir)
-	must(t, replica.Restore(g.members[0].Node, bytes.NewReader(backup)))
-	g.start(g.members...)
-	restart("after the restore")
-	if err := decide(theirs); err != rejoin.ErrForeign {
-		t.Errorf("a restored group replaces the disk: %v", err)
-	}
-	if err := decide(older); err != nil {
-		t.Errorf("it does not replace its own, which has writes that the backup lacked: %v", err)
-	}
-}
-
-// To a group that an earlier release restored, a disk with writes that the backup lacked looks just like a trial's.
-func TestADiskThatMayBeAnotherGroupsOutlivesItsReplacement(t *testing.T) {
-	g := startGroup(t, 3)
-	putInEveryDatabase := func(value string) {
-		g.put("version", value)
-		g.expect("version", value, g.members...)
-		for _, m := range g.members {
-			m.Commit()
-		}
-	}
-	putInEveryDatabase("in the backup")
-	backup, swapped := g.backup(), g.members[2]
-	putInEveryDatabase("on this disk alone")
-	g.stop(g.members...)
-	rollBack := copyDisk(t, swapped.DataDir)
-	for _, m := range g.members {
-		wipe(t, m.DataDir)
-	}
-	must(t, replica.RestoreAsBefore(g.members[0].Node, bytes.NewReader(backup)))
-	g.start(g.members...)
-	putInEveryDatabase("after the restore")
-
-	g.stop(swapped)
-	rollBack()
-	g.start(swapped)
-	g.expect("version", "after the restore", swapped)
-	kept, _ := filepath.Glob(filepath.Join(swapped.DataDir, "replaced-*"))
-	if len(kept) != 1 {
-		t.Fatalf("the disk was kept in %q", kept)
-	}
-	g.stop(g.members...)
-	for _, m := range g.members[:2] {
-		wipe(t, m.DataDir)
-		must(t, os.CopyFS(m.DataDir, os.DirFS(kept[0])))
-	}
-	wipe(t, swapped.DataDir)
-	g.start(g.members...)
-	g.expect("version", "on this disk alone", g.members...)
-}
-
 func TestAnotherGroupsBackupWithoutVersionsIsRefused(t *testing.T) {
 	g, trial := startGroup(t, 1), &group{t: t}
 	trial.adopt(replicatest.Coordinator(t, g.authorities, 1))
@@ -207,65 +94,120 @@ func TestAnotherGroupsBackupWithoutVersionsIsRefused(t *testing.T) {
 	}
 	ours, theirs, lone := backupOf(g), backupOf(trial), g.members[0]
 	wipe(t, lone.DataDir)
-	err := replica.Restore(lone.Node, bytes.NewReader(theirs))
+	err := replica.Restore(lone.Node, bytes.NewReader(theirs), nil)
 	if left, _ := os.ReadDir(lone.DataDir); err == nil || !strings.Contains(err.Error(), "another group") || len(left) > 0 {
 		t.Fatalf("the restore left %v: %v", left, err)
 	}
-	must(t, replica.Restore(lone.Node, bytes.NewReader(ours)))
+	must(t, replica.Restore(lone.Node, bytes.NewReader(ours), nil))
 }
 
-func TestARestoreVouchesOnlyForItsOwnGroupsBackupWithoutACommittedVersion(t *testing.T) {
+func (m *member) awaitNote(t *testing.T) (note []byte) {
+	eventually(t, func() (err error) { note, err = os.ReadFile(m.TLS.Trust + ".group"); return err })
+	return note
+}
+
+// restoreAlone returns the orders that a group of one then has.
+func (g *group) restoreAlone(backup []byte, given *records.RestoreOrders) (orders *records.RestoreOrders) {
+	lone := g.members[0]
+	g.stop(lone)
+	wipe(g.t, lone.DataDir)
+	must(g.t, replica.Restore(lone.Node, bytes.NewReader(backup), given))
+	g.start(lone)
+	_, term, _ := g.roles()
+	must(g.t, store.Read(g.t.Context(), term, store.One(store.RestoreOrdersKey, &orders)))
+	return orders
+}
+
+func TestARestoreVouchesForABackupOnlyByTheNoteOrAPersonsWord(t *testing.T) {
+	g := startGroup(t, 1)
+	g.members[0].awaitNote(t)
+	backup, note := g.backup(), g.members[0].TLS.Trust+".group"
+	if orders := g.restoreAlone(backup, nil); !orders.GetRefounded() {
+		t.Error("the noted group's backup is in doubt")
+	}
+	must(t, os.Remove(note))
+	given := &records.RestoreOrders{GiveUpThrough: 7, BelievedArea: "north", Refounded: true}
+	if orders := g.restoreAlone(backup, given); !proto.Equal(orders, given) {
+		t.Errorf("the orders are %v", orders)
+	}
+	// Neither those orders nor the run of a group that was never reconciled count for the next restore.
+	if orders := g.restoreAlone(g.backup(), nil); proto.Size(orders) > 0 {
+		t.Errorf("on a new machine the orders are %v", orders)
+	}
+	must(t, os.WriteFile(note, nil, 0o600))
+	if orders := g.restoreAlone(backup, nil); !orders.GetRefounded() {
+		t.Error("an empty note does not count")
+	}
+}
+
+func TestTheBackupFromBeforeAMistakenFoundingNeedsAPersonsWord(t *testing.T) {
 	g := startGroup(t, 1)
 	lone := g.members[0]
-	note := lone.TLS.Trust + ".group"
-	awaitNote := func() { eventually(t, func() error { _, err := os.Stat(note); return err }) }
-	awaitNote()
-	unpublished := g.backup()
-	g.put(store.LatestKey, "1")
-	published := g.backup()
-	for i, c := range []struct {
-		backup         []byte
-		noted, vouched bool
-	}{{published, true, false}, {unpublished, false, false}, {unpublished, true, true}} {
-		awaitNote()
-		g.stop(lone)
-		wipe(t, lone.DataDir)
-		if !c.noted {
-			must(t, os.Remove(note))
-		}
-		must(t, replica.Restore(lone.Node, bytes.NewReader(c.backup)))
-		g.start(lone)
-		var mark []byte
-		eventually(t, func() error { return store.Read(t.Context(), lone, store.Bytes(store.RestoredKey, &mark)) })
-		if len(mark) == 0 || bytes.HasSuffix(mark, []byte(store.OwnAndUnpublished)) != c.vouched {
-			t.Errorf("restore %d left the mark %q", i, mark)
-		}
+	g.put("version", "1")
+	backup, first := g.backup(), lone.awaitNote(t)
+	g.stop(lone)
+	wipe(t, lone.DataDir)
+	must(t, replica.Found(lone.Node))
+	g.start(lone)
+	lone.awaitNote(t)
+	g.stop(lone)
+	wipe(t, lone.DataDir)
+	if err := replica.Restore(lone.Node, bytes.NewReader(backup), nil); !strings.Contains(fmt.Sprint(err), "--refounded") {
+		t.Fatal(err)
 	}
+	g.restoreAlone(backup, &records.RestoreOrders{Refounded: true})
+	g.expect("version", "1", lone)
+	_, err := lone.Write(t.Context(), store.Change{Delete: []store.Span{store.Key(store.RestoredKey)}})
+	if must(t, err); !bytes.Equal(lone.awaitNote(t), first) {
+		t.Error("the reconciled group has another identity than its backup")
+	}
+}
+
+// Its leader draws a new one. A replica that stopped before it had noted that would find its own disk foreign.
+func TestAGroupThatGoesBackToDisksWithoutAnIdentityDisownsNone(t *testing.T) {
+	t.Parallel()
+	g := &group{t: t, authorities: identitytest.New(t, "north")}
+	g.adopt(replicatest.Coordinator(t, g.authorities, 3))
+	var rollBacks []func()
+	for _, m := range g.members {
+		rollBacks = append(rollBacks, copyDisk(t, m.DataDir))
+	}
+	g.start(g.members...)
+	for _, m := range g.members {
+		m.awaitNote(t)
+	}
+	g.stop(g.members...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	g.options = []replica.Option{replica.Idle} // So only the leader notes the new identity.
+	g.start(g.members...)
+	g.put("version", "1")
+	g.expect("version", "1", g.members...)
+	g.stop(g.members...)
+	g.start(g.members...)
+	g.expect("version", "1", g.members...)
 }
 
 func TestAnOlderCopyOfADiskRejoinsAfterABackupWithoutAnIdentityIsRestored(t *testing.T) {
 	g, unled := startGroup(t, 3), &group{t: t}
 	unled.adopt(replicatest.Coordinator(t, g.authorities, 3))
-	unled.start(unled.members[0]) // Without a leader it has no identity, like a group of an earlier release.
+	unled.start(unled.members[0]) // Without a leader it has no identity, like a group that is older than identities.
 	unled.awaitWaiting(unled.members[0], "no leader answers")
 	backup := unled.backup()
-	awaitNotes := func() {
-		for _, m := range g.members {
-			eventually(t, func() error { _, err := os.Stat(m.TLS.Trust + ".group"); return err })
-		}
+	for _, m := range g.members {
+		m.awaitNote(t)
 	}
-	awaitNotes()
 	g.stop(g.members...)
 	swapped := g.members[2]
 	rollBack := copyDisk(t, swapped.DataDir)
 	for _, m := range g.members {
 		wipe(t, m.DataDir)
 	}
-	must(t, replica.Restore(g.members[0].Node, bytes.NewReader(backup)))
+	must(t, replica.Restore(g.members[0].Node, bytes.NewReader(backup), nil))
 	g.start(g.members...)
 	g.put("version", "1")
 	g.expect("version", "1", g.members...)
-	awaitNotes()
 
 	g.stop(swapped)
 	rollBack()
@@ -285,7 +227,7 @@ func TestAnotherPartysBackupIsRefused(t *testing.T) {
 	g.put("version", "1")
 	gateway := replicatest.Gateway(t, g.authorities, 1, "north", []replicatest.Member{g.members[0].Member})[0]
 	wipe(t, gateway.DataDir)
-	err := replica.Restore(gateway.Node, bytes.NewReader(g.backup()))
+	err := replica.Restore(gateway.Node, bytes.NewReader(g.backup()), nil)
 	if left, _ := os.ReadDir(gateway.DataDir); err == nil || !strings.Contains(err.Error(), "another group") || len(left) > 0 {
 		t.Errorf("the restore left %v: %v", left, err)
 	}

@@ -72,11 +72,6 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 		r.peers.complain(ctx, plan.Source, err)
 		return nil, r.wait(fmt.Errorf("copying from %s: %w", plan.Source, err))
 	}
-	if kept, err := r.dir.KeepIfInDoubt(own, image); err != nil {
-		return nil, r.wait(fmt.Errorf("setting aside a state that may be another group's: %w", err))
-	} else if kept != "" {
-		r.log.Warn("this disk is from before a restore, or is another group's, so its state is set aside", "folder", kept)
-	}
 	r.log.Info("joining the group", "state_from", plan.Source,
 		"had_entry", own.Log.Last().Index, "has_entry", image.Log.Last().Index, "override", evidence.Override)
 	return r.installAndStart(ctx, plan.Source, image)
@@ -127,10 +122,12 @@ func (r *Replica) inspectDisk() error {
 	} else if err != nil {
 		return errors.Join(err, dir.Close())
 	}
-	if err := r.noteIdentity(image); err != nil {
+	stored, err := image.StoredIdentity()
+	if err != nil {
 		return errors.Join(err, dir.Close())
 	}
-	r.dir, r.inspected, r.foreign = dir, time.Now(), r.checkOwnDisk(image)
+	r.identity.Store(&stored)
+	r.dir, r.inspected, r.foreign = dir, time.Now(), checkOwnDisk(r.node, image, stored)
 	r.held.Store(&image)
 	return nil
 }
@@ -189,11 +186,7 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	r.files.Lock()
 	defer r.files.Unlock()
 	opened := r.watchOpening(database.Size())
-	if source != r.node.Name && !awaitsNotedIdentity(r.node, image) { // After a restore, the group may have a new identity.
-		_ = resetNote(r.node, checkAuthorities(r.node, image) != nil) // A note that stays is replaced, or else shows at the next start.
-	}
-	landmarks, _ := image.Landmarks() // Prepare has just read these records.
-	forked := image.Forked()
+	_ = adopt(r.node, image) // A note that stays is replaced, or else shows at the next start.
 	if err := r.dir.Switch(); err != nil {
 		r.fail(err)
 	}
@@ -201,8 +194,6 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	// gives no reports until etcd is running.
 	r.held.Store(nil)
 	r.identity.Store(nil)
-	r.landmarks.Store(&landmarks)
-	r.forked.Store(forked)
 	r.beginMark(image.Log)
 	e, err := r.startEtcd(database.Size(), opened)
 	if err != nil {

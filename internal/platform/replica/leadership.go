@@ -8,7 +8,6 @@ import (
 
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
-	"tieline/internal/platform/replica/disk"
 )
 
 const claimKey = "replica/claim"
@@ -136,14 +135,14 @@ func (r *Replica) serveTerm(ctx context.Context, e *etcd, lead func(context.Cont
 }
 
 func (r *Replica) claim(ctx context.Context) (Claim, error) {
-	previous, found, err := r.readWithClaim(ctx, []store.Span{store.Key(disk.IdentityKey)})
+	previous, found, err := r.readWithClaim(ctx, []store.Span{store.Key(store.IdentityKey)})
 	if err != nil {
 		return Claim{}, err
 	}
 	claim := Claim{Epoch: previous.Epoch + 1, Leader: r.node.Name}
 	_, err = r.write(ctx, previous.stands(), store.Change{Put: append(r.naming(found[0]), claim.entry())})
 	if err == nil {
-		r.rememberIdentity()
+		r.rememberIdentity(ctx)
 	}
 	return claim, err
 }

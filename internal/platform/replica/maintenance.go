@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/replica/disk"
@@ -23,7 +27,7 @@ func Found(node *config.Node) error {
 		return err
 	}
 	if err = dir.Found(); err == nil {
-		err = forgetIdentity(node)
+		err = removeNote(node)
 	}
 	return errors.Join(err, dir.Close())
 }
@@ -72,24 +76,43 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(st
 
 // Restore writes a backup to the empty data directory of one member of a stopped
 // group. The others copy it when they start, and store.RestoredKey is then present.
-func Restore(node *config.Node, backup io.Reader) error {
+// The orders may be nil.
+func Restore(node *config.Node, backup io.Reader, orders *records.RestoreOrders) error {
 	dir, err := disk.Open(node.DataDir, groupOf(node))
 	if err != nil {
 		return err
 	}
-	var adopted bool
-	ours := func(image disk.Image) error {
-		adopted = checkAuthorities(node, image) != nil
-		return checkBackup(node, image)
-	}
-	noted := notedIdentity(node)
-	if checkParty(node, noted) != nil { // The folder has had another use.
-		noted = nil
-	}
-	if err = dir.Restore(backup, time.Now(), noted, ours); err == nil {
-		err = resetNote(node, adopted)
+	err = dir.Restore(backup, time.Now(), func(image disk.Image) ([]store.Entry, error) {
+		return accept(node, image, proto.CloneOf(cmp.Or(orders, &records.RestoreOrders{})))
+	})
+	if err == nil {
+		var image disk.Image
+		if image, err = dir.Inspect(); err == nil {
+			err = adopt(node, image)
+		}
 	}
 	return errors.Join(err, dir.Close())
+}
+
+// accept returns what the restore of a backup must write. Another founding's may be the right one, after a mistaken
+// `init`, but only a person can tell it from a trial's.
+func accept(node *config.Node, image disk.Image, orders *records.RestoreOrders) (puts []store.Entry, err error) {
+	stored, err := image.StoredIdentity()
+	if err != nil {
+		return nil, err
+	}
+	switch err := checkState(node, image, stored); {
+	case err != nil && err != errOtherFounding && err != errOtherSystem:
+		return nil, err
+	case err != nil && !orders.Refounded:
+		return nil, fmt.Errorf("%w. If it is the right backup, add --refounded", err)
+	}
+	noted := notedIdentity(node)
+	if image.Log.Identity(stored) == rejoin.Unnamed && isOfParty(node, noted) { // The backup is older than identities.
+		puts = append(puts, store.Entry{Key: store.IdentityKey, Value: noted})
+	}
+	orders.Refounded = orders.Refounded || hasEmptyNote(node) || image.Bears(noted)
+	return append(puts, store.Record(store.RestoreOrdersKey, orders)), nil
 }
 
 // ViewBackup shows a backup's state, from a temporary file in the node's data directory.

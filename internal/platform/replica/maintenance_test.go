@@ -37,18 +37,18 @@ func TestARestoredGroupHasTheBackupAndKnowsIt(t *testing.T) {
 	g.stop(g.members...)
 
 	seed := g.members[1]
-	if replica.Restore(seed.Node, bytes.NewReader(backup)) == nil {
+	if replica.Restore(seed.Node, bytes.NewReader(backup), nil) == nil {
 		t.Fatal("restored over a member's state")
 	}
 	wipe(t, seed.DataDir)
 	flipped := bytes.Clone(backup)
 	flipped[len(flipped)/2] ^= 1
 	for _, damaged := range [][]byte{nil, backup[:len(backup)-1], flipped} {
-		if replica.Restore(seed.Node, bytes.NewReader(damaged)) == nil {
+		if replica.Restore(seed.Node, bytes.NewReader(damaged), nil) == nil {
 			t.Fatal("restored a damaged backup")
 		}
 	}
-	must(t, replica.Restore(seed.Node, bytes.NewReader(backup)))
+	must(t, replica.Restore(seed.Node, bytes.NewReader(backup), nil))
 	wipe(t, g.members[0].DataDir) // and the third keeps its newer disk, of the old generation
 	g.start(g.members...)
 	g.expectMark(true)
@@ -73,7 +73,7 @@ func TestTheLastDiskOfAGroupCanFoundAnotherSize(t *testing.T) {
 	lone := &group{t: t}
 	lone.adopt(replicatest.Coordinator(t, g.authorities, 1))
 	wipe(t, lone.members[0].DataDir)
-	must(t, replica.Restore(lone.members[0].Node, bytes.NewReader(backup)))
+	must(t, replica.Restore(lone.members[0].Node, bytes.NewReader(backup), nil))
 	lone.start(lone.members...)
 	lone.expectMark(true)
 	lone.expect("version", "1", lone.members...)

@@ -170,8 +170,8 @@ func (r *Replica) report(state rejoin.State, log disk.Log) rejoin.Report {
 	report := rejoin.Report{
 		Member: r.node.Name, Life: r.life, State: state, Generation: log.Generation, Term: log.Term, Last: log.Last(),
 	}
-	if landmarks := r.landmarks.Load(); state != rejoin.Blank && landmarks != nil {
-		report.Identity, report.Landmarks, report.Forked = r.reportedIdentity(log), *landmarks, r.forked.Load()
+	if state != rejoin.Blank && r.closed.Err() == nil { // A member that is stopping must not read its database any more.
+		report.Identity = log.Identity(r.storedIdentity())
 	}
 	return report
 }

@@ -49,8 +49,6 @@ type Replica struct {
 	marker       marker
 	identity     atomic.Pointer[[]byte] // see storedIdentity
 	foreign      error                  // what checkOwnDisk said, which is set before held
-	landmarks    atomic.Pointer[rejoin.Landmarks]
-	forked       atomic.Bool // see rejoin.Report
 	usage        atomic.Pointer[store.Usage]
 	damage       atomic.Pointer[error]
 	suspected    atomic.Bool  // another member has had trouble with a copy of the database

@@ -40,12 +40,12 @@ func TestAnotherSystemsBackupIsRefusedWithNoVersionToCompare(t *testing.T) {
 	for _, m := range []*member{g.members[0], newMachines(t, g.authorities, 1).members[0]} {
 		wipe(t, m.DataDir)
 		note, _ := os.ReadFile(m.TLS.Trust + ".group")
-		err := replica.Restore(m.Node, bytes.NewReader(theirs))
+		err := replica.Restore(m.Node, bytes.NewReader(theirs), nil)
 		left, _ := os.ReadDir(m.DataDir)
 		if after, _ := os.ReadFile(m.TLS.Trust + ".group"); !strings.Contains(fmt.Sprint(err), "another group") || len(left) > 0 || !bytes.Equal(note, after) {
 			t.Fatalf("the restore left %v: %v", left, err)
 		}
-		must(t, replica.Restore(m.Node, bytes.NewReader(ours)))
+		must(t, replica.Restore(m.Node, bytes.NewReader(ours), nil))
 	}
 }
 
@@ -75,7 +75,7 @@ func TestABackupOutlivesNewAuthorities(t *testing.T) {
 		if name == "all" {
 			must(t, os.WriteFile(g.members[0].TLS.Trust+".group", nil, 0o600))
 		}
-		must(t, replica.Restore(g.members[0].Node, bytes.NewReader(backup)))
+		must(t, replica.Restore(g.members[0].Node, bytes.NewReader(backup), nil))
 		g.start(g.members...)
 		g.expect("whose", "ours", g.members...)
 		g.stop(g.members...)

@@ -20,7 +20,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 	defer disk.Survive(r.fail)()
 	ticker := time.NewTicker(r.settings.upkeepInterval / flushesPerUpkeep)
 	defer ticker.Stop()
-	var flushed, surveyed int64
+	var flushed int64
 	var probed time.Time
 	var remembered bool
 	var scrubber disk.Scrubber
@@ -34,7 +34,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 			return
 		case <-ticker.C:
 		}
-		remembered = remembered || r.rememberIdentity()
+		remembered = remembered || r.rememberIdentity(ctx)
 		var err error
 		earlier := flushed // which every member's manifest has reached by now
 		if e.server.KV().Rev() != flushed {
@@ -42,9 +42,6 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 		} else if time.Since(probed) > probeInterval*9/10 {
 			probed = time.Now()
 			r.probeDisk()
-		}
-		if young := tick < flushesPerUpkeep; flushed != surveyed && (young || tick%flushesPerUpkeep == 0) && r.renewLandmarks(e) {
-			surveyed = flushed
 		}
 		if tick%flushesPerUpkeep == 0 {
 			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e), r.recordGrowth(ctx, e))

@@ -15,8 +15,8 @@ const (
 	archivedKey = "archived"
 	// archivedRunKey has the highest key of a run that has left with its version.
 	archivedRunKey = "archived-run"
-	// ownerKey has the identity that the group's archived files bear: see Archive.identity.
-	ownerKey = "archive-owner"
+	// oldOwnerKey has the name that files bore before they bore the service's, if there are such. It is no longer written.
+	oldOwnerKey = "archive-owner"
 )
 
 // Shelf is durable storage that all of a group's replicas share. See archive.Folder.
@@ -30,7 +30,7 @@ type Shelf interface {
 // File is what a shelf has under a key.
 type File struct {
 	Value []byte
-	// Owner is the identity of the group that wrote it. It is empty if an earlier release did.
+	// Owner names the party and the service that wrote it: see Archive.owner. The oldest files have none.
 	Owner string
 	// Serial is the shelf's own mark, which differs between two writings of the same value.
 	Serial string
@@ -105,7 +105,7 @@ func (a Archive) fetch(ctx context.Context, key string, gone extent) ([]store.En
 		}
 		return nil, a.checkHistory(ctx, gone) // A run may have been pruned, and a plan lost in a restore.
 	}
-	if err == nil && !gone.owns(file) {
+	if err == nil && !a.owns(file, gone) {
 		err = a.checkHistory(ctx, gone)
 	}
 	return []store.Entry{{Key: key, Value: file.Value}}, err
@@ -119,12 +119,15 @@ func Archivable(key string) bool {
 
 // extent is how much has been archived.
 type extent struct {
-	versions   uint64
-	run, owner []byte
+	versions               uint64
+	run, service, oldOwner []byte
 }
 
 func (e *extent) queries() []store.Query {
-	return []store.Query{store.Count(archivedKey, &e.versions), store.Bytes(archivedRunKey, &e.run), store.Bytes(ownerKey, &e.owner)}
+	return []store.Query{
+		store.Count(archivedKey, &e.versions), store.Bytes(archivedRunKey, &e.run),
+		store.Bytes(store.ServiceKey, &e.service), store.Bytes(oldOwnerKey, &e.oldOwner),
+	}
 }
 
 func (e *extent) covers(key string) bool {

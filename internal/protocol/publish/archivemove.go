@@ -2,7 +2,6 @@ package publish
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -60,8 +59,7 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack) (b
 	if err != nil || len(entries) == 0 { // Another replica has just moved it.
 		return err == nil, err
 	}
-	owner, err := a.shelve(ctx, version, entries, gone)
-	if err != nil {
+	if err := a.shelve(ctx, version, entries, gone); err != nil {
 		return false, err
 	}
 	change := store.Change{
@@ -83,9 +81,6 @@ func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack) (b
 	if run := runPrefix + version.Key.GetRun(); run > max(string(gone.run), runPrefix) {
 		change.Put = append(change.Put, store.Entry{Key: archivedRunKey, Value: []byte(run)})
 	}
-	if owner != "" && gone.owner == nil {
-		change.Put = append(change.Put, store.Entry{Key: ownerKey, Value: []byte(owner)})
-	}
 	_, err = a.Store.Write(ctx, change)
 	return err == nil, err
 }
@@ -104,24 +99,19 @@ func (a Archive) entriesOf(ctx context.Context, number uint64) (version *pb.Vers
 	return version, slices.Concat(found...), nil
 }
 
-// shelve puts a version's entries on the shelf, and returns the identity that they bear. It writes nothing
-// to a shelf on which it finds another group's files.
-func (a Archive) shelve(ctx context.Context, version *pb.Version, entries []store.Entry, gone extent) (owner string, err error) {
-	var previous File
+// shelve puts a version's entries on the shelf. It writes nothing to one on which it finds another group's files.
+func (a Archive) shelve(ctx context.Context, version *pb.Version, entries []store.Entry, gone extent) error {
 	if gone.versions > 0 {
 		if err := a.checkNewest(ctx, gone); err != nil {
-			return "", err
-		}
-		if previous, err = a.get(versionKey(gone.versions), gone); err != nil {
-			return "", err
+			return err
 		}
 	}
 	original, err := a.existing(version, gone)
 	if err != nil {
-		return "", err
+		return err
 	}
-	if owner = cmp.Or(string(gone.owner), original.Owner, previous.Owner); owner == "" && original.Value == nil {
-		owner = a.firstIdentity(version, gone)
+	if gone.service == nil && strings.Contains(original.Owner, ofService) { // It could not read the file if it came to have another.
+		return fmt.Errorf("version %d was written by %s, and this store has yet to learn its service", version.Number, original.Owner)
 	}
 	// What the shelf has beside the same version is the original, whereas the store may have what a restore
 	// rebuilt, without prices. A plan is never rebuilt.
@@ -135,18 +125,18 @@ func (a Archive) shelve(ctx context.Context, version *pb.Version, entries []stor
 	}
 	for _, entry := range entries {
 		if err := stands(entry); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return "", err
+			return err
 		}
 	}
 	for _, entry := range entries {
-		if err = a.Shelf.Put(entry.Key, owner, entry.Value); errors.Is(err, fs.ErrExist) {
+		if err = a.Shelf.Put(entry.Key, a.owner(gone), entry.Value); errors.Is(err, fs.ErrExist) {
 			err = stands(entry)
 		}
 		if err != nil {
-			return "", err
+			return err
 		}
 	}
-	return owner, nil
+	return nil
 }
 
 // existing returns the file that the shelf already has for a version, if any, or says why that is not it.

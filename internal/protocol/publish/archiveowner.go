@@ -2,12 +2,14 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -17,46 +19,44 @@ import (
 	"tieline/internal/host/store"
 )
 
-// Each archived file bears its group's identity, and the store learns that when the first such version
-// leaves it. A store that does not know it yet, as after an upgrade or from an old backup, and a file
-// that bears none, are matched by their history instead.
+// Each archived file bears its party and the service's identity. Files are never rewritten, so those from before
+// the store had that identity are matched by their history instead.
 
 // mostMissing is how many versions a shelf may lack before the search for its history is given up.
 const mostMissing = 8
 
 var errForeign = errors.New("it belongs to another group")
 
-func (a Archive) party() string {
-	if a.Area == "" {
-		return "the coordinator"
-	}
-	return "area " + a.Area
+// ErrNoHistory means that a shelf lacks the versions that would show whose it is.
+var ErrNoHistory = errors.New("it is not mounted, is not shared or belongs to another group")
+
+const ofService = ", service "
+
+// ownerParts splits an owner into its party, the kind of its name, and that name. Old files are named by a run.
+var ownerParts = regexp.MustCompile(`(?s)^(.*?)(?:(` + ofService + `|, since run )(\S+))?$`)
+
+// OwnersDiffer reports whether two owners show that they are not one group.
+func OwnersDiffer(one, other string) bool {
+	a, b := ownerParts.FindStringSubmatch(one), ownerParts.FindStringSubmatch(other)
+	return one != "" && other != "" && (a[1] != b[1] || a[2] == b[2] && a[3] != b[3])
 }
 
-// identity names the group by a run, whose id is random, and which no restore changes.
-func (a Archive) identity(run string) string { return a.party() + ", since run " + run }
-
-// firstIdentity names a group whose store knows no name, as it archives `next`. Every leader must arrive at the
-// same one, since a leader of an earlier release may finish a move that one of this release began, and
-// store no name. So it is that of the group's first run, or empty if that cannot be read.
-func (a Archive) firstIdentity(next *pb.Version, gone extent) string {
-	for number := uint64(1); number <= gone.versions; number++ {
-		var version pb.Version
-		file, err := a.get(versionKey(number), gone)
-		if err != nil || proto.Unmarshal(file.Value, &version) != nil {
-			return ""
-		}
-		if version.Key != nil {
-			return a.identity(version.Key.Run)
-		}
+// owner is what the group's files bear from now on.
+func (a Archive) owner(gone extent) string {
+	party := "the coordinator"
+	if a.Area != "" {
+		party = "area " + a.Area
 	}
-	if next.Key == nil {
-		return ""
+	if gone.service == nil {
+		return party
 	}
-	return a.identity(next.Key.Run)
+	return party + ofService + string(gone.service)
 }
 
-func (e *extent) owns(file File) bool { return file.Owner != "" && file.Owner == string(e.owner) }
+// owns reports whether a file shows by itself that it is the group's.
+func (a Archive) owns(file File, gone extent) bool {
+	return gone.service != nil && file.Owner == a.owner(gone) || gone.oldOwner != nil && file.Owner == string(gone.oldOwner)
+}
 
 // get reads a file, unless that shows itself to be another group's.
 func (a Archive) get(key string, gone extent) (File, error) {
@@ -76,7 +76,7 @@ func (a Archive) get(key string, gone extent) (File, error) {
 		if area := areaOfPlan(key, file.Value); area != "" && area != a.Area {
 			return File{}, fmt.Errorf("%w: %s is a plan of area %s", errForeign, key, area)
 		}
-	} else if !gone.owns(file) && (gone.owner != nil || !strings.HasPrefix(file.Owner, a.identity(""))) {
+	} else if OwnersDiffer(file.Owner, a.owner(gone)) || OwnersDiffer(file.Owner, string(gone.oldOwner)) {
 		return File{}, fmt.Errorf("%w: %s was written by %s", errForeign, key, file.Owner)
 	}
 	return file, nil
@@ -98,8 +98,11 @@ func areaOfPlan(key string, value []byte) string {
 // checkHistory returns nil if the shelf is the one to which the group's versions went. It looks for the
 // group's identity, or else for the newest run that has left the store.
 func (a Archive) checkHistory(ctx context.Context, gone extent) error {
-	missing := 0
-	for number := gone.versions; number > 0 && missing < mostMissing && len(gone.run) > 0; number-- {
+	if len(gone.run) == 0 {
+		return nil
+	}
+	missing, cause := 0, ErrNoHistory
+	for number := gone.versions; number > 0 && missing < mostMissing; number-- {
 		var version pb.Version
 		switch file, err := a.get(versionKey(number), gone); {
 		case ctx.Err() != nil:
@@ -108,16 +111,15 @@ func (a Archive) checkHistory(ctx context.Context, gone extent) error {
 			return err
 		case errors.Is(err, fs.ErrNotExist):
 			missing++
-		case err != nil, gone.owns(file): // One damaged file must not make all the others unreadable.
+		case err != nil, a.owns(file, gone): // One damaged file must not make all the others unreadable.
 			return nil
 		case proto.Unmarshal(file.Value, &version) == nil && runPrefix+version.Key.GetRun() == string(gone.run):
 			return a.checkParty(number, gone)
+		default:
+			cause = errForeign
 		}
 	}
-	if len(gone.run) == 0 {
-		return nil
-	}
-	return fmt.Errorf("it lacks this group's %s, so it is not mounted, is not shared or belongs to another group", gone.run)
+	return fmt.Errorf("it lacks this group's %s, so %w", gone.run, cause)
 }
 
 // checkParty tells the groups of one system apart, whose versions have the same runs.
@@ -161,12 +163,10 @@ func (a Archive) CheckOldest(ctx context.Context) error {
 	}
 	file, err := a.get(versionKey(1), gone)
 	switch {
-	case err != nil || gone.owns(file):
+	case err != nil || a.owns(file, gone):
 		return err
-	case gone.owner != nil && a.firstIdentity(&pb.Version{}, gone) == string(gone.owner): // An earlier release wrote it.
-		return a.checkParty(1, gone)
 	case gone.versions > 0:
-		return a.checkHistory(ctx, gone)
+		return cmp.Or(a.checkParty(1, gone), a.checkHistory(ctx, gone))
 	case first == nil:
 		return errors.New("it has none of this group's versions")
 	}

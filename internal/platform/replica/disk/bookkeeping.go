@@ -16,8 +16,7 @@ import (
 // The manifest covers the records up to its revision. The rest of a database is etcd's own bookkeeping,
 // above all the last log entry that it has applied, and any later records. A flipped bit there would have a
 // member skip entries, or claim a later log than it has. So each commit appends a checksum of that rest to
-// the manifest. It is kept in the same record so that a release which does not know of it drops it, instead
-// of leaving it stale.
+// the manifest.
 
 // scanner visits the entries of a bucket in order, from a key onwards if one is given.
 type scanner func(bucket backend.Bucket, from []byte, visit func(key, value []byte))

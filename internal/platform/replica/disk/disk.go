@@ -34,10 +34,6 @@ const (
 // ErrUnusable means that a state is missing or damaged.
 var ErrUnusable = errors.New("no usable state")
 
-// ErrGap means that entries are missing between a database and its log. Builds up to protocol 3 can send such a
-// pair from a sound disk.
-var ErrGap = fmt.Errorf("%w", ErrUnusable)
-
 // ErrInUse means that another process has a directory open.
 var ErrInUse = errors.New("in use by another process")
 

@@ -1,13 +1,10 @@
 package disk
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -33,10 +30,9 @@ func (d *Dir) Found() error {
 	return err
 }
 
-// Restore starts a new generation from a backup. Its first entries put
-// store.RestoredKey, so no read can see the old state without that mark. `accept` may refuse it.
-// A backup without an identity takes the given one, if any, so that the group still knows its older disks.
-func (d *Dir) Restore(backup io.Reader, now time.Time, identity []byte, accept func(Image) error) error {
+// Restore starts a new generation from a backup. `accept` refuses it, or returns what the generation's first entries
+// put. The last puts store.RestoredKey, so no read can see the old state without that mark.
+func (d *Dir) Restore(backup io.Reader, now time.Time, accept func(Image) ([]store.Entry, error)) error {
 	if err := d.checkEmpty(); err != nil {
 		return err
 	}
@@ -44,24 +40,11 @@ func (d *Dir) Restore(backup io.Reader, now time.Time, identity []byte, accept f
 	if err != nil {
 		return fmt.Errorf("the backup cannot be read: %w", err)
 	}
-	if err := accept(image); err != nil {
+	puts, err := accept(image)
+	if err != nil {
 		return errors.Join(err, d.finishInstall())
 	}
-	puts := []store.Entry{{Key: store.RestoredKey, Value: []byte(now.UTC().Format(time.RFC3339))}}
-	stored, err := image.StoredIdentity()
-	if err != nil {
-		return err
-	}
-	if identity != nil && image.Log.Identity(stored) == rejoin.Unnamed {
-		puts = append(puts, store.Entry{Key: IdentityKey, Value: identity})
-	}
-	if image.Log.Generation == 1 {
-		puts = slices.Insert(puts, 0, store.Entry{Key: ForkKey, Value: puts[0].Value})
-	}
-	if identity != nil && bytes.Equal(identity, stored) && image.lacksVersions() {
-		mark := slices.IndexFunc(puts, func(put store.Entry) bool { return put.Key == store.RestoredKey })
-		puts[mark].Value = slices.Concat(puts[mark].Value, []byte(store.OwnAndUnpublished))
-	}
+	puts = append(puts, store.Entry{Key: store.RestoredKey, Value: []byte(now.UTC().Format(time.RFC3339))})
 	// Elections are slower than milliseconds, so this term is also above those
 	// that the old generation reached after the backup was taken.
 	log := &image.Log
@@ -84,15 +67,6 @@ func (d *Dir) Restore(backup io.Reader, now time.Time, identity []byte, accept f
 		err = d.Install(image)
 	}
 	return err
-}
-
-// lacksVersions reports whether the database is known to have no version, whatever the log has.
-func (i Image) lacksVersions() bool {
-	var published bool
-	err := i.View(func(s store.Store) error {
-		return store.Read(context.Background(), s, store.Has(store.LatestKey, &published))
-	})
-	return err == nil && !published
 }
 
 // dropAnnouncements blanks the entries in which members announce themselves:

@@ -54,7 +54,7 @@ func (l Log) position(n int) rejoin.Position {
 // continuing returns what remains of the log for a database that has applied p.
 func (l Log) continuing(p rejoin.Position) (Log, error) {
 	if p.Index < l.Base.Index {
-		return Log{}, fmt.Errorf("%w: its database ends at entry %d but its log begins after %d", ErrGap, p.Index, l.Base.Index)
+		return Log{}, fmt.Errorf("%w: its database ends at entry %d but its log begins after %d", ErrUnusable, p.Index, l.Base.Index)
 	}
 	if n := p.Index - l.Base.Index; n <= uint64(len(l.Entries)) && l.position(int(n)) == p {
 		l.Base, l.Entries = p, l.Entries[n:]

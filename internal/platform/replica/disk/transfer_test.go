@@ -14,7 +14,7 @@ func TestATransferWhoseLogBeginsAfterItsDatabaseIsNoBackup(t *testing.T) {
 	image.Log.Base.Index++
 	var transfer bytes.Buffer
 	must(t, Send(&transfer, image.Log, bytes.NewReader(database)))
-	if err := CheckTransfer(&transfer, t.TempDir()); !errors.Is(err, ErrGap) {
+	if err := CheckTransfer(&transfer, t.TempDir()); !errors.Is(err, ErrUnusable) {
 		t.Errorf("no restore would take it, but the check says: %v", err)
 	}
 }

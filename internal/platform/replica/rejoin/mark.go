@@ -4,8 +4,8 @@ package rejoin
 // not bring that back. So a running member keeps a mark there, which says where its log ends. A disk that ends at
 // the mark has all that the marked life promised.
 //
-// That life may not have been the last: the member may have run since on another machine, or under a build that keeps
-// no marks. Witnesses rule that out, much as after an orderly stop. Such a life has either called them, or rejoined
+// That life may not have been the last: the member may have run since on another machine.
+// Witnesses rule that out, much as after an orderly stop. Such a life has either called them, or rejoined
 // through a leader's new entry. One of them has logged that entry, which names the life, and so counts as a call.
 // It cannot have rejoined by the mark itself, since a life takes the mark away before it uses it. Nor can it have used
 // a record of an orderly stop, which is written only once the mark is gone. So any members will do as witnesses, if they
@@ -56,7 +56,7 @@ func (c *Callers) Count(member, life string) uint64 {
 	return c.last[member].Count
 }
 
-// Skip is for a log that is taken over whole, and for an entry by which an earlier build lets an unnamed member rejoin.
+// Skip is for a log that is taken over whole, or from a snapshot.
 func (c *Callers) Skip(end Position) {
 	if end.Compare(c.Unread) > 0 {
 		c.Unread = end

@@ -14,14 +14,14 @@ import (
 )
 
 // These schedules give each member two machines, whose memory outlives its processes. A member that has moved
-// leaves a mark behind that is out of date, just as if it had run under an earlier build.
+// leaves a mark behind that is out of date.
 
 const (
 	anyDisk        shortcut = "accepting a disk that does not end at the mark"
 	anyCallers     shortcut = "ignoring who has called a witness"
 	restartedOnes  shortcut = "accepting a witness that has restarted"
 	loggedCallers  shortcut = "ignoring the callers that are named in the log"
-	unnamedCallers shortcut = "ignoring the entries of an earlier build for a caller"
+	unnamedCallers shortcut = "ignoring the entries for a caller that a witness has not read"
 	leaveMark      shortcut = "using a mark without taking it away"
 	markAndRecord  shortcut = "keeping the mark after an orderly stop"
 )
@@ -33,8 +33,8 @@ type machines struct {
 	mark    *rejoin.Mark // of this life
 	callers rejoin.Callers
 	crashes []*disk // as it left them
-	// earlierBuild concerns only the entries that it makes for callers.
-	earlierBuild bool
+	// hidesCallers has its entries for callers name nobody, like those that reach a witness inside a snapshot.
+	hidesCallers bool
 }
 
 func runCrashes(seed uint64, cut shortcut) (_ tally, err error) {
@@ -50,7 +50,7 @@ func runCrashes(seed uint64, cut shortcut) (_ tally, err error) {
 func newMarkingWorld(seed uint64, cut shortcut) *world {
 	w := newOrderlyWorld(seed, cut)
 	w.marking = true
-	w.members[0].earlierBuild = seed%3 == 1
+	w.members[0].hidesCallers = seed%3 == 1
 	return w
 }
 
@@ -106,10 +106,10 @@ func (w *world) keepMark(m *member, saved []*raftpb.Entry) {
 	}
 }
 
-// proposeFor has a leader make the entry by which a caller may rejoin. An earlier build does not name the caller.
+// proposeFor has a leader make the entry by which a caller may rejoin.
 func (w *world) proposeFor(leader, caller *member) {
 	name := fmt.Sprint(caller.id, " ", caller.life)
-	if leader.earlierBuild {
+	if leader.hidesCallers {
 		name = "somebody"
 	}
 	_ = leader.node.Propose(fmt.Append(nil, w.Uint64(), " ", name))
@@ -177,7 +177,7 @@ func TestAMemberThatCrashedGetsAnOlderDisk(t *testing.T) {
 	for cut, leave := range map[shortcut]func(w *world, a, b, c *member){
 		anyDisk: func(*world, *member, *member, *member) {},
 		unnamedCallers: func(w *world, a, b, c *member) {
-			a.earlierBuild = true
+			a.hidesCallers = true
 			w.move(b)
 			w.connect(links{a, b}, links{a, c}).tryToRejoin(b)
 		},

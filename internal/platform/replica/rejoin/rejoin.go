@@ -49,20 +49,16 @@ type Report struct {
 	State  State
 	// Identity is that of the group to which its disk belongs: see Unnamed.
 	Identity string `json:",omitempty"`
-	// Landmarks tell disks apart that have no identity.
-	Landmarks Landmarks `json:",omitempty"`
-	// Forked says that its landmarks are all of the first generation, although it is of a later one.
-	Forked bool `json:",omitempty"`
 	// Generation is the term in which the group was founded or last restored.
 	// Terms leap at a restore, so a later generation has the later log.
 	Generation uint64
 	Term       uint64
 	Last       Position
-	// Vote names the member that it has voted for in Term. Earlier releases do not say.
+	// Vote names the member that it has voted for in Term.
 	Vote string `json:",omitempty"`
 	// VouchesFor is the asker's earlier life that stopped in order, if any: see Witness.
 	VouchesFor string `json:",omitempty"`
-	// Callers counts the asker's lives that have called it, except in the log up to Unread: see Callers. Earlier releases do not say.
+	// Callers counts the asker's lives that have called it, except in the log up to Unread: see Callers.
 	Callers uint64   `json:",omitempty"`
 	Unread  Position `json:",omitzero"`
 }

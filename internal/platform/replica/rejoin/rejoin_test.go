@@ -31,12 +31,7 @@ func TestDecide(t *testing.T) {
 		return &named
 	}
 	ours, theirs, unnamed := of("ours", old), of("theirs", current), of(rejoin.Unnamed, current)
-	holding := func(record uint32, report *rejoin.Report) *rejoin.Report {
-		marked := *report
-		marked.Landmarks = rejoin.Landmarks{1: 1, 2: record}
-		return &marked
-	}
-	early, otherEarly, fresh := holding(1, of(rejoin.Unnamed, old)), holding(2, unnamed), of(rejoin.Unnamed, founded)
+	fresh := of(rejoin.Unnamed, founded)
 	type group = []*rejoin.Report
 	for _, c := range []struct {
 		name     string
@@ -72,19 +67,14 @@ func TestDecide(t *testing.T) {
 		{"another group's, of an earlier release", group{ours, ours, unnamed}, false, "log of a, term 2"},
 		{"another group's beside an earlier release's", group{of(rejoin.Unnamed, old), of(rejoin.Unnamed, old), theirs}, false, "log of a, term 2"},
 		{"down during the upgrade", group{of(rejoin.Unnamed, founded), ours, ours}, false, "log of b, term 2"},
-		{"not yet upgraded", group{ours, ours, current}, false, "log of c, term 3"},
+		{"its identity is only in its log", group{ours, ours, current}, false, "log of c, term 3"},
 		{"another group's backup", group{ours, ours, of("theirs", restored)}, false, "log of a, term 2"},
 		{"an earlier release's backup", group{ours, ours, of(rejoin.Unnamed, restored)}, false, "log of c, term 900"},
 		{"an earlier release's beside one good disk", group{ours, blank, unnamed}, false, "a and c belong to different groups"},
 		{"the same with an override", group{ours, nil, unnamed}, true, "a and c belong to different groups"},
-		{"another group's at a founding", group{fresh, fresh, holding(1, theirs)}, false, "a and c belong to different groups"},
+		{"another group's at a founding", group{fresh, fresh, theirs}, false, "a and c belong to different groups"},
 		{"a first election that nobody else heard of", group{fresh, fresh, unnamed}, false, "log of c, term 3"},
-		{"all of an earlier release", group{early, early, holding(1, unnamed)}, false, "log of c, term 3"},
-		{"all of an earlier release, one another group's", group{early, early, otherEarly}, false, "log of a, term 2"},
-		{"which is its own", group{otherEarly, early, early}, false, "belongs to another group"},
-		{"which has a shorter log", group{early, nil, holding(2, of("ours", leader))}, false, "belongs to another group"},
-		{"two earlier groups and a blank", group{blank, early, otherEarly}, false, "b and c belong to different groups"},
-		{"records from before a restore", group{early, holding(2, resumed), holding(2, resumed)}, false, "log of b, term 901"},
+		{"all older than identities", group{of(rejoin.Unnamed, old), of(rejoin.Unnamed, old), unnamed}, false, "log of c, term 3"},
 	} {
 		evidence := rejoin.Evidence{Latest: rejoin.Survey{}, Override: c.override}
 		for i, report := range c.members {

@@ -9,23 +9,9 @@ import (
 // Every founding is generation 1, so logs cannot tell a member's disk from that of a trial or a test
 // system. A group's first leader therefore stores a random identity, which restores keep.
 
-// Unnamed is the identity of a disk that has none, because no leader has run on it since it was founded
-// or since an earlier release wrote it. A member that cannot tell, or is of such a release, reports "".
+// Unnamed is the identity of a disk that has none: no leader has run on it, or it is older than identities.
+// A member that cannot tell reports "".
 const Unnamed = "none"
-
-// Landmarks are checksums of a database's oldest records, by their revisions. The members of one generation
-// apply the same changes in the same order, so they have the same record wherever both still have one.
-type Landmarks map[int64]uint32
-
-// Contradict reports whether two databases have different records at some revision.
-func (l Landmarks) Contradict(other Landmarks) bool {
-	for revision, sum := range l {
-		if theirs, ok := other[revision]; ok && theirs != sum {
-			return true
-		}
-	}
-	return false
-}
 
 // ErrForeign means that a member must not join, and that its disk must be left as it is.
 var ErrForeign = errors.New("this replica's disk belongs to another group: give it its own data_dir back, or an empty one")
@@ -41,7 +27,7 @@ func Strangers(heard []Report, groupSize int) (strangers []string, err error) {
 	own := ownGroup(heard, groupSize)
 	var rest []Report
 	for _, report := range heard {
-		if report.State == Waiting && (outsideOf(own, report) || outvoted(report, heard, groupSize)) {
+		if report.State == Waiting && outsideOf(own, report) {
 			strangers = append(strangers, report.Member)
 		} else {
 			rest = append(rest, report)
@@ -67,22 +53,6 @@ func (r Report) unnamedAfter(other Report) bool {
 	return r.Identity == Unnamed && r.Last.Compare(other.Last) > 0 && !r.newborn()
 }
 
-// outvoted reports whether a disk has other records than the leader, or than a majority.
-func outvoted(report Report, heard []Report, groupSize int) bool {
-	against := slices.DeleteFunc(slices.Clone(heard), func(other Report) bool { return !report.hasOtherRecords(other) })
-	return len(against) > groupSize/2 || slices.ContainsFunc(against, func(r Report) bool { return r.State == Leading })
-}
-
-// hasOtherRecords never holds an earlier generation against a later, or two old copies could outvote the disk
-// that has every write.
-func (r Report) hasOtherRecords(other Report) bool {
-	alike := r.Generation == other.Generation || r.Generation == 1 && r.Identity == Unnamed && other.Forked
-	if !alike || r.named() && other.named() {
-		return false
-	}
-	return r.Landmarks.Contradict(other.Landmarks)
-}
-
 // checkOneGroup keeps one of two groups' disks from replacing the other, when neither is known to be at home.
 func checkOneGroup(heard []Report, groupSize int) error {
 	justFounded := slices.DeleteFunc(slices.Clone(heard), func(r Report) bool { return r.Generation != 1 || !r.newborn() })
@@ -91,8 +61,8 @@ func checkOneGroup(heard []Report, groupSize int) error {
 			otherName := a.named() && (b.named() && a.Identity != b.Identity || b.unnamedAfter(a))
 			// Nothing was written without a majority.
 			tooOld := len(justFounded) > groupSize/2 && b.Member == justFounded[0].Member &&
-				a.State == Waiting && a.Generation == 1 && len(a.Landmarks) > 0
-			if otherName || tooOld || a.hasOtherRecords(b) {
+				a.State == Waiting && a.Generation == 1 && a.named()
+			if otherName || tooOld {
 				return fmt.Errorf("the disks of %s and %s belong to different groups: give one its own data_dir back, or an empty one",
 					min(a.Member, b.Member), max(a.Member, b.Member))
 			}
