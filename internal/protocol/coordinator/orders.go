@@ -59,11 +59,19 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 	want.Brief = &pb.Brief{
 		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base, BackToVersion: r.backTo.Version.GetNumber(),
 		Periods: r.grid.Periods, FromPeriod: r.Request.FromPeriod, Ties: ties, StartingFlows: publish.FlowsOn(ties, r.startingFlows),
-		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), Held: r.held,
+		StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), Held: heldAt(area, ties, r.held),
 		RolledFromVersion: r.past.Basis.GetCarried().GetVersion(), Rolled: r.past.RollsInto(r.horizon()),
 		DayMs: dayOf(r.submittedGrid).Milliseconds(),
 	}
 	r.orders[area] = append(r.orders[area], l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Order{Order: want}}))
+}
+
+// heldAt returns the held areas among an area and its neighbours. The others' briefs stay as they were, so a
+// hold costs them neither their models nor a call that the new negotiation also makes.
+func heldAt(area string, ties []*pb.Tie, held []string) []string {
+	return slices.DeleteFunc(slices.Clone(held), func(other string) bool {
+		return other != area && !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return endsIn(tie, []string{other}) })
+	})
 }
 
 // openOrders lists, for an area's agenda, the orders that it has yet to answer.

@@ -230,6 +230,19 @@ func TestAWorkerThatAnswersProbesWhileItRestartsItsSolverIsNotHeld(t *testing.T)
 	s.wantHeld(s.submit(mayHold(dayAhead(15*time.Minute))), 25*time.Second, "north")
 }
 
+func TestAHoldKeepsTheCallOfAnAreaThatIsNoNeighbour(t *testing.T) {
+	s := newHolding(t)
+	s.dismiss(s.north)
+	west := s.workers[2]
+	west.solveTime, west.started = 20*time.Second, nil
+	run := s.submit(mayHold(intraday(15 * time.Minute)))
+	s.runFor(19 * time.Second)
+	if len(west.started) != 1 || west.solving == "" {
+		t.Errorf("west has begun %d calls, and is at %q: %v", len(west.started), west.solving, west.started)
+	}
+	s.wantHeld(run, 5*time.Minute, "north")
+}
+
 func TestAHeldRunGoesOnAfterAFailover(t *testing.T) {
 	s := newHolding(t)
 	s.must(func() error { return s.loadArea(s.west) })
