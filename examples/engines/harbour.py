@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 from highspy import Highs, HighsModelStatus
-from tieline.adapter import Area, Call, Dispatch, Engine, Result
+from tieline.adapter import Area, Call, Dispatch, Engine, OutOfTimeError, Result
 
 
 class Harbour(Engine):
@@ -33,9 +33,12 @@ class Harbour(Engine):
         lp.run()
         if lp.getModelStatus() == HighsModelStatus.kInfeasible:
             return None
+        if not lp.getSolution().value_valid:
+            raise OutOfTimeError
         plan = {"on": lp.vals(on).round(), "mw": lp.vals(mw)}
         exports_mw = {tie: lp.vals(x) for tie, x in exports.items()}
-        return Result(exports_mw, plan, bound=lp.getInfo().mip_dual_bound)
+        bound, timed_out = lp.getInfo().mip_dual_bound, lp.getModelStatus().name == "kTimeLimit"
+        return Result(exports_mw, plan, None, bound if bound > -np.inf else None, timed_out)
 
     def violations(self, dispatch: Dispatch) -> Iterator[str]:
         on, mw = dispatch.plan["on"], dispatch.plan["mw"]

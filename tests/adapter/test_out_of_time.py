@@ -1,6 +1,7 @@
 """No plan is confirmed that a solver returned at its time limit with a wide or unknown gap."""
 
 import json
+import time
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -18,8 +19,20 @@ from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, PlanTask, Task, 
 from tieline.v1.worker_pb2 import FinishJobRequest, GetInputsResponse, Job
 from valley import Valley
 
-from tests.adapter.example import ENGINES, EXAMPLE, engines_study
+from tests.adapter.example import ENGINES, EXAMPLE, engines_study, example_study
 from tests.adapter.test_program import IDLE, answer_of, shell, writes
+from tests.cluster.rig import Rig
+
+
+class NeverCloses(Valley):
+    """Uses all its time on every search, in vain."""
+
+    time_limit_s = 1
+
+    def solve(self, request: Request) -> Solution | None:
+        found = super().solve(request)
+        time.sleep(request.time_limit_s * request.whole)
+        return replace(found, gap=9e3, timed_out=True) if found and request.whole else found
 
 
 def task_of(kind: str, size: int) -> Task:
@@ -166,3 +179,14 @@ def test_a_built_in_search_goes_on_while_it_is_cut_short_and_far_from_its_bound(
     assert answer(ENGINES, "town", solver, kind, search_seconds=1e-6).plan_json
     assert verdicts[0]
     assert not verdicts[-1]
+
+
+def test_the_run_is_refused_at_its_deadline_and_names_the_area(tmp_path: Path) -> None:
+    rig = Rig(tmp_path, 1, "--replicas", 1)
+    rig.study = example_study(
+        tmp_path / "example", solver="tests.adapter.test_out_of_time:NeverCloses"
+    )
+    with rig.running():
+        report = rig.run("--deadline", "12s").json(3)
+    assert (report["latest_version"], report["refusal"]) == (0, "deadline")
+    assert report["reason"].endswith("waiting for valley")

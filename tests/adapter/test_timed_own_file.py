@@ -59,13 +59,14 @@ def test_an_operators_engine_need_not_read_more_than_a_horizon(
     assert own_file.OwnFile(file).check(Brief(periods=8, period_ms=3_600_000))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="known issue B76: it reads one horizon"
-)
+@pytest.mark.parametrize(("before", "after"), [(15, 0), (8, 30), (20, 9), (26, 0)])
 def test_a_gap_in_the_tomorrow_of_an_operators_engine_is_found(
+    before: int,
+    after: int,
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr(own_file, "find_solver", lambda _: OneDay)
-    file = {"solver": "own:OneDay", "start": "2030-01-01T00:00Z", "demand": [*[100] * 15, None]}
-    with pytest.raises(ValueError, match="gap"):
+    demand = [*[100] * before, None, *[100] * after]
+    file = {"solver": "own:OneDay", "start": "2030-01-01T00:00Z", "demand": demand}
+    with pytest.raises(ValueError, match="gap, in the horizon from period"):
         own_file.OwnFile(file).check(Brief(periods=8, period_ms=3_600_000))

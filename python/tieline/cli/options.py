@@ -127,6 +127,8 @@ def programs(texts: list[str] | None, time_limit: str = "60s") -> dict[str, "Ext
     found = {}
     for text in texts or []:
         area, _, command = text.partition("=")
+        if area in found:
+            raise BadRequestError(f"--engine: {area!r} is given twice")
         try:
             found[area] = ExternalProgram(
                 command=shlex.split(command), folder=str(Path.cwd()), time_limit_s=limit_s

@@ -125,7 +125,20 @@ def _read_patches(folder: Path, scenario: str) -> dict[str, Source]:
         raise InputError(str(root), "", f"unknown scenario {scenario!r}; the study has {known}")
     paths = [*root.glob("grid.json"), *sorted(root.glob("areas/[!.]*.json"))]
     _refuse_strays(root, paths)
-    return {path.relative_to(root).as_posix(): read_area_source(path) for path in paths}
+    patches = {path.relative_to(root).as_posix(): read_area_source(path) for path in paths}
+    _refuse_unnamed_models(root, patches)
+    return patches
+
+
+def _refuse_unnamed_models(root: Path, patches: dict[str, Source]) -> None:
+    """A model with the name of its area's would otherwise seem to replace it."""
+    for path in sorted(root.rglob("*")):
+        parts = path.relative_to(root).parts
+        is_aside = any(part.startswith((".", COMMENT_PREFIX)) for part in parts)
+        named = (("areas", patch.decode().get("model_file")) for patch in patches.values())
+        if path.suffix.lower() in SUFFIXES and not is_aside and parts not in named:
+            reason = "is not used: put it beside its area's patch, and name it there as model_file"
+            raise InputError(str(path), "", reason)
 
 
 def _refuse_strays(root: Path, patches: list[Path]) -> None:

@@ -1,6 +1,7 @@
 """An area's file in the operator's own format, which only the solver that it names can read."""
 
 import math
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from copy import deepcopy
@@ -73,10 +74,10 @@ class OwnFile:
         """
         lengths: list[int] = []
 
-        def read(periods: int) -> Engine:
+        def read(periods: int, skipped: int = 0) -> Engine:
             brief = deepcopy(horizon)
             brief.periods = periods
-            return self.open(brief, {}, lengths=lengths)
+            return self.open(brief, {}, lengths=lengths, skipped=skipped)
 
         try:
             engine = read(horizon.periods)
@@ -86,10 +87,20 @@ class OwnFile:
                 if len(set(lengths)) == 1:  # Otherwise one series has been cut short by mistake.
                     return engine
             raise
-        # An operator's own class may rightly reject more periods than a run would ask for.
-        if self.solver in SHIPPED and lengths and min(lengths) > horizon.periods:
+        later = min(lengths, default=0) - horizon.periods
+        if later > 0 and self.solver in SHIPPED:
             with suppress(EngineError):  # A solver need not read a year in the time for a day.
                 read(min(lengths))
+        elif later > 0:  # An operator's class may rightly reject more periods than a run asks for.
+            until_s = time.monotonic() + LEAST_READING_S
+            for skipped in (*range(horizon.periods, later, horizon.periods), later):
+                if time.monotonic() > until_s:
+                    break
+                try:
+                    read(horizon.periods, skipped)
+                except FieldError as error:
+                    reason = f"{error}, in the horizon from period {skipped}"
+                    raise FieldError(reason, *error.path) from None
         return engine
 
     def open(
@@ -98,10 +109,12 @@ class OwnFile:
         past: Mapping[str, Floats],
         program: ExternalProgram | None = None,
         lengths: list[int] | None = None,
+        skipped: int = 0,
     ) -> Engine:
         """Have the solver read the file for one run, or raise what `validated` expects.
 
-        The length of each series that it reads is added to `lengths`.
+        The length of each series that it reads is added to `lengths`, and so many of its first
+        values are then `skipped`. That shows a later horizon without inventing a past for it.
         """
         period, start, first = brief.period_ms * MS, start_of(brief), brief.from_period
         document = deepcopy(self.document)  # The next engine must read the same file.
@@ -130,7 +143,7 @@ class OwnFile:
         if timeline:
             area = _DailyArea(**vars(area), timeline=timeline)
         elif lengths is not None:
-            area = _MeasuringArea(**vars(area), lengths=lengths)
+            area = _MeasuringArea(**vars(area), lengths=lengths, skipped=skipped)
         try:
             found = find_solver(self.solver)
             with interrupted_if_hung(_reading_limit_s(found)):
@@ -192,10 +205,12 @@ class _DailyArea(Area):
 @dataclass(frozen=True, kw_only=True)
 class _MeasuringArea(Area):
     lengths: list[int]
+    skipped: int
 
     def series(self, value: ArrayLike) -> Floats:
         if (values := np.asarray(value, dtype=float)).ndim == 1 and len(values):
             self.lengths.append(len(values))
+            return super().series(values[self.skipped :])
         return super().series(value)
 
 

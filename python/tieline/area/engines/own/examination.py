@@ -14,6 +14,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from tieline.area.engines.own.model import FaultySolutionError, NoSolutionError
+from tieline.area.engines.patience import WIDEST_GAP
 from tieline.area.model.build import tie_end
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
@@ -81,7 +82,8 @@ class Examination(ABC):
         elif share > _WIDE_GAP_SHARE:
             yield (
                 f"It stops up to {share:.1%} from the optimum. With a gap of over "
-                f"{_WIDE_GAP_SHARE:.0%}, a run may not converge in time."
+                f"{_WIDE_GAP_SHARE:.0%}, a run may not converge in time. A plan that it returns at "
+                f"its time limit is used only within {WIDEST_GAP:.0%}."
             )
         if (whole_s := self.seconds()["whole"] or 0) * self.calls_in_a_run > _USUAL_DEADLINE_S:
             yield (
