@@ -1,6 +1,6 @@
 # B71: The Egret example crashed on a unit that cannot start or stop
 
-**State:** the crashes are fixed. One plan is dearer than it need be.
+**State:** fixed.
 
 **How it showed.** An independent tester of the clients and connectors found it. A patch raised a unit's minimum above its start-up limit. The built-in solver committed the next run, and with the Egret example it was refused.
 
@@ -20,3 +20,5 @@ stopped at once.
 A minimum up time cannot allow a stop in the first period alone, so the dear unit is still kept on. `test_a_unit_below_its_raised_minimum_may_stop_at_once` is expected to fail.
 
 **A third reader** compared the example with the built-in solver on real clusters, at 0a3ec2df, for a raised minimum with an outage: of a cheap unit, a must-run one and a dear one. The unit's output was the same in all three.
+
+**The rest is fixed** by constraints on the unit's status in place of the long minimum times. A stop in the first period is judged by the last output, and later ones by the minimum. The expected failure passes.

@@ -1,6 +1,6 @@
 # W55: A model file's store came back empty
 
-**State:** partly fixed. The last paragraph has what is left.
+**State:** fixed, by letting the file declare its stores. The last section has that.
 
 **How it showed.** An independent tester of the clients and connectors found it, without any fault. A lake of 200 MWh was added to an LP model during the day, or left out for one run, or had its level renamed.
 The next intraday version made those 200 MWh from gas, and claimed a gap bound of 0. It is case (d) of [W9](bug-w9-pypsa-plans.md), which had been fixed for PyPSA alone.
@@ -36,3 +36,16 @@ The equation now counts too if it holds without the store (`test_a_store_may_com
 The equation then holds neither with the store nor without it. 4c4ef3d7 had no such check at all. Without the revision the river's store was refused, and two stores that were never left out were planned in spite of one.
 
 That last case is open, with an expected failure. Its past is also that of a store which ran dry, and whose inflow was revised by more.
+
+## Declared stores
+
+Five readers showed that the matrix cannot say whether a series is a level. Two facts were missing, and both are now recorded instead of guessed.
+
+- **Which series are levels.** The area's file lists them in `stores`. A run is refused exactly when it needs an unfollowed past value of one. The old guess only logs a warning about the others.
+- **Which zeros were never planned.** A plan marks the periods in which its model lacked a series that it once had, under `history/lacked/`. That settles the store which comes back with a revised inflow.
+
+Without `stores`, the choices were to warn and go on, which empties a store by default, or to refuse every unfollowed series, which refuses every repaired unit that has a ramp.
+We refuse what could be a level: what the old guess finds, and a series that shares a carrying row with another continuous one, if it came back or the row is an inequality. A plain ramp still starts from zero.
+
+**Cost.** In a file without `stores`, a returning or added unit whose ramp row also has its reserve is refused until the file has the list, which may be empty. The error says so.
+Plans from before this change have no marks, so for them a returning store is found only by the old guess. The three expected failures are now ordinary tests.

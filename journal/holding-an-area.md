@@ -80,6 +80,15 @@ jobs kept giving way to publishing runs, and it started again several times as w
 **A mistake that we made.** At first a held area had no pace, which counts as possibly slow. Of three areas, a slow one would then no longer have stood out
 from the median. A held area now counts as quick.
 
+## One dead worker held forty areas
+
+On a busy machine with 60 areas, one dead worker had 40 healthy areas held. The first hold withdrew every call. Each worker then restarted its solver, asked for no job meanwhile, and seemed dead. Holding it withdrew more calls.
+
+- **A worker that answers probes is present.** It answers none while its solver has never started, or cannot, so such an area is still held within seconds. A broken connection ends its presence at once. A paused worker is now missed after 4 s, not 2.
+- **A brief names only the held areas among the area and its neighbours.** The brief names a worker's model and its jobs, so the others keep both. In the simulator an area that is no neighbour begins one call, where it began two.
+
+A neighbour's call is still withdrawn, since its ties change. So is a call from a later round, which the new negotiation does not make. A cap on the number of held areas was not built: it would hide a cascade, and refuse a real outage of many areas.
+
 ## What is left
 
 - An area with two or more ties that have a reactance cannot be held. The flows through it depend on its neighbours' plans.

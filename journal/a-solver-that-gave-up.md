@@ -1,0 +1,31 @@
+# A solver that gave up
+
+**The problem.** A PyPSA area of 320 units stopped at its limit of 10 s, and a schedule of 716 to 913 M was published where 73 M is right, with most of the deadline unused.
+
+**The cause.** The plan was valid, and validity was all that a confirmation asked for. The solver's gap went only into the run's gap bound. The prices had converged on the relaxation, so the stopping test had passed.
+
+## Where the rule goes
+
+| Option | Verdict |
+|---|---|
+| The coordinator rejects a wide residual | An engine without a bound has none, and small areas have wide ones at their optimum. |
+| Mark the state, and have each confirming task look at the mark | A commitment reaches a plan through fix, settle, confirm, keep and transit. Each would need the mark, and so would every later task. |
+| **No search returns such a plan** | Chosen. `until_good` in `area/engines/patience.py` repeats the search from its plan with twice the time, so nothing downstream changes. |
+
+The first two were rejected by reasoning. The area needs no deadline: its call stays open, so the run is refused as waiting for it, or holds it. A search for a bound alone is exempt, since its plan is never used.
+
+The built-in solvers always finish a dive. Only their later searches are cut short near a deadline, and those go on under the same rule, measured against the area's proven bound. Their two inner calls of HiGHS (5 s and 1.5 s) start from a finished plan, and keep their limits.
+
+## Engines that do not say why they stopped
+
+Engines gain `timed_out`, and `relative_gap` for one such as the Egret example, whose bound proves nothing of the area's file. Existing engines report at most a gap.
+
+- The clock decides first: a call that took 90% of its limit ran out of time.
+- A `Solver` was never given a limit, so it has its own, which the clock cannot see. A gap over 10% therefore counts as giving up too.
+- **That was too wide at first.** It refused an existing test's heuristic, which reports a gap of 1e9 because the interface demands a finite one. A gap over 200% now counts as no statement.
+
+These two figures are judgement, not measurement. An engine that sets `timed_out` is subject to neither.
+
+## More time alone would be slow
+
+HiGHS starts each search from nothing, while we hold the relaxation's basis. So when the first half of the time ends without a proof, the search now first solves the small problem around that relaxation (RENS), and goes on from its result.
