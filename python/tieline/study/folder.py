@@ -135,8 +135,9 @@ def _refuse_unnamed_models(root: Path, patches: dict[str, Source]) -> None:
     for path in sorted(root.rglob("*")):
         parts = path.relative_to(root).parts
         is_aside = any(part.startswith((".", COMMENT_PREFIX)) for part in parts)
-        named = (("areas", patch.decode().get("model_file")) for patch in patches.values())
-        if path.suffix.lower() in SUFFIXES and not is_aside and parts not in named:
+        named = (patch.decode().get("model_file") for patch in patches.values())
+        is_model = path.suffix.lower() in SUFFIXES and not is_aside
+        if is_model and not any(parts == ("areas", name) for name in named):
             reason = "is not used: put it beside its area's patch, and name it there as model_file"
             raise InputError(str(path), "", reason)
 

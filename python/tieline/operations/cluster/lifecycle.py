@@ -105,6 +105,8 @@ def _checked_study(settings: Settings) -> StudyFiles:
             raise BadRequestError(f"--bids-only: {area!r} is not among the areas of grid.json")
         if area in checked.study.own_solvers:
             raise BadRequestError(f"--bids-only: areas/{area}.json names a solver of its own")
+        if area in settings.programs:
+            raise BadRequestError(f"--bids-only: {area!r} also has an --engine")
     for area in checked.study.areas:
         if {area, "all"} & set(settings.bids_only) or area in settings.programs:
             _check_bids_suffice(checked, area)
