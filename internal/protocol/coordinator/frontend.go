@@ -15,6 +15,7 @@ import (
 	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/formerstart"
 	"tieline/internal/protocol/publish"
 )
 
@@ -88,10 +89,16 @@ func (d Frontend) reviseGrid(
 		if expected != nil && *expected != revision {
 			return machine.InputErrorf("grid_revision: the grid or its outages have changed since you read them")
 		}
+		var marks []store.Entry
+		if current != nil && !proto.Equal(current.Start, next.Start) {
+			if marks, err = formerstart.Marks(ctx, d.Ledger.Store, scenarioPrefix, []byte(startText(current.Start))); err != nil {
+				return err
+			}
+		}
 		note := describe(current, next)
 		revised, err := audit.Write(ctx, d.Ledger.Store, store.Change{
 			If:  []store.Condition{store.CounterAt(gridRevisionKey, revision), {Key: shapeKey, Exists: shaped}},
-			Put: []store.Entry{store.Record(gridKey, next), store.Counter(gridRevisionKey, revision+1)},
+			Put: append(marks, store.Record(gridKey, next), store.Counter(gridRevisionKey, revision+1)),
 		}, audit.Note{Subject: note.Subject, Text: fmt.Sprintf("revision %d of the grid: %s", revision+1, note.Text)})
 		if err != nil || revised {
 			return err

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,7 @@ import (
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/formerstart"
 	"tieline/internal/protocol/gridpatch"
 )
 
@@ -44,13 +46,13 @@ func (d Frontend) LoadScenario(ctx context.Context, name string, patch *pb.GridP
 func (d Frontend) setScenario(ctx context.Context, name string, patch *pb.GridPatch, note audit.Note) error {
 	for {
 		s := scenario{name: name}
-		if err := store.Read(ctx, d.Ledger.Store, s.queries()...); err != nil || !s.outdated && proto.Equal(s.patch, patch) {
+		if err := store.Read(ctx, d.Ledger.Store, s.queries()...); err != nil || !s.outdated && s.formerStart == nil && proto.Equal(s.patch, patch) {
 			return err
 		}
 		key := scenarioPrefix + name
 		change := store.Change{
 			If:     []store.Condition{{Key: key, Exists: s.patch != nil}, {Key: copyPrefix + name, Exists: s.outdated}},
-			Delete: []store.Span{store.Key(copyPrefix + name)},
+			Delete: []store.Span{store.Key(copyPrefix + name), store.Key(formerstart.Key(name))},
 		}
 		if s.patch != nil {
 			change.If[0].Value = store.Record(key, s.patch).Value
@@ -113,14 +115,21 @@ type scenario struct {
 	name     string
 	patch    *pb.GridPatch
 	outdated bool
+	// formerStart is that of the grid on which the patch was loaded, if it has changed since.
+	formerStart []byte
 }
 
 func (s *scenario) queries() []store.Query {
-	return []store.Query{store.One(scenarioPrefix+s.name, &s.patch), store.Has(copyPrefix+s.name, &s.outdated)}
+	return []store.Query{
+		store.One(scenarioPrefix+s.name, &s.patch), store.Has(copyPrefix+s.name, &s.outdated), store.Bytes(formerstart.Key(s.name), &s.formerStart),
+	}
 }
 
 func (s *scenario) applyTo(grid *pb.Grid) (*pb.Grid, error) {
 	switch {
+	case s.formerStart != nil && s.patch.GetStart() == nil && string(s.formerStart) != startText(grid.Start) && hasLists(s.patch):
+		return nil, machine.InputErrorf("scenarios/%s/grid.json: start: is missing, and the patch was loaded when that of grid.json was %s: "+
+			"load one for the grid's present start, and state that in it", s.name, s.formerStart)
 	case s.name == "" || s.patch != nil:
 		return patched(grid, s.name, s.patch)
 	case s.outdated:
@@ -137,6 +146,9 @@ func unknownScenario(name string) error {
 // patched returns the grid as a scenario has it, or an error that names the field at fault.
 func patched(grid *pb.Grid, name string, patch *pb.GridPatch) (*pb.Grid, error) {
 	grid, err := gridpatch.Apply(grid, patch)
+	if err == nil && patch.GetStart() != nil && !proto.Equal(patch.Start, grid.Start) {
+		err = fmt.Errorf("start: is %s, and the grid's is %s", startText(patch.Start), startText(grid.Start))
+	}
 	if err == nil {
 		err = checkGrid(grid)
 	}

@@ -22,6 +22,8 @@ type series struct {
 	mw    *[]float64
 }
 
+func (s series) varies() bool { return slices.Min(*s.mw) != slices.Max(*s.mw) }
+
 func seriesOf(tie *pb.Tie) []series {
 	all := []series{{"limit_mw", &tie.LimitMw}, {"reverse_limit_mw", &tie.ReverseLimitMw}, {"ramp_mw", &tie.RampMw}}
 	return slices.DeleteFunc(all, func(s series) bool { return len(*s.mw) == 0 })
@@ -31,7 +33,21 @@ func seriesOf(tie *pb.Tie) []series {
 // is that too if it is dated, since the next day's may differ.
 func isList(grid *pb.Grid, tie string, s series) bool {
 	named := func(listed *pb.TieSeries) bool { return listed.Tie == tie && listed.Field == s.field }
-	return slices.Min(*s.mw) != slices.Max(*s.mw) || grid.Start != nil && slices.ContainsFunc(grid.ListedSeries, named)
+	return s.varies() || grid.Start != nil && slices.ContainsFunc(grid.ListedSeries, named)
+}
+
+// hasLists reports whether a patch says different things of different hours.
+func hasLists(patch *pb.GridPatch) bool {
+	return len(patch.GetListedSeries()) > 0 || slices.ContainsFunc(patch.GetTies(), func(change *pb.TiePatch) bool {
+		return change.Tie != nil && slices.ContainsFunc(seriesOf(change.Tie), series.varies)
+	})
+}
+
+func startText(start *timestamppb.Timestamp) string {
+	if start == nil {
+		return "missing"
+	}
+	return start.AsTime().Format(time.RFC3339Nano)
 }
 
 func dayOf(grid *pb.Grid) time.Duration { return cmp.Or(grid.Day.AsDuration(), 24*time.Hour) }
@@ -95,7 +111,7 @@ func checkCovered(grid *pb.Grid, start *timestamppb.Timestamp, request *pb.Submi
 		}
 		begin := "midnight UTC, since the file has no start"
 		if grid.Start != nil {
-			begin = grid.Start.AsTime().Format(time.RFC3339)
+			begin = startText(grid.Start)
 		}
 		return fmt.Errorf("%s: ties.%s.%s: has no number for %s, as its %d periods begin at %s: load a grid whose series cover the run",
 			file, tie.Name, s.field, h.Start.Add(time.Duration(period)*h.Period).Format(time.RFC3339), len(*s.mw), begin)

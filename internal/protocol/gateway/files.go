@@ -67,7 +67,7 @@ type nextFile struct {
 }
 
 // next returns the revision that a request makes, with the outages that stay.
-func (h heldFile) next(path string, request *pb.LoadAreaRequest) (nextFile, error) {
+func (h heldFile) next(ctx context.Context, s store.Store, path string, request *pb.LoadAreaRequest) (nextFile, error) {
 	file, aside, outageChanges, err := keepOutages(h.file, h.aside, request)
 	if err != nil {
 		return nextFile{}, machine.InputErrorf("%s: %w", path, err)
@@ -76,9 +76,13 @@ func (h heldFile) next(path string, request *pb.LoadAreaRequest) (nextFile, erro
 	if outageChanges != "" {
 		note = audit.Note{Subject: pb.AuditEntry_SUBJECT_OUTAGES, Text: note.Text + ": " + outageChanges}
 	}
+	marks, err := marksOfMove(ctx, s, h.file, file)
+	if err != nil {
+		return nextFile{}, err
+	}
 	compressed, err := pack(path, file)
 	entries := []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, h.revision+1), {Key: setAsideKey, Value: aside}}
-	return nextFile{file, entries, note}, err
+	return nextFile{file, append(entries, marks...), note}, err
 }
 
 // revise makes a file the area's next revision. Loading what it has already changes nothing, so a
@@ -89,7 +93,7 @@ func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAre
 		if err != nil {
 			return 0, err
 		}
-		next, err := held.next(file, request)
+		next, err := held.next(ctx, s, file, request)
 		if err != nil || bytes.Equal(held.file, next.file) {
 			once.Answer(ctx, held.revision)
 			return held.revision, err

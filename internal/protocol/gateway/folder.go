@@ -73,7 +73,7 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 	if err != nil || !due {
 		return err
 	}
-	next, err := held.next(f.file, &pb.LoadAreaRequest{Json: source})
+	next, err := held.next(ctx, s, f.file, &pb.LoadAreaRequest{Json: source})
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"tieline/internal/host/once"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/folder"
+	"tieline/internal/protocol/formerstart"
 )
 
 const (
@@ -34,9 +35,14 @@ func isStaged(value []byte) bool { return bytes.HasPrefix(value, []byte(stagedPr
 
 // readFiles reads the area's file and its patch for a scenario, all as of one instant with some other things.
 func readFiles(ctx context.Context, s store.Store, scenario string, into *records.Inputs, also ...store.Query) error {
-	err := store.Read(ctx, s, append(also, store.Bytes(areaKey, &into.AreaGzip), store.Bytes(patchPrefix+scenario, &into.PatchGzip))...)
+	var mark []byte
+	err := store.Read(ctx, s, append(also,
+		store.Bytes(areaKey, &into.AreaGzip), store.Bytes(patchPrefix+scenario, &into.PatchGzip), store.Bytes(formerstart.Key(scenario), &mark))...)
 	if err == nil {
 		into.PatchGzip, err = resolve(ctx, s, into.PatchGzip)
+	}
+	if err == nil {
+		into.PatchGzip, err = withFormerStart(into.PatchGzip, mark)
 	}
 	return err
 }
@@ -89,7 +95,9 @@ func stagePatches(ctx context.Context, s store.Store, patches map[string][]byte,
 	room := maxUnstagedBytes
 	for _, scenario := range slices.Sorted(maps.Keys(patches)) {
 		value := patches[scenario]
-		change.Delete = append(change.Delete, store.Key(revisedPrefix+scenario))
+		mark := formerstart.Key(scenario) // The same change may move the file's start, but this patch is for the new one.
+		change.Put = slices.DeleteFunc(change.Put, func(entry store.Entry) bool { return entry.Key == mark })
+		change.Delete = append(change.Delete, store.Key(revisedPrefix+scenario), store.Key(mark))
 		if value == nil {
 			change.Delete = append(change.Delete, store.Key(patchPrefix+scenario))
 			continue
@@ -125,6 +133,8 @@ func setPatch(ctx context.Context, s store.Store, file string, request *pb.LoadA
 		}
 		change, note = store.Change{Put: []store.Entry{{Key: key, Value: next}}}, audit.Files("loaded %s", file)
 	}
+	mark := formerstart.Key(request.Scenario)
+	change.Delete = append(change.Delete, store.Key(mark))
 	revised := request.Revised && next != nil
 	if revised {
 		change.Put = append(change.Put, store.Entry{Key: revisedKey})
@@ -133,13 +143,13 @@ func setPatch(ctx context.Context, s store.Store, file string, request *pb.LoadA
 	}
 	for done := false; !done && err == nil; {
 		var current []byte
-		var wasRevised bool
-		if err := store.Read(ctx, s, store.Bytes(key, &current), store.Has(revisedKey, &wasRevised)); err != nil {
+		var wasRevised, marked bool
+		if err := store.Read(ctx, s, store.Bytes(key, &current), store.Has(revisedKey, &wasRevised), store.Has(mark, &marked)); err != nil {
 			return err
 		}
 		change.If = []store.Condition{{Key: key, Exists: current != nil, Value: current}}
 		switch {
-		case !bytes.Equal(current, next):
+		case !bytes.Equal(current, next) || marked:
 			done, err = audit.Write(ctx, s, change, note)
 		case revised != wasRevised: // No run will differ, so the log has nothing to say.
 			done, err = once.Write(ctx, s, change)

@@ -30,10 +30,19 @@ func Apply(grid *pb.Grid, patch *pb.GridPatch) (*pb.Grid, error) {
 		}
 	}
 	grid.Ties, grid.StatedReverseLimits = nil, nil
+	grid.ListedSeries = slices.DeleteFunc(grid.ListedSeries, func(series *pb.TieSeries) bool { return Sets(patch, series) })
+	grid.ListedSeries = append(grid.ListedSeries, patch.GetListedSeries()...)
 	for _, name := range slices.Sorted(maps.Keys(ties)) {
 		grid.Ties = append(grid.Ties, withDefaults(ties[name]))
 	}
 	return grid, nil
+}
+
+// Sets reports whether a patch replaces or removes a series.
+func Sets(patch *pb.GridPatch, series *pb.TieSeries) bool {
+	return slices.ContainsFunc(patch.GetTies(), func(change *pb.TiePatch) bool {
+		return change.Tie.GetName() == series.Tie && (change.Remove || slices.Contains(change.Fields, series.Field))
+	})
 }
 
 func patchTie(ties map[string]*pb.Tie, change *pb.TiePatch) error {

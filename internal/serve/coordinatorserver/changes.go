@@ -81,7 +81,9 @@ func (s *Service) ListTieOutages(ctx context.Context, request *pb.ListTieOutages
 	}
 	listed, err := s.frontend.TieOutages(ctx)
 	if err == nil && request.WithNextGrid {
-		listed.NextGrid, err = s.frontend.NextGrid(ctx)
+		if listed.NextGrid, err = s.frontend.NextGrid(ctx); err == nil {
+			err = s.frontend.AddOutlook(ctx, listed)
+		}
 	}
 	if err == nil {
 		listed.Mark = mark

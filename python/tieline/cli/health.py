@@ -43,6 +43,9 @@ class Health:
     nodes: list[dict[str, object]] = field(default_factory=list)
     obstacles: list[str] = field(default_factory=list)
     warnings: list[str] = field(default_factory=list)
+    # How far the input files reach in time. That is no fault.
+    notes: list[str] = field(default_factory=list)
+    series_ends: dict[str, str] = field(default_factory=dict)
 
     def add(self, name: str, role: str, area: str | None, state: str, **more: object) -> None:
         row = {"name": name, "role": role, "area": area, "pid": None, "address": None}
@@ -83,15 +86,24 @@ class Health:
             self.obstacles.append(f"{area} has accepted no ties: run `tieline load`")
 
     def review_grid(self, coordinator: Endpoint, gateways: Mapping[str, Endpoint]) -> None:
-        """Only an area's own gateway knows whether it has accepted the grid."""
+        """Only an area's own gateway knows whether it has accepted the grid, and has its files."""
+        from tieline.cli.outlook import Outlook
+
         with Coordinator(coordinator, _PATIENCE_S) as client:
-            listed = client.tie_outages(with_next_grid=bool(gateways))
+            listed = client.tie_outages(with_next_grid=True)
         if not listed.period_minutes:
             self.obstacles.append("the coordinator has no grid: a dispatcher must load one")
+        outlook = Outlook()
+        outlook.add_grid(listed)
         for area, endpoint in gateways.items():
             with Gateway(endpoint, _PATIENCE_S) as gateway:
                 if objection := gateway.objection_to(listed.next_grid):
                     self.obstacles.append(f"{area} would decline a run: {objection}")
+                if listed.period_minutes:
+                    outlook.add_gateway(area, gateway, listed)
+        self.obstacles += outlook.obstacles
+        self.warnings += outlook.warnings
+        self.notes, self.series_ends = outlook.notes(), outlook.series_ends()
 
     def warn_of_expiries(self, reported: Iterable[Expiry]) -> None:
         self.warnings += expiries.warnings(reported)
@@ -111,12 +123,12 @@ class Health:
 
     def verdict(self) -> str:
         if self.obstacles:
-            return "\n".join(self.warnings + self.obstacles)
+            return "\n".join(self.notes + self.warnings + self.obstacles)
         # Long round trips are listed, but are no fault: the machine may just be busy or far away.
         faulty = any(_IS_SLOW not in warning for warning in self.warnings)
         faulty |= any(node["state"] not in ("leader", "ready") for node in self.nodes)
         despite = ", despite the faults above" if faulty else ""
-        return "\n".join([*self.warnings, f"The cluster can take a run{despite}."])
+        return "\n".join([*self.notes, *self.warnings, f"The cluster can take a run{despite}."])
 
 
 def of_local(cluster: Cluster) -> Health:
@@ -158,7 +170,7 @@ def of_remote(access: Access) -> Health:
             overview = room.overview() if seen.epoch else None
             if overview and overview.files_unconfirmed:
                 health.obstacles.append(awaits_confirmation(None))
-            if overview and not overview.latest_version:
+            if overview and not (overview.latest_version and (access.areas or health.obstacles)):
                 health.review_grid(access.endpoint(), {})
     except UnavailableError as error:
         health.obstacles.append(f"the coordinator cannot be reached: {error}")

@@ -83,7 +83,8 @@ def change_file(gateway: Gateway, name: str, change: Callable[[dict[str, Any]], 
     held, file = _held(gateway)
     change(document := file.decode())
     changed = Source(name, json.dumps(document).encode())
-    _check(None, changed)  # An outage must not wait for a file that fits newly accepted ties.
+    # An outage must not wait for a file that fits newly accepted ties, or that can be planned with.
+    _check(None, changed, stored=True)
     return _load(gateway, changed.content, held)
 
 
@@ -166,7 +167,9 @@ def _as_consented(brief: Brief, document: dict[str, Any]) -> Brief:
     return brief
 
 
-def _check(brief: Brief | None, file: Source, patch: Source | None = None) -> None:
+def _check(
+    brief: Brief | None, file: Source, patch: Source | None = None, *, stored: bool = False
+) -> None:
     """Without a brief, the file is checked by itself, which an own solver cannot do."""
     if brief is None:
         new: dict[str, Any] = file.decode()
@@ -176,4 +179,4 @@ def _check(brief: Brief | None, file: Source, patch: Source | None = None) -> No
             return
         periods = new.get("time_periods")
         brief = Brief(periods=periods if isinstance(periods, int) and 0 < periods < 2**17 else 0)
-    parse_area_sources(brief, file, patch)
+    parse_area_sources(brief, file, patch, stored=stored)

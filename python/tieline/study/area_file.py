@@ -15,7 +15,7 @@ from pydantic import (
 
 from tieline.common.arrays import Bools
 from tieline.study.documents import Source, check_removals, parse
-from tieline.study.errors import FieldError, InputError
+from tieline.study.errors import FieldError
 from tieline.study.fields import (
     MOST_PERIODS,
     Amount,
@@ -33,6 +33,7 @@ from tieline.study.meshed import check_consent, check_single_bus
 from tieline.study.network import Network
 from tieline.study.own_file import OwnFile, Start, closed_ties
 from tieline.study.own_network import own_network
+from tieline.study.patch_start import check_same_start
 from tieline.study.plannable import check_curve, check_zero_limits
 from tieline.v1 import border_pb2
 
@@ -312,10 +313,3 @@ def _with_recorded_outages(area: AreaFile, source: Source, patch: Source) -> Are
     for unit, own in parse(_Recorded.model_validate, source).recorded_outages.items():
         outages[unit] = own + [outage for outage in outages.get(unit, []) if outage not in own]
     return area.model_copy(update={"recorded_outages": outages})
-
-
-def check_same_start(source: Source, patch: Source) -> None:
-    """A patch's series line up with its file's. It may name the `start` that it was written for."""
-    stated = parse(Start.model_validate, patch).start
-    if stated and stated != parse(Start.model_validate, source).start:
-        raise InputError(patch.name, "start", f"differs from that of {source.name}")

@@ -1,0 +1,156 @@
+"""How far the input files reach in time, said before a run is refused for them."""
+
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from typing import Any
+
+from tieline.client import Gateway
+from tieline.study import AreaFile, GridFile, InputError, OwnFile, Study, model_file
+from tieline.study.area_file import parse_area_sources
+from tieline.study.documents import Source, validated
+from tieline.study.own_file import Start
+from tieline.study.patch_start import check_same_start, is_dated_by_its_file, list_lengths
+from tieline.study.placing import place
+from tieline.study.times import DAY_MS, MS, time_text, unix_ms
+from tieline.v1.border_pb2 import Brief
+from tieline.v1.coordinator_pb2 import ListTieOutagesResponse, TieSeries
+
+_NAMED = 4  # of the series that run out together
+# A patch without these keys cannot spoil a cost curve or a line.
+_CHECKED_KEYS = {"thermal_generators", "network"}
+
+
+@dataclass
+class Outlook:
+    """What would have the next run refused, what would a scenario's, and what will a later one."""
+
+    obstacles: list[str] = field(default_factory=list)
+    warnings: list[str] = field(default_factory=list)
+    _notes: list[str] = field(default_factory=list)
+    _ends: dict[datetime, list[str]] = field(default_factory=dict)
+
+    def notes(self) -> list[str]:
+        now, notes = datetime.now(UTC), []
+        for end, names in sorted(self._ends.items()):
+            more = f" and {len(names) - _NAMED} more" if len(names) > _NAMED else ""
+            tense = "ran" if end <= now else "run"
+            listed = ", ".join(names[:_NAMED])
+            notes.append(f"These series {tense} out at {time_text(end)}: {listed}{more}.")
+        return notes + self._notes
+
+    def series_ends(self) -> dict[str, str]:
+        return {name: time_text(end) for end, names in self._ends.items() for name in names}
+
+    def add_study(self, study: Study) -> None:
+        """A study without a start time has no hours that a series could lack."""
+        grid = study.grid
+        if not grid.start:
+            return
+        if study.scenario:
+            self._add_patches(study)
+            return
+        self._add_lists(grid, "grid.json", grid.lists())
+        for area, file in study.areas.items():
+            self._add_file(f"areas/{area}.json", file, study.brief(area))
+
+    def add_grid(self, listed: ListTieOutagesResponse) -> None:
+        for each in listed.series_ends:
+            folder = f"scenarios/{each.scenario}/" if each.scenario else ""
+            self._add_end(each.end.ToDatetime(UTC), _name(f"{folder}grid.json", each.series))
+        if listed.uncovered:
+            self.obstacles.append(f"a run would be refused: {listed.uncovered}")
+        self.warnings += [f"a scenario would be refused: {why}" for why in listed.unfit_scenarios]
+
+    def add_gateway(self, area: str, gateway: Gateway, listed: ListTieOutagesResponse) -> None:
+        """An own solver's file is not opened, since that may need code which only workers have."""
+        source, horizon = Source(f"areas/{area}.json", gateway.area().json), _next_horizon(listed)
+        if not source.content:
+            return
+        try:
+            is_own = "solver" in (document := source.decode())
+            validated(Start.model_validate, document, source.name)
+            file = OwnFile(document) if is_own else parse_area_sources(horizon, source, None)
+            if horizon.start_unix_ms:
+                self._add_file(source.name, file, horizon)
+            if isinstance(file, AreaFile) and horizon.from_period < horizon.periods:
+                place(area, file, horizon, rolled=False)
+        except InputError as error:
+            self.obstacles.append(f"a run would be refused: {error}")
+            return
+        for scenario in gateway.scenarios().scenarios:
+            patch = Source(
+                f"scenarios/{scenario}/{source.name}", gateway.area(scenario).json or b"{}"
+            )
+            try:
+                if not is_own and _CHECKED_KEYS & patch.decode().keys():
+                    parse_area_sources(horizon, source, patch)
+                elif b"start" in patch.content:
+                    check_same_start(source, patch)
+            except InputError as error:
+                self.warnings.append(f"a scenario would be refused: {error}")
+
+    def _add_end(self, end: datetime, name: str) -> None:
+        self._ends.setdefault(end, []).append(name)
+
+    def _add_lists(self, grid: GridFile, file: str, lists: list[TieSeries]) -> None:
+        assert grid.start
+        for series in lists:
+            end = grid.start + grid.series_periods * grid.period_ms * MS
+            self._add_end(end, _name(file, series))
+
+    def _add_patches(self, study: Study) -> None:
+        folder = f"scenarios/{study.scenario}"
+        self._add_lists(study.grid, f"{folder}/grid.json", [*study.grid_patch.listed_series])
+        for area, content in study.patch_json.items():
+            patch, file = Source(f"{folder}/areas/{area}.json", content), study.areas[area]
+            if content and is_dated_by_its_file(patch.decode()) and (start := _start_of(file)):
+                self._notes.append(
+                    f"{patch.name} has no start, so it is for {time_text(start)} alone, "
+                    "and will be refused once its file begins at another time."
+                )
+
+    def _add_file(self, name: str, file: AreaFile | OwnFile, horizon: Brief) -> None:
+        if start := _start_of(file):
+            periods = file.time_periods if isinstance(file, AreaFile) else _periods_of(name, file)
+            if periods:
+                self._add_end(start + periods * horizon.period_ms * MS, name)
+        elif isinstance(file, OwnFile) or file.first_varying_series():
+            recurs = horizon.periods * horizon.period_ms % DAY_MS == 0
+            limit = ", and a run that goes beyond its periods can be refused"
+            limit = "" if recurs and isinstance(file, AreaFile) else limit
+            self._notes.append(f"{name} has no start, so it begins at midnight UTC{limit}.")
+
+
+def _name(file: str, series: TieSeries) -> str:
+    return f"ties.{series.tie}.{series.field} of {file}"
+
+
+def _start_of(file: AreaFile | OwnFile) -> datetime | None:
+    return file.start if isinstance(file, AreaFile) else Start.model_validate(file.document).start
+
+
+def _next_horizon(listed: ListTieOutagesResponse) -> Brief:
+    """That of a run without options. It has no open period if the run would have to roll."""
+    grid = listed.next_grid
+    horizon = Brief(periods=listed.periods, period_ms=round(listed.period_minutes * 60_000))
+    horizon.day_ms = grid.day.ToMilliseconds() or DAY_MS
+    if listed.HasField("start"):
+        horizon.start_unix_ms = listed.start.ToMilliseconds()
+        begun = -((horizon.start_unix_ms - unix_ms(datetime.now(UTC))) // horizon.period_ms)
+        horizon.from_period = min(max(begun, 0), horizon.periods)
+    return horizon
+
+
+def _periods_of(name: str, file: OwnFile) -> int:
+    """The periods of a model's exports, or else the length of the longest list of numbers."""
+    if file.solver != model_file.SOLVER:
+        return max(list_lengths(file.document), default=0)
+    from tieline.adapter.model_file.reading import read_model
+    from tieline.adapter.model_file.solver import ModelFile
+
+    def count(document: dict[str, Any]) -> int:
+        model = ModelFile.from_document(document)
+        numbered = read_model(model.model_file, model.packed_model, model.period_pattern).numbered
+        return min((len(numbered.get(series, ())) for series in model.exports.values()), default=0)
+
+    return validated(count, file.document, name)
