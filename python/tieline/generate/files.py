@@ -16,6 +16,8 @@ from tieline.generate.ties import TieDraft
 from tieline.generate.updates import ONE_MORE_MW, draw_updates
 from tieline.study import InputError, Result
 from tieline.study.area_file import ThermalGenerator
+from tieline.study.patch_start import is_dated_by_its_file
+from tieline.study.times import time_text
 
 TIE_OUTAGE, UNIT_LOSS, ROTA = "tie-outage", "unit-loss", "rota"
 EVERY_SCENARIO = (
@@ -107,6 +109,10 @@ def finish(draft: Draft) -> GeneratedStudy:
         "areas": list(draft.areas),
         "ties": {name: _tie_document(tie) for name, tie in draft.ties.items()},
     }
+    if draft.settings.start:
+        every = (patch for each in scenarios.values() for patch in each.values())
+        for document in (grid, *areas.values(), *filter(is_dated_by_its_file, every)):
+            document["start"] = time_text(draft.settings.start)
     return GeneratedStudy(grid, areas, scenarios, witnesses)
 
 

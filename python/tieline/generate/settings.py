@@ -1,6 +1,7 @@
 """What kind of study to generate."""
 
 from dataclasses import dataclass
+from datetime import datetime
 from enum import StrEnum
 
 import numpy as np
@@ -8,6 +9,7 @@ import numpy as np
 from tieline.common.arrays import Floats
 from tieline.study import InputError
 from tieline.study.fields import MOST_PERIODS
+from tieline.study.times import DAY_MS, unix_ms
 
 MOST_UPDATES = 999
 
@@ -66,9 +68,11 @@ class Settings:
     # see `Tie.reactance` in study/grid_file.py and `share_offers` in study/area_file.py.
     reactances: bool = False  # whether the AC ties obey Kirchhoff's laws
     share_offers: bool = False  # whether the areas consent to sending their supply curves
+    start: datetime | None = None  # when period 0 begins, for the grid and every area
 
     def __post_init__(self) -> None:
         fewest, most = self.generators
+        period_ms = round(self.period_minutes * 60_000) if 1e-3 <= self.period_minutes <= 1e5 else 1
         for option, sound, reason in (
             ("--areas", self.areas >= 1, "must be at least 1"),
             ("--generators", 0 <= fewest <= most, "must be LOW:HIGH with 0 <= LOW <= HIGH"),
@@ -76,6 +80,16 @@ class Settings:
             ("--periods", 1 <= self.periods <= MOST_PERIODS, f"must be 1 to {MOST_PERIODS}"),
             ("--seed", self.seed >= 0, "must not be negative"),
             ("--period-minutes", 1e-3 <= self.period_minutes <= 1e5, "must be 0.001 to 100,000"),
+            (
+                "--start",
+                not unix_ms(self.start) % DAY_MS,
+                "must be a midnight UTC, as the days are",
+            ),
+            (
+                "--start",
+                not self.start or not DAY_MS % period_ms,
+                "needs periods that divide a day",
+            ),
             ("--buses", self.buses is None or self.buses >= 2, "must be at least 2"),
             ("--money-scale", 0 < self.money_scale <= 1e6, "must be above 0 and at most 1e6"),
             ("--generators", fewest > 0 or self.day is Day.ORDINARY, "must be above 0 with --day"),
