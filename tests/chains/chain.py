@@ -72,6 +72,9 @@ class Chain:
     def run(self, request: Request) -> bool:
         """Says whether the run had a result."""
         system = request.scenario or self.system
+        if system.lacks_limits(request.offset):
+            self._expect_rejection(request, "limit_mw: has no number for")
+            return False
         problem = problem_of(system, request.base, request.offset, request.first)
         held = request.base.periods[problem.periods.start :]
         best = cheapest(problem, held, request.held, TOLERANCE_MW * bool(request.held))
@@ -101,6 +104,15 @@ class Chain:
                 History(report["version"], request.offset, request.first, stitched, origin, signs)
             )
         return True
+
+    def _expect_rejection(self, request: Request, reason: str) -> None:
+        self.counts["runs"] += 1
+        self.counts["beyond the ties' limits"] += 1
+        done = self.cluster.command(
+            "run", "--deadline", "1m", *self._options(request), statuses=(2,)
+        )
+        shutil.rmtree(self.cluster.study / "scenarios", ignore_errors=True)
+        assert reason in done.stderr, f"the run was rejected for another reason: {done.stderr}"
 
     def _deadline_for(self, request: Request, *, feasible: bool) -> int:
         if not (feasible or request.held):

@@ -50,6 +50,7 @@ class _Events:
             self._correct_initial_state: 1,
             self._change_grid: 4,
             self._hold: 1,
+            self._date_limits: 2,
             self._back_up_or_restore: 3,
         }
         for step in range(EVENTS):
@@ -87,6 +88,7 @@ class _Events:
         unit, tie = self._slow_unit(), self._rng.choice(list(system.ties))
         changed = [
             self._derated(unit),
+            self._raised(unit),
             self._narrowed(tie),
             system.with_unit(unit, replace(system.units[unit], maximum_mw=0)),
             system.with_tie(tie, replace(system.ties[tie].within(0, 0), ramp_mw=None)),
@@ -158,6 +160,13 @@ class _Events:
         unit = self._system.units[name]
         return self._system.with_unit(name, replace(unit, maximum_mw=unit.minimum_mw + 20))
 
+    def _raised(self, name: str) -> System:
+        unit = self._system.units[name]
+        minimum_mw, switching_mw = unit.minimum_mw + 15, unit.switching_mw + 15
+        return self._system.with_unit(
+            name, replace(unit, minimum_mw=minimum_mw, switching_mw=switching_mw)
+        )
+
     def _narrowed(self, name: str) -> System:
         limit_mw = self._rng.choice([10, 40, 80])
         return self._system.with_tie(name, self._system.ties[name].within(-limit_mw, limit_mw))
@@ -165,7 +174,7 @@ class _Events:
     def _new_forecast(self, name: str, error_mw: float) -> System:
         area = self._system.areas[name]
         demand_mw = [round(mw + self._rng.uniform(-error_mw, error_mw), 2) for mw in area.demand_mw]
-        return self._system.with_area(name, replace(area, demand_mw=tuple(demand_mw)))
+        return self._system.with_area(name, area.with_demand(demand_mw))
 
     def _revise_forecast(self) -> None:
         """A change of a tenth of a megawatt is what leaves the two ends of a tie apart."""
@@ -189,8 +198,17 @@ class _Events:
         initial = replace(unit.initial, periods=self._rng.randint(1, 9))
         if not self._chain.latest.offset:
             self._chain.load(self._system.with_unit(name, replace(unit, initial=initial)))
+            if self._rng.random() < 0.5:  # A run that keeps a period must not heed the correction.
+                self._run()
+                return
             self._stranded = not self._chain.run(Request(self._chain.latest))
             del self._chain.versions[:-1]
+
+    def _date_limits(self) -> None:
+        """The ties' limits become lists, which a roll may outrun. The next such event ends that."""
+        system, until = self._system, self._chain.latest.offset + PERIODS + self._rng.randint(0, 6)
+        if system.timed:
+            self._chain.load(replace(system, limits_until=None if system.limits_until else until))
 
     def _change_grid(self) -> None:
         system, name = self._system, self._rng.choice(list(self._system.ties))

@@ -4,12 +4,13 @@ Periods are counted from the start of the first horizon. A flow is positive from
 to its second, whichever way round the files name them.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from random import Random
 from typing import Any
 
-PERIODS = 6
+PERIODS, PERIOD_HOURS = 6, 4
 FORECAST_PERIODS = 30 * PERIODS
 SHEDDING_PRICE, RESERVE_PRICE = 1000, 200
 # A start is hot for this many periods after the minimum down time is over.
@@ -64,7 +65,7 @@ class Unit:
             ],
             "piecewise_production": [
                 {"mw": mw, "cost": self.idle_cost + self.price * mw}
-                for mw in (self.minimum_mw, 2000)
+                for mw in (0, 2000)  # It must be read at the actual output, whatever the minimum.
             ],
         }
 
@@ -88,15 +89,16 @@ class Tie:
         initial_mw = min(max(self.initial_mw, lowest_mw), highest_mw)
         return replace(self, lowest_mw=lowest_mw, highest_mw=highest_mw, initial_mw=initial_mw)
 
-    def entry(self) -> dict[str, Any]:
+    def entry(self, periods: int | None) -> dict[str, Any]:
+        """With a number of periods, its limits are lists of that length."""
         source, sink = self.ends[:: self.sign]
         limit_mw, reverse_limit_mw = (self.highest_mw, -self.lowest_mw)[:: self.sign]
         return {
             "from": source,
             "to": sink,
             "kind": "hvdc",
-            "limit_mw": limit_mw,
-            "reverse_limit_mw": reverse_limit_mw,
+            "limit_mw": [limit_mw] * periods if periods else limit_mw,
+            "reverse_limit_mw": [reverse_limit_mw] * periods if periods else reverse_limit_mw,
             "flow_t0_mw": self.sign * self.initial_mw,
         } | ({} if self.ramp_mw is None else {"ramp_mw": self.ramp_mw})
 
@@ -106,6 +108,13 @@ class Area:
     demand_mw: tuple[float, ...]
     reserve_mw: float
     prices_shortage: bool
+    daily: bool = False  # Its file has no start, and one day's demand from midnight.
+
+    def with_demand(self, demand_mw: Sequence[float]) -> "Area":
+        days = len(demand_mw) // PERIODS
+        return replace(
+            self, demand_mw=(*demand_mw[:PERIODS],) * days if self.daily else (*demand_mw,)
+        )
 
 
 @dataclass(frozen=True)
@@ -114,6 +123,7 @@ class System:
     areas: dict[str, Area]
     units: dict[str, Unit]
     ties: dict[str, Tie]
+    limits_until: int | None = None  # the period at which the ties' limits run out
 
     def with_area(self, name: str, area: Area) -> "System":
         return replace(self, areas=self.areas | {name: area})
@@ -126,22 +136,30 @@ class System:
 
     def when(self, period: int) -> str:
         """A period as the commands and the files name it."""
-        time = datetime(2090, 1, 1, tzinfo=UTC) + timedelta(hours=period)
+        time = datetime(2090, 1, 1, tzinfo=UTC) + timedelta(hours=period * PERIOD_HOURS)
         return f"{time:%Y-%m-%dT%H:%M:%SZ}" if self.timed else str(period)
 
     def files(self) -> dict[str, dict[str, Any]]:
         start = {"start": self.when(0)} if self.timed else {}
-        ties = {name: tie.entry() for name, tie in self.ties.items() if not tie.removed}
-        grid = {"periods": PERIODS, "areas": list(self.areas), "ties": ties}
-        areas = {f"areas/{name}.json": self._area_file(name) | start for name in self.areas}
-        return {"grid.json": grid | start} | areas
+        ties = {n: tie.entry(self.limits_until) for n, tie in self.ties.items() if not tie.removed}
+        grid = {"periods": PERIODS, "period_minutes": 60 * PERIOD_HOURS, "areas": list(self.areas)}
+        return {"grid.json": grid | {"ties": ties} | start} | {
+            f"areas/{name}.json": self._area_file(name) | ({} if area.daily else start)
+            for name, area in self.areas.items()
+        }
+
+    def lacks_limits(self, offset: int) -> bool:
+        """Whether a horizon goes beyond the end of a tie's limits."""
+        has_ties = not all(tie.removed for tie in self.ties.values())
+        return has_ties and self.limits_until is not None and offset + PERIODS > self.limits_until
 
     def _area_file(self, name: str) -> dict[str, Any]:
         area = self.areas[name]
+        demand_mw = area.demand_mw[:PERIODS] if area.daily else area.demand_mw
         prices = {"shedding_price": SHEDDING_PRICE, "reserve_shortfall_price": RESERVE_PRICE}
         return {
-            "time_periods": len(area.demand_mw),
-            "demand": area.demand_mw,
+            "time_periods": len(demand_mw),
+            "demand": demand_mw,
             "reserves": area.reserve_mw,
             "thermal_generators": {
                 label: unit.entry()
@@ -167,6 +185,8 @@ def random_system(rng: Random) -> System:
     if "west" in names:
         pairs = [("north", "south"), ("south", "west"), ("west", "north")][: rng.choice([2, 3])]
     ties = {f"tie-{number}": _ramped_tie(rng, ends) for number, ends in enumerate(pairs)}
+    if rng.random() < 0.5:
+        areas["south"] = replace(areas["south"], daily=True).with_demand(areas["south"].demand_mw)
     return System(timed, areas, units, ties)
 
 
