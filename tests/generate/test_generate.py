@@ -1,5 +1,6 @@
 from collections import Counter
 from dataclasses import replace
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +48,21 @@ def test_every_scenario_has_a_valid_witness(tmp_path: Path, changes: dict[str, A
     fewest, most = settings.generators
     files = (AreaInputs.from_study(study, area).file for area in study.areas)
     assert all(fewest <= len(file.thermal_generators) <= most for file in files)
+
+
+def test_a_dated_study_has_its_start_in_every_file_with_series(tmp_path: Path) -> None:
+    start = datetime(2030, 1, 31, tzinfo=UTC)
+    made = generate(tmp_path, Settings(2, (8, 9), periods=8, period_minutes=15, start=start))
+    assert made.scenarios["cold-snap"][f"areas/{made.grid['areas'][0]}.json"]["start"]
+    for scenario in ("", *made.scenarios):
+        study = load_study(tmp_path, scenario)
+        study.check_horizon()
+        assert {study.grid.start, *(area["start"] for area in made.areas.values())} == {
+            start,
+            "2030-01-31T00:00:00Z",
+        }
+    with pytest.raises(InputError, match="--start: must be a midnight"):
+        Settings(start=start.replace(hour=12))
 
 
 def test_the_seed_decides_everything(tmp_path: Path) -> None:

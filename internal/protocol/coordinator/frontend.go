@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/clock"
@@ -178,8 +177,8 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 func (d Frontend) forSubmission(ctx context.Context, request *pb.SubmitRunRequest) (_ Frontend, err error) {
 	s := scenario{name: request.Scenario}
 	var grid *pb.Grid
-	queries := append(s.queries(), store.One(gridKey, &grid), store.One(shapeKey, &grid), store.Count(gridRevisionKey, nil),
-		publish.TimetableQuery(new(*records.Timetable)))
+	queries := append(s.queries(), store.One(gridKey, &grid), store.One(shapeKey, &grid), store.Count(gridRevisionKey, nil))
+	queries = append(queries, new(publish.Day).Queries()...)
 	d.Ledger, err = d.Ledger.ForSubmission(ctx, request.Key, queries...)
 	return d, err
 }
@@ -281,9 +280,9 @@ func (d Frontend) gridFor(ctx context.Context, request *pb.SubmitRunRequest) (gr
 
 // gridToPlace reads the grid in force, if there is one, with the length of the day, and some other things.
 func (d Frontend) gridToPlace(ctx context.Context, also ...store.Query) (grid *pb.Grid, err error) {
-	var rules *records.Timetable
-	if err = store.Read(ctx, d.Ledger.Store, append(also, store.One(gridKey, &grid), publish.TimetableQuery(&rules))...); grid != nil {
-		grid.Day = rules.GetTimetable().GetDay()
+	var day publish.Day
+	if err = store.Read(ctx, d.Ledger.Store, append(append(also, store.One(gridKey, &grid)), day.Queries()...)...); grid != nil {
+		grid.Day = day.Length()
 	}
 	return grid, err
 }

@@ -1,11 +1,13 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	records "tieline/internal/gen/tieline/records/v1"
@@ -17,6 +19,8 @@ import (
 
 const (
 	timetableKey = "timetable"
+	// stoppedKey has the timetable that was last stopped.
+	stoppedKey = "stopped-timetable"
 	// slotPrefix has each slot that has opened, by date and time. Slots outlive their runs' records.
 	slotPrefix = "slot/"
 )
@@ -29,12 +33,25 @@ func slotEntry(slot *pb.Slot) store.Entry { return store.Record(slotKey(slot.Ope
 
 // Timetable reads the timetable. The record is nil if there has never been one.
 func (l Ledger) Timetable(ctx context.Context) (record *records.Timetable, err error) {
-	err = store.Read(ctx, l.Store, TimetableQuery(&record))
+	err = store.Read(ctx, l.Store, store.One(timetableKey, &record))
 	return record, err
 }
 
-// TimetableQuery is Timetable as part of a larger read.
-func TimetableQuery(record **records.Timetable) store.Query { return store.One(timetableKey, record) }
+// Day gathers the length of a day, as part of a larger read. A rehearsal's days stay short when its timetable is stopped.
+type Day struct {
+	record  *records.Timetable
+	stopped *pb.Timetable
+}
+
+// Queries returns what must be read.
+func (d *Day) Queries() []store.Query {
+	return []store.Query{store.One(timetableKey, &d.record), store.One(stoppedKey, &d.stopped)}
+}
+
+// Length is nil for 24 hours.
+func (d *Day) Length() *durationpb.Duration {
+	return cmp.Or(d.record.GetTimetable(), d.stopped).GetDay()
+}
 
 // RanAhead reports whether a timetable has been followed into the future, as it is while a majority of
 // the clocks is ahead. Otherwise no two readings can differ by so much.
@@ -50,6 +67,9 @@ func (l Ledger) SetTimetable(ctx context.Context, read *records.Timetable, timet
 		next.Followed = read.Followed
 	}
 	change := replacing(read, next)
+	if timetable == nil && read.GetTimetable() != nil {
+		change.Put = append(change.Put, store.Record(stoppedKey, read.Timetable))
+	}
 	if ranAhead {
 		var names []string
 		if err := store.Read(ctx, l.Store, store.Names(slotPrefix, &names)); err != nil {

@@ -2,6 +2,7 @@
 
 import json
 import time
+from itertools import chain
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -37,6 +38,12 @@ def generate(
     periods: Annotated[int, Option(help="The number of periods.")] = 48,
     seed: Annotated[int, Option(help="The same seed gives the same files.")] = 1,
     period_minutes: Annotated[float, Option(help="The length of a period.")] = 60,
+    start: Annotated[
+        str | None,
+        Option(
+            metavar="TIME", help="The midnight UTC at which the study begins, if it has a date."
+        ),
+    ] = None,
     networks: Annotated[
         Literal["none", "some", "all"], Option(help="Which areas get a DC network.")
     ] = "some",
@@ -99,6 +106,7 @@ def generate(
         updates=updates,
         reactances=reactances,
         share_offers=share_offers,
+        start=options.time("--start", start) if start else None,
     )
     study = generator.generate(out, settings)
     ties, scenarios = len(study.grid["ties"]), list(study.scenarios)
@@ -118,13 +126,15 @@ def validate(
     as_json: options.Json = False,
 ) -> None:
     """Check a study's files, and every scenario's. It needs no cluster."""
+    from tieline.cli.outlook import Outlook
     from tieline.study import load_study, scenario_names
 
     only = None if area is None else [area]
     loaded, scenarios = load_study(study, only=only), scenario_names(study)
-    loaded.check_horizon()
-    for scenario in scenarios:
-        load_study(study, scenario, only).check_horizon()
+    outlook = Outlook()
+    for each in chain([loaded], (load_study(study, scenario, only) for scenario in scenarios)):
+        each.check_horizon()
+        outlook.add_study(each)
     areas, ties, periods = len(loaded.areas), len(loaded.grid.ties), loaded.grid.periods
     text = (
         f"{study} is valid: {area or f'{areas} areas'}, {ties} ties, "
@@ -137,7 +147,9 @@ def validate(
             "They are scheduled exchanges, whose physical flows will differ."
         )
     facts = {"areas": areas, "ties": ties, "periods": periods, "scenarios": scenarios}
-    tell(text, {"valid": True, **facts, "ac_ties_without_reactance": exchanges}, as_json=as_json)
+    facts |= {"ac_ties_without_reactance": exchanges}
+    facts |= {"notes": outlook.notes(), "series_ends": outlook.series_ends()}
+    tell("\n".join([text, *outlook.notes()]), {"valid": True, **facts}, as_json=as_json)
 
 
 def check(

@@ -75,7 +75,7 @@ def start_of(read: Read) -> datetime | None:
 
 def closed_for_outages(study: Study, read: Read) -> Study:
     """The study over the run's horizon, without the ties that may have been out of service."""
-    grid = study.grid.at(start_of(read))
+    grid = study.grid.at(start_of(read), day_ms=0)
     ties = dict(grid.ties)
     for name, periods in read.get("closed", {}).items():
         in_service = ~np.isin(np.arange(grid.periods), periods)
@@ -93,6 +93,7 @@ def rival_cost(study: Study, read: Read, base: Result | None) -> float | None:
             area,
             from_period,
             Plan.from_json(area, study.grid.periods, base.plan_json[area]) if base else None,
+            day_ms=0,  # Each horizon begins with one of the rehearsal's short days.
         )
         for area in study.areas
     }
