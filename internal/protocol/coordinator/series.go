@@ -32,8 +32,11 @@ func seriesOf(tie *pb.Tie) []series {
 // isList reports whether a series is more than a single number that has been written out. A list of equal numbers
 // is that too if it is dated, since the next day's may differ.
 func isList(grid *pb.Grid, tie string, s series) bool {
-	named := func(listed *pb.TieSeries) bool { return listed.Tie == tie && listed.Field == s.field }
-	return s.varies() || grid.Start != nil && slices.ContainsFunc(grid.ListedSeries, named)
+	return s.varies() || grid.Start != nil && isListed(grid, tie, s)
+}
+
+func isListed(grid *pb.Grid, tie string, s series) bool {
+	return slices.ContainsFunc(grid.ListedSeries, func(listed *pb.TieSeries) bool { return listed.Tie == tie && listed.Field == s.field })
 }
 
 // hasLists reports whether a patch says different things of different hours.
@@ -124,7 +127,8 @@ func seriesEnds(grid *pb.Grid, scenario string) (ends []*pb.SeriesEnd) {
 	h := publish.HorizonOf(grid, grid.Start)
 	for _, tie := range grid.Ties {
 		for _, s := range seriesOf(tie) {
-			if h.Timed() && isList(grid, tie.Name, s) {
+			mirrors := s.mw == &tie.ReverseLimitMw && slices.Equal(tie.LimitMw, tie.ReverseLimitMw) && !isListed(grid, tie.Name, s)
+			if h.Timed() && isList(grid, tie.Name, s) && !mirrors {
 				end := timestamppb.New(h.Start.Add(time.Duration(len(*s.mw)) * h.Period))
 				ends = append(ends, &pb.SeriesEnd{Scenario: scenario, Series: &pb.TieSeries{Tie: tie.Name, Field: s.field}, End: end})
 			}
