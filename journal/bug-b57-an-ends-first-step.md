@@ -1,6 +1,6 @@
 # B57: an end's first step can pass a tie's ramp limit by 0.25 MW
 
-**State:** open. One of its two cases has no fix. An attempt at the other had feasible runs refused, and was not kept.
+**State:** [a stated allowance](no-invented-input.md#an-ends-first-step-b57), with an ordinary test. One of its two cases has no fix. An attempt at the other had feasible runs refused, and was not kept.
 
 **How it showed.** A reader compared the documents with those of 5489f1a. The fix of [W1](bug-w1-carried-state.md) had added an exception to the promise that every plan keeps every ramp limit to 0.005 MW (P32, P35).
 In a rehearsal, an end whose last kept flow was 100.2 MW, where 100 had been published, then stepped by 50.2 MW against a ramp limit of 50, and by 0.2 MW against one of 0.1.
@@ -27,6 +27,6 @@ As it is, no run took over 18 rounds. The unfinished ones had taken 174 to 414. 
 but not its own figure, and so had no plan that kept the ramp. A false proof, or a run without end, is worse than a quarter of a MW. A whole fix would have the method accept a lasting mismatch
 in every stage, and would still need the allowance for such an area.
 
-**Test.** Both cases of `test_an_end_keeps_the_ramp_from_its_own_past_however_little_room_there_is` are expected to fail.
+**Test.** `test_without_room_for_both_an_end_ramps_from_the_published_flow` has both cases.
 
 **Cost.** None, since nothing was changed.

@@ -1,6 +1,6 @@
 # B73: A run could exit 2 without any error
 
-**State:** the missing error is fixed. The status still differs from P30, and `test_a_run_that_is_refused_for_an_unusable_file_exits_3` is expected to fail.
+**State:** the missing error is fixed. P30 now states the status, and `test_a_refusal_exits_3_unless_a_file_is_unusable` checks it.
 
 **How it showed.** An independent tester who checked a record against the promises found it. A dispatcher's run was refused because an area's file was unusable. The command exited 2 with nothing on standard error and no `error`, which broke P121.
 

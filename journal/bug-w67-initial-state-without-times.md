@@ -1,6 +1,6 @@
 # W67: Without times, an intraday run takes the state before period 0 from today's file
 
-**State:** open.
+**State:** fixed, by the attempt below. [No invented input](no-invented-input.md#the-state-before-period-0-w67) says why it was right after all.
 
 **How it showed.** A tester suspected it from the code, and a developer tried it on a local cluster. In a study without times, a version was published under a scenario in which a unit had been off for ten periods.
 The file had it running. An intraday run without the scenario then saw a stop at period 0, and kept the cheap unit off for its minimum down time of four periods.
