@@ -2,6 +2,7 @@ package method
 
 import (
 	"bytes"
+	"compress/flate"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -21,20 +22,55 @@ func init() {
 	}
 }
 
-// Checkpoint returns the whole state.
-func (r *Run) Checkpoint() []byte { return append([]byte(checkpointFormat), encode(r.shared)...) }
+const (
+	// mostWholeBytes is the largest checkpoint that has the whole state, from which no call need be repeated.
+	mostWholeBytes = 3 << 20
+	// A market's tables take at least this much for each row and period, once the areas have answered.
+	marketCellBytes = 60
 
-// Restore continues from a Checkpoint. The calls that were open then are open again.
-func Restore(checkpoint []byte) (*Run, error) {
-	encoded, known := bytes.CutPrefix(checkpoint, []byte(checkpointFormat))
-	if !known {
-		return nil, errors.New("the checkpoint was written by another release")
+	wholeTag, essentialsTag = "whole\n", "essentials\n"
+)
+
+// Checkpoint returns the whole state if that is small, and otherwise its essentials.
+func (r *Run) Checkpoint() []byte {
+	cells := 0
+	for _, ends := range r.Coupling.Ends {
+		cells += len(ends) * r.Coupling.Periods
 	}
-	r := &Run{}
-	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&r.shared); err != nil {
+	if (len(r.Branches)+1)*cells*marketCellBytes <= mostWholeBytes {
+		if whole := encode(r.shared); len(whole) <= mostWholeBytes {
+			return append([]byte(checkpointFormat+wholeTag), whole...)
+		}
+	}
+	return r.smallCheckpoint()
+}
+
+func (r *Run) smallCheckpoint() []byte {
+	checkpoint := bytes.NewBufferString(checkpointFormat + essentialsTag)
+	compressor, _ := flate.NewWriter(checkpoint, flate.BestSpeed) // The level is valid.
+	_, _ = compressor.Write(encode(r.essentials()))               // A buffer takes everything.
+	_ = compressor.Close()
+	return checkpoint.Bytes()
+}
+
+// Restore continues from a Checkpoint. After a whole one, the calls that were open then are open again.
+func Restore(checkpoint []byte) (r *Run, err error) {
+	if encoded, whole := bytes.CutPrefix(checkpoint, []byte(checkpointFormat+wholeTag)); whole {
+		r = &Run{}
+		if err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&r.shared); err == nil {
+			r.link()
+		}
+	} else if compressed, small := bytes.CutPrefix(checkpoint, []byte(checkpointFormat+essentialsTag)); small {
+		var e essentials
+		if err = gob.NewDecoder(flate.NewReader(bytes.NewReader(compressed))).Decode(&e); err == nil {
+			r = e.resume()
+		}
+	} else {
+		err = errors.New("it was written by another release")
+	}
+	if err != nil {
 		return nil, fmt.Errorf("reading a checkpoint: %w", err)
 	}
-	r.link()
 	for _, b := range r.Branches {
 		for _, open := range b.Calls {
 			open.Left = 0 // The time without a leader says nothing of the area's pace.

@@ -69,6 +69,7 @@ def test_a_caller_can_neither_hide_a_change_nor_forge_a_line(tmp_path: Path) -> 
             (entry,) = public.audit(1)
             assert f"added the outage of {last}" in entry.text and "ann" not in entry.text
             own.load_area(b"{}", forged)
-            own.accept_ties({"": load_study(rig.study).grid.message()})
+            for scenario in ("cold-snap", ""):
+                own.accept_ties({scenario: load_study(rig.study).grid.message()})
             assert "withdrew the earlier ties in scenarios/cold-snap" in own.audit(1)[0].text
-        assert len(rig("audit", "--area", NORTH, "--limit", 2).stdout.splitlines()) == 2
+        assert len(rig("audit", "--area", NORTH, "--limit", 3).stdout.splitlines()) == 3

@@ -43,6 +43,9 @@ func checkGrid(grid *pb.Grid) error {
 	if n := len(grid.Ties); n > maxTies {
 		return fmt.Errorf("ties: must be at most %d, not %d", maxTies, n)
 	}
+	if n := len(grid.Ties) * int(grid.Periods); n > maxTiePeriods {
+		return fmt.Errorf("ties: their number times the periods must be at most %d, not %d", maxTiePeriods, n)
+	}
 	for i, area := range grid.Areas {
 		if !validName(area) || slices.Contains(grid.Areas[:i], area) {
 			return fmt.Errorf("areas[%d]: %q is repeated, or is not a usable name", i, area)

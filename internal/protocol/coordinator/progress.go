@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -23,17 +24,33 @@ type reporting struct {
 	reportedAt time.Time
 	// storing is set during a write of either kind, so that an earlier progress never replaces a later one.
 	storing bool
+	// checkpointFailing is set from a checkpoint that could not be stored until one is.
+	checkpointFailing bool
 }
 
-// beginStoring returns what to call with the outcome of a write that has the run's present progress.
+// beginStoring returns what to call with the outcome of a checkpoint's write, which has the run's present progress.
 func (r *run) beginStoring(now time.Time) func(error) {
-	progress := proto.CloneOf(r.progress)
+	stored := r.beginReporting(now, proto.CloneOf(r.progress))
+	return func(err error) {
+		r.checkpointFailing = err != nil
+		stored(err)
+	}
+}
+
+func (r *run) beginReporting(now time.Time, progress *pb.Progress) func(error) {
 	r.storing = true
 	return func(err error) {
 		if r.storing = false; err == nil {
 			r.reported, r.reportedAt = progress, now
 		}
 	}
+}
+
+// toReport returns a copy of the run's progress, which also says whether its checkpoints fail.
+func (r *run) toReport() *pb.Progress {
+	progress := cmp.Or(proto.CloneOf(r.progress), &pb.Progress{})
+	progress.CheckpointFailing = r.checkpointFailing
+	return progress
 }
 
 // reportProgress stores the progress of one run that needs it. A publishing run goes first.
@@ -50,7 +67,7 @@ func (l *Leader) reportProgress() {
 		case r.reportedAt.IsZero():
 			r.reportedAt = now
 		case now.Sub(r.reportedAt) < lag:
-		case proto.Equal(r.progress, r.reported):
+		case proto.Equal(r.toReport(), r.reported):
 			r.reportedAt = now
 		case next == nil || isWhatIf(next) && (!isWhatIf(r) || r.reportedAt.Before(next.reportedAt)):
 			next = r
@@ -59,7 +76,8 @@ func (l *Leader) reportProgress() {
 	if next == nil {
 		return
 	}
-	id, progress, stored := next.Id, proto.CloneOf(next.progress), next.beginStoring(now)
+	id, progress := next.Id, next.toReport()
+	stored := next.beginReporting(now, progress)
 	next.reportedAt = now // A write that fails is not repeated at once.
 	l.Host.Go(l.guarded(next, func(ctx context.Context) func() {
 		err := l.Ledger.SaveProgress(ctx, id, progress)

@@ -14,6 +14,8 @@ type Stats struct {
 	Held []string
 	// Queued counts the what-ifs that have yet to be taken up.
 	Queued int
+	// Unsaved counts the runs whose latest checkpoint could not be stored.
+	Unsaved int
 	// Urgent is the progress of the publishing run with the earliest deadline, if there is one, and
 	// Left the time that it still has.
 	Urgent *pb.Progress
@@ -26,6 +28,9 @@ func (l *Leader) Stats() Stats {
 	for _, r := range l.runs {
 		if r.phase == queued {
 			s.Queued++
+		}
+		if r.checkpointFailing {
+			s.Unsaved++
 		}
 		if r.Request.WhatIf {
 			s.WhatIfs++

@@ -52,7 +52,8 @@ func (l *Leader) Finish(worker string, request *pb.FinishJobRequest) error {
 // storable replaces a result that the store could never take, which would be retried for ever.
 func storable(request *pb.FinishJobRequest) *pb.FinishJobRequest {
 	const planShrinks = 2 // JSON numbers compress at least this many times.
-	if len(request.State)+len(request.PlanJson)/planShrinks <= store.MaxChangeBytes/2 {
+	// The state and the plan are stored with the answer, and later the plan with its sources.
+	if plan := len(request.PlanJson) / planShrinks; plan <= store.MaxChangeBytes/2 && len(request.State)+plan <= store.MaxChangeBytes*3/4 {
 		return request
 	}
 	return &pb.FinishJobRequest{

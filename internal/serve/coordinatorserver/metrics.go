@@ -97,6 +97,7 @@ func (s *session) gauges(gauge monitor.Gauge, areas []string) {
 	gauge("open_runs", "Runs without an outcome.", float64(c.Publishing), "kind", publishing)
 	gauge("open_runs", "Runs without an outcome.", float64(c.WhatIfs), "kind", whatIf)
 	gauge("queued_what_ifs", "Open what-ifs that wait for a place among those that run.", float64(c.Queued))
+	gauge("unsaved_runs", "Open runs whose latest checkpoint could not be stored.", float64(c.Unsaved))
 	if c.Publishing == 0 {
 		return
 	}

@@ -11,7 +11,7 @@ import (
 	"tieline/internal/protocol/coordinator"
 )
 
-// bulky is a negotiation with the checkpoints of a continental run, which are written about once in half a minute.
+// bulky is a negotiation whose checkpoints are far too large, and so are tried about once in half a minute.
 type bulky struct{ coordinator.Negotiation }
 
 func (b bulky) Checkpoint() []byte {

@@ -145,9 +145,14 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         give_up = time.monotonic() + allowed_s + GRACE_S
         request = pb.GetRunRequest(run=run.id)
         request.wait.FromTimedelta(timedelta(seconds=PROGRESS_S))
-        warned = _warn(run, 0)
+        warned, unsaved = _warn(run, 0), False
         while run.outcome == pb.Run.OUTCOME_UNSPECIFIED:
             watch(run)
+            if run.progress.checkpoint_failing and not unsaved:
+                log.warning(
+                    "the run's checkpoint cannot be stored, so a failover would set it back"
+                )
+            unsaved = run.progress.checkpoint_failing
             left_s = min(give_up - time.monotonic(), max(0.0, seconds_left(run)) + GRACE_S)
             try:
                 run = self.call(lambda stub: stub.GetRun, request, left_s, PROGRESS_S + HEDGE_S).run

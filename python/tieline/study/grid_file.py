@@ -35,6 +35,10 @@ def _lists_in(tie: object) -> tuple[str, ...]:
     return tuple(field for field in _SERIES if isinstance(fields.get(field), list))
 
 
+# A version with more could not be stored in one write.
+MOST_TIE_PERIODS = 160_000
+
+
 class Tie(Model):
     """A tie-line. Its flow is positive from `from_area` to `to_area`."""
 
@@ -143,6 +147,9 @@ class GridFile(Frame):
             for end, area in (("from", tie.from_area), ("to", tie.to_area)):
                 if area not in self.areas:
                     raise FieldError(f"{area!r} is not one of the grid's areas", "ties", name, end)
+        if (count := len(self.ties) * self.periods) > MOST_TIE_PERIODS:
+            reason = f"their number times the periods must be at most {MOST_TIE_PERIODS}"
+            raise FieldError(f"{reason}, not {count}", "ties")
         if self.start and (not self.period_ms or unix_ms(self.start) % self.period_ms):
             raise FieldError("must be a whole number of periods after midnight UTC", "start")
         return self

@@ -45,6 +45,7 @@ class Grid(_message.Message):
     TIES_BEFORE_FIELD_NUMBER: _builtins.int
     LISTED_SERIES_FIELD_NUMBER: _builtins.int
     DAY_FIELD_NUMBER: _builtins.int
+    KEPT_TIES_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     aligned_to_day: _builtins.bool
@@ -97,6 +98,10 @@ class Grid(_message.Message):
     def day(self) -> _duration_pb2.Duration:
         """Only in a run's own copy of the grid: the timetable's `day`."""
 
+    @_builtins.property
+    def kept_ties(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Only in `next_grid`: the closed ties that the run lists only for the periods that it keeps. An area need not accept them."""
+
     def __init__(
         self,
         *,
@@ -115,10 +120,11 @@ class Grid(_message.Message):
         ties_before: _abc.Iterable[_border_pb2.Tie] | None = ...,
         listed_series: _abc.Iterable[Global___TieSeries] | None = ...,
         day: _duration_pb2.Duration | None = ...,
+        kept_ties: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "forgotten_outages", b"forgotten_outages", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "leaving_areas", b"leaving_areas", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "kept_ties", b"kept_ties", "leaving_areas", b"leaving_areas", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -457,6 +463,7 @@ class Progress(_message.Message):
     SOLVES_FIELD_NUMBER: _builtins.int
     WARM_FIELD_NUMBER: _builtins.int
     HISTORY_FIELD_NUMBER: _builtins.int
+    CHECKPOINT_FAILING_FIELD_NUMBER: _builtins.int
     stage: Global___Progress.Stage.ValueType
     round: _builtins.int
     mismatch_mw: _builtins.float
@@ -465,6 +472,8 @@ class Progress(_message.Message):
     """Whether the run is building on an earlier version's prices. It may give them up once, and then
     returns to STAGE_PRICE.
     """
+    checkpoint_failing: _builtins.bool
+    """The run's latest checkpoint could not be stored, so a failover would lose the rounds since the one before."""
     @_builtins.property
     def waiting_for(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -485,10 +494,11 @@ class Progress(_message.Message):
         solves: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
         warm: _builtins.bool = ...,
         history: _abc.Iterable[Global___Progress.Sample] | None = ...,
+        checkpoint_failing: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["history", b"history", "mismatch_mw", b"mismatch_mw", "round", b"round", "solves", b"solves", "stage", b"stage", "waiting_for", b"waiting_for", "warm", b"warm"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["checkpoint_failing", b"checkpoint_failing", "history", b"history", "mismatch_mw", b"mismatch_mw", "round", b"round", "solves", b"solves", "stage", b"stage", "waiting_for", b"waiting_for", "warm", b"warm"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -354,7 +354,9 @@ type Grid struct {
 	// The series that grid.json gives as lists. These end, as does any other whose numbers differ. The rest always hold.
 	ListedSeries []*TieSeries `protobuf:"bytes,70,rep,name=listed_series,json=listedSeries,proto3" json:"listed_series,omitempty"`
 	// Only in a run's own copy of the grid: the timetable's `day`.
-	Day           *durationpb.Duration `protobuf:"bytes,71,opt,name=day,proto3" json:"day,omitempty"`
+	Day *durationpb.Duration `protobuf:"bytes,71,opt,name=day,proto3" json:"day,omitempty"`
+	// Only in `next_grid`: the closed ties that the run lists only for the periods that it keeps. An area need not accept them.
+	KeptTies      []string `protobuf:"bytes,80,rep,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *Grid) GetListedSeries() []*TieSeries {
 func (x *Grid) GetDay() *durationpb.Duration {
 	if x != nil {
 		return x.Day
+	}
+	return nil
+}
+
+func (x *Grid) GetKeptTies() []string {
+	if x != nil {
+		return x.KeptTies
 	}
 	return nil
 }
@@ -928,9 +937,11 @@ type Progress struct {
 	// returns to STAGE_PRICE.
 	Warm bool `protobuf:"varint,6,opt,name=warm,proto3" json:"warm,omitempty"`
 	// Every round so far, thinned beyond 200. GetTrace has them all, and ListRuns none.
-	History       []*Progress_Sample `protobuf:"bytes,7,rep,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History []*Progress_Sample `protobuf:"bytes,7,rep,name=history,proto3" json:"history,omitempty"`
+	// The run's latest checkpoint could not be stored, so a failover would lose the rounds since the one before.
+	CheckpointFailing bool `protobuf:"varint,80,opt,name=checkpoint_failing,json=checkpointFailing,proto3" json:"checkpoint_failing,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1010,6 +1021,13 @@ func (x *Progress) GetHistory() []*Progress_Sample {
 		return x.History
 	}
 	return nil
+}
+
+func (x *Progress) GetCheckpointFailing() bool {
+	if x != nil {
+		return x.CheckpointFailing
+	}
+	return false
 }
 
 // Run is one attempt to reach a schedule by a deadline.
@@ -3809,7 +3827,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xa4\x05\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xc1\x05\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -3827,7 +3845,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\vties_before\x187 \x03(\v2\x0f.tieline.v1.TieR\n" +
 	"tiesBefore\x12:\n" +
 	"\rlisted_series\x18F \x03(\v2\x15.tieline.v1.TieSeriesR\flistedSeries\x12+\n" +
-	"\x03day\x18G \x01(\v2\x19.google.protobuf.DurationR\x03day\"3\n" +
+	"\x03day\x18G \x01(\v2\x19.google.protobuf.DurationR\x03day\x12\x1b\n" +
+	"\tkept_ties\x18P \x03(\tR\bkeptTies\"3\n" +
 	"\tTieSeries\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\"\x84\x01\n" +
@@ -3858,7 +3877,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12\x16\n" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x12\n" +
-	"\x04held\x18\x14 \x03(\tR\x04held\"\x8b\a\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\"\xba\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -3868,7 +3887,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"waitingFor\x128\n" +
 	"\x06solves\x18\x05 \x03(\v2 .tieline.v1.Progress.SolvesEntryR\x06solves\x12\x12\n" +
 	"\x04warm\x18\x06 \x01(\bR\x04warm\x125\n" +
-	"\ahistory\x18\a \x03(\v2\x1b.tieline.v1.Progress.SampleR\ahistory\x1a9\n" +
+	"\ahistory\x18\a \x03(\v2\x1b.tieline.v1.Progress.SampleR\ahistory\x12-\n" +
+	"\x12checkpoint_failing\x18P \x01(\bR\x11checkpointFailing\x1a9\n" +
 	"\vSolvesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\xa9\x03\n" +

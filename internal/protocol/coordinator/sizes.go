@@ -1,0 +1,32 @@
+package coordinator
+
+import (
+	"tieline/internal/host/store"
+	"tieline/internal/method"
+)
+
+// A version is committed in one write, so all that is stored with it must fit one.
+const (
+	// maxTiePeriods bounds a grid's ties times its periods. It is the study files' limit too.
+	maxTiePeriods = 160_000
+	// tiePeriodBytes has the flow twice, three limits, four prices, a physical flow and a flag.
+	tiePeriodBytes = 81
+	// otherVersionBytes has the names, the certificate and the run's history.
+	otherVersionBytes = 1 << 20
+)
+
+// fitted returns an agreement without its warm start, if the version has no room for that. The next run then starts cold.
+func fitted(agreement *method.Agreement) *method.Agreement {
+	if agreement == nil || len(agreement.Flows) == 0 {
+		return agreement
+	}
+	first := agreement.Flows[0]
+	periods, open := len(first.Mw), len(agreement.Prices[first.Tie].Agreed)
+	backfilled := len(agreement.WarmStart) * periods / open
+	if backfilled+len(agreement.Flows)*periods*tiePeriodBytes+otherVersionBytes <= store.MaxChangeBytes {
+		return agreement
+	}
+	cold := *agreement
+	cold.WarmStart = nil
+	return &cold
+}

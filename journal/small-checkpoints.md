@@ -1,0 +1,55 @@
+# Checkpoints that fit, and the other sizes
+
+## The problem
+
+A checkpoint was the method's whole state in one write of at most 16 MiB. At 60 areas, 150 ties and 192 periods it passed
+that while units were being fixed, and reached 70 MB with six branches (H101). The failure was only logged, so a failover
+went back to the last checkpoint that had fitted.
+
+One table with a row for each end of a tie takes 0.5 MB at that size. A market has about a dozen, each branch has a market
+and two more sets of areas, and gob writes a shared table once for each owner.
+
+## Options
+
+To store shared tables once would not do: one market alone has about 6.5 MB of tables that differ (by arithmetic, not measured).
+
+The *essentials* are each area's supply curve to seven digits, its penalty, the prices of the bound, and the best agreement,
+which is exact. A new leader prices again from the curves, and can publish that agreement at any time.
+These sizes are of six branches with random numbers in the main tables, from `TestALargeRunsCheckpointFitsOneWrite`:
+
+| Areas, ties, periods | Whole | Essentials | Warm start |
+|---|---|---|---|
+| 60, 150, 192 | 39.4 MB | 2.7 MB | 1.5 MB |
+| 120, 300, 192 | 78.8 MB | 5.4 MB | 3.0 MB |
+| 120, 300, 192, a reactance on every tie | 157 MB | 10.6 MB | 6.1 MB |
+| 120, 300, 384 | 157 MB | 10.7 MB | 6.0 MB |
+
+What a failover costs was measured on a simulated clock, with four modelled areas of 20 units and calls of 1 s. Each figure is
+the mean change over four seeds and five moments, against the same run without a failover:
+
+| Areas | No failover | From the whole state | From the essentials |
+|---|---|---|---|
+| Quick | 43 s | +0.1 s, cost +0.000% | +31.9 s, +0.041% |
+| One takes 40 s a call | 205 s | −10.4 s, +0.007% | +13.9 s, +0.252% |
+| One is integer-only | 100 s | +0.0 s, +0.000% | +26.2 s, −0.033% |
+| With reactances | 142 s | +0.1 s, +0.000% | +27.5 s, +0.048% |
+
+So the essentials cost about 30 rounds, and a different schedule. On studies this small one unit is worth more than these
+differences, and the 0.25% beside a slow area was not looked into. No failover was timed at full size.
+
+**Both are kept.** To use the essentials always would be simpler, but would make every failover of an ordinary run 30 rounds
+dearer for nothing. A checkpoint is whole while that takes at most 3 MiB. The size of the tables says when not to try.
+
+A checkpoint that cannot be stored now shows in the run's progress, in `tieline run`, and in a metric with an alert.
+
+## The other records
+
+A commit is one write, with 81 bytes for each tie and period besides the warm start. Two things could outgrow it, and the
+run would then have tried again until its deadline:
+
+- At 300 ties with reactances and 384 periods, the warm start no longer fits. It can be recomputed, so it is left out. The
+  essentials would not fit there either, going by the table, and that is reported as above.
+- The stated limits admitted 1,000 ties for 10,000 periods. Their product is now limited to 160,000.
+
+A gateway refused a worker's result of over 8 MiB, although the write had room for more. 800 units for 384 periods, all at
+fractions, pass that. It now takes 12 MiB.
