@@ -173,7 +173,7 @@ def test_a_restored_coordinator_believes_no_false_history(
             memory = pb.Recollection(installed_version=run.version + 1, installed=installed)
             south.reply(recall, pb.Report(recollection=memory))
             south.finish()
-        return "contradict" in replica.log.read_text() or answers_reads(cluster)
+        return "a person" in replica.log.read_text() or answers_reads(cluster)
 
     eventually(lie)
     nodes.up(cluster)

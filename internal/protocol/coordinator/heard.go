@@ -10,8 +10,7 @@ import (
 // publish.UnheardKey. Receipts keep coming, so a write that fails is tried again.
 func (l *Leader) noteInstalled(receipt *pb.Receipt) {
 	number := l.latest.Version.GetNumber()
-	has := receipt.InstalledVersion == nil || *receipt.InstalledVersion >= number // An earlier release would never say so.
-	if l.heard >= number || !has || receipt.Ahead {
+	if l.heard >= number || receipt.GetInstalledVersion() < number || receipt.Ahead {
 		return
 	}
 	before := l.heard

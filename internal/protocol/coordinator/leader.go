@@ -53,7 +53,7 @@ type Term struct {
 	Watch func(run string, more time.Duration) (done func())
 	// Random returns 64 random bits.
 	Random func() uint64
-	// Secret is drawn for this term, and no area can guess it. See publish.SecretOf.
+	// Secret is drawn for this term, and no area can guess it. The salts of its proposals come from it.
 	Secret string
 	// Unconfirmed, if set, reports whether the ledger may still be an older copy. See publish.Doubt.
 	Unconfirmed func() bool
@@ -178,8 +178,10 @@ func (l *Leader) announce() {
 			givingWay = append(givingWay, uint32(place))
 		}
 	}
+	service := publish.ServiceToken(l.Ledger.Service)
 	for _, area := range l.attending {
 		agenda := &pb.Agenda{LatestVersion: l.latest.Version.Number, OpenRuns: openRuns, OpenOrders: l.openOrders(area), GivingWay: givingWay}
+		agenda.Service = service
 		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Agenda{Agenda: agenda}})
 	}
 	l.nextAgenda = l.Host.Now().Add(agendaInterval)

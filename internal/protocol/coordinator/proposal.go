@@ -16,7 +16,7 @@ import (
 
 // proposalStride gives each proposal a key of its own, even for the same flows, so that an area which is restored with
 // the plan of a withdrawn one cannot take that for the version's. The count is put in the key's epoch, far above any
-// true one, because an earlier release would leave a new field out of the name under which it looks for the plan.
+// true one.
 const proposalStride = 1 << 40
 
 // propose asks each area that has not yet done so to prepare its plan for the agreement.
@@ -26,7 +26,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		r.enter(preparing)
 		past := l.pastOfProposal(r)
 		key := &pb.PlanKey{
-			Run: r.Id, Epoch: l.Epoch + r.proposals*proposalStride, Digest: publish.Digest(agreement.Flows), BaseVersion: l.latest.Version.Number,
+			Run: r.Id, Epoch: l.Epoch + r.proposals*proposalStride, BaseVersion: l.latest.Version.Number,
 			StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds(), BackToVersion: r.Request.BackToVersion,
 		}
 		r.proposals++
@@ -37,12 +37,11 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 				Prices:        borderPrices(r.grid, agreement.Prices, past.PricesIn(r.horizon())),
 				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, past.PhysicalFlowsIn(r.horizon())),
 				Carried:       past.CarriedInto(r.horizon()),
-				CarriedFlows:  past.StartingFlows(r.grid.Ties, r.horizon(), 0),
 			},
 		}
 		stateGap(r.proposal, agreement)
 		l.stateHolding(r, r.proposal)
-		r.proposal.Secret, r.proposal.Signer = publish.SecretOf(l.Secret, key), publish.SignerOf(l.Secret, key)
+		l.Ledger.Secret.Draft(r.proposal, l.Ledger.Service, l.latest.Version, l.Secret)
 		r.prepared = map[string]bool{}
 		clear(r.orders)
 	}
@@ -52,11 +51,8 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		}
 		r.progress.WaitingFor = append(r.progress.WaitingFor, area)
 		if !r.orders.awaits(area) {
-			flows := publish.FlowsOn(publish.TiesOf(area, r.grid), agreement.Flows)
-			prepare := &pb.Prepare{
-				Key: r.proposal.Key, State: agreement.States[area], Flows: flows,
-				Seal: publish.SealOf(r.proposal.Secret), OriginKey: publish.OriginKeyOf(r.proposal.Signer),
-			}
+			prepare := &pb.Prepare{Key: r.proposal.Key, State: agreement.States[area]}
+			prepare.Flows, prepare.Salts = publish.SaltedFlowsOn(publish.TiesOf(area, r.grid), r.proposal.Flows, r.proposal.Salts)
 			l.order(r, area, &pb.Order{Want: &pb.Order_Prepare{Prepare: prepare}})
 		}
 	}
@@ -140,17 +136,17 @@ func (l *Leader) conclude(r *run, outcome *records.Run) {
 	if l.Decided != nil {
 		l.Decided(outcome.Run)
 	}
-	grid := r.grid
+	grid, committed := r.grid, publish.Base{}
 	if p := r.proposal; outcome.Run.Version != 0 && p != nil && proto.Equal(p.Key, outcome.Key) {
-		grid, l.lastCommitted = p.Basis.Grid, outcome.Run
-		if p.Basis.Carried == nil { // An earlier build stored the proposal, so the ledger has to complete it.
+		grid, committed, l.lastCommitted = p.Basis.Grid, l.Ledger.Secret.Certified(outcome.Run, p), outcome.Run
+		if p.Basis.Carried == nil { // The ledger has to complete it.
 			l.Refresh()
 		} else {
-			l.learn(publish.Base{Version: &pb.Version{Number: outcome.Run.Version, Key: p.Key, Flows: p.Flows}, Basis: p.Basis})
+			l.learn(committed)
 		}
 	}
 	for _, area := range grid.GetAreas() { // A queued run has none.
-		news := publish.News(outcome, publish.TiesOf(area, grid))
+		news := publish.News(outcome, committed, area)
 		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Decisions{Decisions: news}})
 	}
 	l.drop(func(other *run) bool { return other == r })

@@ -41,11 +41,11 @@ func TestAGatewayRestoredWithAWithdrawnPlanDoesNotInstallIt(t *testing.T) {
 		l.propose(r, &method.Agreement{})
 		proposals = append(proposals, r.proposal)
 	}
-	version := &pb.Version{Number: 1, Key: r.proposal.Key, Secret: r.proposal.Secret}
+	version := &pb.Version{Number: 1, Key: r.proposal.Key}
 	for i, lastInBackup := range proposals {
 		area, order := publish.Area{Store: storetest.Memory{}}, &pb.Prepare{Key: lastInBackup.Key}
 		_, err := area.Store.Write(t.Context(), publish.Join(r.Id))
-		if err = errors.Join(err, area.Prepare(t.Context(), 1, &pb.Brief{Run: r.Id}, order, []byte("plan"))); err != nil {
+		if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: r.Id}, order, []byte("plan"))); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := area.Apply(t.Context(), &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{version}}); err != nil {

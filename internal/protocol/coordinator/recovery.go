@@ -30,8 +30,8 @@ type Machine interface {
 func Start(ctx context.Context, term Term) (Machine, error) {
 	var restored bool
 	var shape *pb.Grid
-	identity := store.Bytes(store.IdentityKey, (*[]byte)(&term.Ledger.Identity))
-	if err := store.Read(ctx, term.Ledger.Store, store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape), identity); err != nil {
+	var err error
+	if term.Ledger, err = term.Ledger.Identified(ctx, store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape)); err != nil {
 		return nil, err
 	}
 	if !restored {

@@ -87,7 +87,7 @@ func memoryOf(order *pb.Order) int {
 	const tieBytes, nameBytes, periodBytes = 256, 16, 4
 	brief, task := order.GetBrief(), order.GetTask()
 	periods := len(task.GetFix().GetKeptPeriods()) + len(task.GetOffer().GetFreePeriods())
-	ties := len(brief.GetTies()) + len(brief.GetStartingFlows()) + len(order.GetPrepare().GetFlows())
+	ties := len(brief.GetTies()) + len(brief.GetStartingFlows()) + len(order.GetPrepare().GetFlows()) + len(order.GetPrepare().GetSalts())
 	names := len(brief.GetHeld()) + len(order.GetPrepare().GetKey().GetHeld())
 	return proto.Size(order) + tieBytes*ties + nameBytes*names + periodBytes*periods
 }

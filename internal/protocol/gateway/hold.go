@@ -30,7 +30,7 @@ func (l *Leader) sayWhetherPlanStands(r *run, b *branch) {
 }
 
 // voteToHold prepares the base version's plan, if it stands and has the agreed flows.
-func (l *Leader) voteToHold(ctx context.Context, sequence uint64, brief *pb.Brief, order *pb.Prepare, recorded Shortages) (pb.Vote, error) {
+func (l *Leader) voteToHold(ctx context.Context, brief *pb.Brief, order *pb.Prepare, recorded Shortages) (pb.Vote, error) {
 	plan, vote, err := standingPlan(ctx, l.Area, brief)
 	if err != nil || vote != pb.Vote_VOTE_PLAN_STANDS {
 		return vote, err
@@ -42,7 +42,7 @@ func (l *Leader) voteToHold(ctx context.Context, sequence uint64, brief *pb.Brie
 	if !brief.WhatIf && brief.BaseVersion != order.GetKey().GetBaseVersion() || !publish.Carries(brief, planJSON, order.Flows) {
 		return pb.Vote_VOTE_PLAN_DIFFERS, nil
 	}
-	return l.voteFor(ctx, sequence, brief, order, plan, planJSON, recorded)
+	return l.voteFor(ctx, brief, order, plan, planJSON, recorded)
 }
 
 // standingPlan returns the plan that a brief continues, gzipped, and a vote that says whether it stands.

@@ -16,7 +16,7 @@ func (l *Leader) prepare(r *run, b *branch) {
 	instruction, recorded := b.order, Shortages{r.answered.GetShed(), r.answered.GetReserveShort()}
 	l.stopSolving(b)
 	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
-		vote, err := l.vote(ctx, instruction.Sequence, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare(), recorded)
+		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare(), recorded)
 		if unrecorded := (unrecordedError{}); errors.As(err, &unrecorded) {
 			return func() { b.unrecorded = &unrecorded.Shortages }, nil // The vote is taken again after that.
 		}
@@ -25,9 +25,9 @@ func (l *Leader) prepare(r *run, b *branch) {
 }
 
 // vote checks the confirmed plan against the agreed flows, and prepares it. It is part of an effect.
-func (l *Leader) vote(ctx context.Context, sequence uint64, brief *pb.Brief, order *pb.Prepare, recorded Shortages) (pb.Vote, error) {
+func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare, recorded Shortages) (pb.Vote, error) {
 	if slices.Contains(brief.Held, l.Name) {
-		return l.voteToHold(ctx, sequence, brief, order, recorded)
+		return l.voteToHold(ctx, brief, order, recorded)
 	}
 	var result *records.Result
 	var plan []byte
@@ -50,11 +50,11 @@ func (l *Leader) vote(ctx context.Context, sequence uint64, brief *pb.Brief, ord
 			return pb.Vote_VOTE_FILES_REVISED, err
 		}
 	}
-	return l.voteFor(ctx, sequence, brief, order, plan, planJSON, recorded)
+	return l.voteFor(ctx, brief, order, plan, planJSON, recorded)
 }
 
 // voteFor prepares a plan that has passed the checks, once its shortages are on record.
-func (l *Leader) voteFor(ctx context.Context, sequence uint64, brief *pb.Brief, order *pb.Prepare, plan, planJSON []byte, recorded Shortages) (pb.Vote, error) {
+func (l *Leader) voteFor(ctx context.Context, brief *pb.Brief, order *pb.Prepare, plan, planJSON []byte, recorded Shortages) (pb.Vote, error) {
 	if shortages := shortagesOf(planJSON, brief.FromPeriod); !shortages.equal(recorded) {
 		return pb.Vote_VOTE_UNSPECIFIED, unrecordedError{shortages}
 	}
@@ -63,5 +63,5 @@ func (l *Leader) voteFor(ctx context.Context, sequence uint64, brief *pb.Brief, 
 			return pb.Vote_VOTE_UNSPECIFIED, err
 		}
 	}
-	return pb.Vote_VOTE_PREPARED, l.Area.Prepare(ctx, sequence, brief, order, plan)
+	return pb.Vote_VOTE_PREPARED, l.Area.Prepare(ctx, brief, order, plan)
 }

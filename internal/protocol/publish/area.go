@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,11 +69,6 @@ func lastVoteKey(run string) string { return Scratch(run) + "last-vote" }
 // candidateKey is preparedKey for a what-if, which can leave no doubt about the latest version.
 func candidateKey(key *pb.PlanKey) string { return Scratch(key.Run) + preparedKey(key) }
 
-// sequenceKey has the sequence of the order for which a key's plan was stored.
-func sequenceKey(key *pb.PlanKey) string {
-	return Scratch(key.GetRun()) + "sequence/" + preparedKey(key)
-}
-
 // Area is a participant's side: its prepared plans and its installed versions.
 type Area struct {
 	Store store.Store
@@ -90,9 +86,7 @@ type Area struct {
 }
 
 // Prepare stores a plan. Once it has returned nil, only the run's outcome or a new version can remove the plan.
-// A coordinator of an earlier release proposes under the same key if a run comes to the same flows again. The plan
-// of the later order then replaces the earlier one, whose proposal has been withdrawn.
-func (a Area) Prepare(ctx context.Context, sequence uint64, brief *pb.Brief, order *pb.Prepare, planGzip []byte) error {
+func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte) error {
 	key, base := preparedKey(order.Key), order.Key.BaseVersion
 	conditions := []store.Condition{Joined(brief.Run)}
 	if brief.WhatIf {
@@ -103,27 +97,16 @@ func (a Area) Prepare(ctx context.Context, sequence uint64, brief *pb.Brief, ord
 		}
 		conditions = append(conditions, store.CounterAt(installedKey, base))
 	}
-	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows}, Ties: brief.Ties, Seal: order.Seal, OriginKey: order.OriginKey}
+	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows, Salts: order.Salts}, Ties: brief.Ties}
 	vote := store.Entry{Key: lastVoteKey(brief.Run), Value: []byte(key)}
 	entries := []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief), vote}
-	entries = append(entries, store.Counter(sequenceKey(order.Key), sequence))
-	if !brief.WhatIf && brief.RolledFromVersion != 0 {
-		entries = append(entries, store.Counter(namedVersionKey, brief.RolledFromVersion))
-	}
 	stored, err := a.Store.Write(ctx, store.Change{If: append(conditions, store.Absent(key)), Put: entries})
 	if err != nil || stored {
 		return err
 	}
 	var joined bool
-	var earlier uint64
-	switch err := store.Read(ctx, a.Store, store.Has(key, &stored), store.Has(joinedPrefix+brief.Run, &joined), store.Count(sequenceKey(order.Key), &earlier)); {
-	case err != nil || stored && earlier >= sequence:
-		return err
-	case stored:
-		replacing := store.Change{If: append(conditions, store.CounterAt(sequenceKey(order.Key), earlier)), Put: entries}
-		if stored, err = a.Store.Write(ctx, replacing); err == nil && !stored {
-			return errors.New("the prepared plan changed while it was being replaced")
-		}
+	switch err := store.Read(ctx, a.Store, store.Has(key, &stored), store.Has(joinedPrefix+brief.Run, &joined)); {
+	case err != nil || stored:
 		return err
 	case joined:
 		return ErrBaseMoved
@@ -139,14 +122,24 @@ type standing struct {
 	restored  bool
 	member    bool
 	leaving   bool
+	// service is the one that the area has last heard from. It is bound to it once it has a version with its certificate.
+	service string
+	bound   bool
+}
+
+func (s standing) isForeign(service string) bool {
+	return s.bound && service != "" && service != s.service
 }
 
 func (a Area) standing(ctx context.Context) (s standing, err error) {
 	var founder, founderInDoubt bool
+	var heard, service []byte
 	err = store.Read(ctx, a.Store,
 		store.Count(installedKey, &s.installed), store.Has(store.RestoredKey, &s.restored),
 		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(founderInDoubtKey, &founderInDoubt), store.Has(leavingKey, &s.leaving),
-		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined))
+		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined),
+		store.Bytes(store.HeardServiceKey, &heard), store.Bytes(store.ServiceKey, &service))
+	s.service, s.bound = cmp.Or(string(service), string(heard)), service != nil
 	s.member = (s.member || s.installed == 0 && founder && !founderInDoubt) && !s.leaving
 	return s, err
 }

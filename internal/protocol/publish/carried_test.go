@@ -41,7 +41,7 @@ func TestTheStartingFlowIsFoundInTheVersionsBefore(t *testing.T) {
 			key := &pb.PlanKey{Run: numbered("run", number), BaseVersion: number - 1, BackToVersion: v.backTo, StartUnixMs: start.UnixMilli()}
 			base := Base{Version: &pb.Version{Number: number, Key: key}, Basis: &records.Basis{Grid: grid}}
 			if mw := 10 * float64(number); v.void {
-				base = void(number)
+				base = Base{Version: &pb.Version{Number: number, Void: true}, Basis: &records.Basis{}}
 			} else if v.lacksTie {
 				grid.Periods = 0 // as when it is rebuilt
 			} else {

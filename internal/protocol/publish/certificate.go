@@ -30,13 +30,20 @@ func (s Secret) Draft(proposal *records.Proposal, service string, latest *pb.Ver
 		proposal.Salts = append(proposal.Salts, salt)
 		certificate.TieHashes = append(certificate.TieHashes, piece{tieNamed(grid.GetTies(), flow.Tie), flow, salt}.hash())
 	}
-	slices.SortFunc(certificate.TieHashes, func(a, b *pb.Token) int { return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low)) })
+	slices.SortFunc(certificate.TieHashes, compareTokens)
 	proposal.Certificate, proposal.Key.Digest = certificate, digestOf(certificate)
+}
+
+// Certified returns the version that a run's proposal becomes. The run must have its time of decision.
+func (s Secret) Certified(run *pb.Run, proposal *records.Proposal) Base {
+	version := &pb.Version{Number: proposal.Key.BaseVersion + 1, Key: proposal.Key, Flows: proposal.Flows, Salts: proposal.Salts, Origin: originOf(run)}
+	return Base{Version: s.sign(version, proposal.Certificate), Basis: proposal.Basis}
 }
 
 // sign gives a version a signed copy of a certificate.
 func (s Secret) sign(version *pb.Version, certificate *pb.Certificate) *pb.Version {
-	version.Certificate = proto.CloneOf(certificate)
+	version.Certificate = &pb.Certificate{}
+	proto.Merge(version.Certificate, certificate)
 	version.Certificate.Signer = s.signer()
 	version.Certificate.Signature = toWords(ed25519.Sign(s.key(), signedText(version)))
 	return version
@@ -82,6 +89,47 @@ type piece struct {
 
 func (p piece) hash() *pb.Token {
 	return hash("tie", encode(&pb.Version{Ties: []*pb.Tie{p.tie}, Flows: []*pb.Flow{p.flow}, Salts: []*pb.Token{p.salt}}))
+}
+
+// piecesOf returns those of an area's ties that a certificate proves, and whether the area has a part that is true throughout.
+// Without a certificate, it has only to describe its ties.
+func piecesOf(part *pb.Holding, certificate *pb.Certificate) (pieces []piece, sound bool) {
+	version := part.GetVersion()
+	ties := slices.Concat(version.GetTies(), part.GetTies())
+	if certificate == nil {
+		return nil, part != nil && len(ties) >= len(version.GetFlows())
+	}
+	for i, flow := range version.GetFlows()[:min(len(version.GetFlows()), len(version.GetSalts()), len(certificate.TieHashes))] {
+		p := piece{tieNamed(ties, flow.Tie), flow, version.Salts[i]}
+		if _, found := slices.BinarySearchFunc(certificate.TieHashes, p.hash(), compareTokens); found {
+			pieces = append(pieces, p)
+		}
+	}
+	return pieces, part != nil && len(pieces) == len(version.GetFlows())
+}
+
+// partFor returns a version as an area is told it: with its own ties only.
+func (b Base) partFor(area string) *pb.Version {
+	version := proven(b.Version)
+	version.Unread, version.Absent = b.Version.Unread, !version.Void && !slices.Contains(b.Areas(), area)
+	version.Ties = TiesOf(area, b.Basis.GetGrid())
+	version.Flows, version.Salts = SaltedFlowsOn(version.Ties, b.Version.Flows, b.Version.Salts)
+	return version
+}
+
+// SaltedFlowsOn is FlowsOn with the salts of those flows, if they have any.
+func SaltedFlowsOn(ties []*pb.Tie, flows []*pb.Flow, salts []*pb.Token) (on []*pb.Flow, theirs []*pb.Token) {
+	on = FlowsOn(ties, flows)
+	for _, flow := range on {
+		if i := slices.Index(flows, flow); i < len(salts) {
+			theirs = append(theirs, salts[i])
+		}
+	}
+	return on, theirs
+}
+
+func compareTokens(a, b *pb.Token) int {
+	return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low))
 }
 
 func tieNamed(ties []*pb.Tie, name string) *pb.Tie {

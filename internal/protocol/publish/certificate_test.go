@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store/storetest"
 )
 
 var founding = Secret("drawn at the founding")
@@ -86,5 +88,34 @@ func TestACertificateStaysSmall(t *testing.T) {
 		t.Errorf("it has %d bytes", size)
 	} else {
 		t.Log(size, "bytes")
+	}
+}
+
+func TestAnAreaTakesOneReplicasWordOnlyWithTheCertificateOfItsVote(t *testing.T) {
+	p := past{}.then(founding, two)
+	vote := p.voted("a").Prepared[0]
+	tell := func(lie func(*pb.Version)) uint64 {
+		area, version := Area{Store: storetest.Memory{}}, proto.CloneOf(p[0].partFor("a"))
+		lie(version)
+		order := &pb.Prepare{Key: vote.Version.Key, Flows: vote.Version.Flows, Salts: vote.Version.Salts}
+		_, err := area.Store.Write(t.Context(), Join(order.Key.Run))
+		err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: order.Key.Run, Ties: vote.Ties}, order, nil))
+		installed, applied := area.ApplyNews(t.Context(), &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{version}})
+		if err = errors.Join(err, applied); err != nil {
+			t.Fatal(err)
+		}
+		return installed
+	}
+	if tell(func(*pb.Version) {}) != 1 {
+		t.Error("the true version is not installed")
+	}
+	// A follower has the service's key, and may have relayed every Prepare.
+	if tell(func(v *pb.Version) { v.Certificate.Nonce = &pb.Token{}; founding.sign(v, v.Certificate) }) != 0 {
+		t.Error("a version is installed without the leader's nonce")
+	}
+	for name, lie := range lies {
+		if tell(lie) != 0 {
+			t.Errorf("a version is installed with %s", name)
+		}
 	}
 }

@@ -22,7 +22,7 @@ func reconciled() store.Change {
 	return store.Change{
 		If:     []store.Condition{store.Exists(store.RestoredKey)},
 		Put:    []store.Entry{{Key: unconfirmedKey}, once.NewEra()},
-		Delete: []store.Span{store.Key(store.RestoredKey), store.Key(store.UnreconciledKey), store.Under(LoginPrefix)},
+		Delete: []store.Span{store.Key(store.RestoredKey), store.Key(store.UnreconciledKey), store.Key(store.RestoreOrdersKey), store.Under(LoginPrefix)},
 	}
 }
 

@@ -30,9 +30,8 @@ type Refusal struct {
 // this call's, or that of whoever decided first.
 func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Proposal, now clock.Source) (*records.Run, error) {
 	_, err := l.Store.Write(ctx, store.Change{
-		If:     []store.Condition{store.Exists(OpenKey(run.Id))},
-		Put:    []store.Entry{store.Record(proposalKey(run.Id), proposal)},
-		Delete: []store.Span{store.Key(unsealedProposalKey(run.Id)), store.Key(unsignedProposalKey(run.Id))},
+		If:  []store.Condition{store.Exists(OpenKey(run.Id))},
+		Put: []store.Entry{store.Record(proposalKey(run.Id), proposal)},
 	})
 	if err != nil {
 		return nil, err
@@ -58,20 +57,13 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 		basis := &records.Basis{Grid: proposal.Basis.GetGrid(), Prices: proposal.Basis.GetPrices(), PhysicalFlows: proposal.Basis.GetPhysicalFlows()}
 		return l.keepLatest(ctx, &records.Run{Run: run, Key: proposal.Key}, store.Record(evaluatedPrefix+run.Id, basis))
 	}
-	origin := originOf(run)
-	version := &pb.Version{
-		Number: proposal.Key.BaseVersion + 1, Key: proposal.Key, Flows: proposal.Flows,
-		Secret: proposal.Secret, Origin: origin, OriginSignature: signOrigin(proposal.Signer, origin),
-	}
-	version.Voucher = l.Identity.vouch(version, proposal.Basis.GetGrid().GetTies())
-	return l.commit(ctx, run, Base{Basis: proposal.Basis, Version: version})
+	return l.commit(ctx, run, l.Secret.Certified(run, proposal))
 }
 
 func (l Ledger) commit(ctx context.Context, run *pb.Run, next Base) (*records.Run, error) {
 	version, number := next.Version, next.Version.Number
 	run.Outcome, run.Version, run.LatestVersion = pb.Run_OUTCOME_COMMITTED, number, number
-	record := &records.Run{Run: run, Key: version.Key, Secret: version.Secret, OriginSignature: version.OriginSignature, Voucher: version.Voucher}
-	return l.decide(ctx, record, number-1,
+	return l.decide(ctx, &records.Run{Run: run, Key: version.Key}, number-1,
 		store.Record(versionKey(number), version),
 		store.Record(basisKey(number), next.Basis),
 		store.Counter(latestKey, number), store.Counter(UnheardKey, number))

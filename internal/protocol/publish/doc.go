@@ -3,7 +3,7 @@
 //
 //  1. Every area stores its plan under a PlanKey, and cannot withdraw it: Area.Prepare.
 //  2. The coordinator stores the proposal, which says that all have, and only then reads its clock.
-//  3. One conditional write gives the run its outcome, and the version its number: Ledger.Publish.
+//  3. One conditional write gives the run its outcome, and the version its number and its certificate: Ledger.Publish.
 //  4. The areas hear or ask what was decided, and install the plan that it names: Area.Apply.
 //
 // Nothing here keeps state in memory. Every function is a sequence of reads and conditional writes

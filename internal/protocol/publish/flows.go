@@ -1,12 +1,11 @@
 package publish
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
 	"math"
 	"slices"
-	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -14,21 +13,6 @@ import (
 // ToleranceMW is how far an area's plan may be from an agreed flow. The two ends of a tie are then
 // within twice that of each other, which is the promise. The excess is for rounding.
 const ToleranceMW = 0.25 + 1e-9
-
-// Digest identifies a set of flows, in whatever order they are listed.
-func Digest(flows []*pb.Flow) uint64 {
-	var encoded []byte
-	for _, flow := range slices.SortedFunc(slices.Values(flows), byTie) {
-		encoded = append(append(encoded, flow.Tie...), 0)
-		for _, mw := range flow.Mw {
-			encoded = binary.BigEndian.AppendUint64(encoded, math.Float64bits(mw))
-		}
-	}
-	sum := sha256.Sum256(encoded)
-	return binary.BigEndian.Uint64(sum[:])
-}
-
-func byTie(a, b *pb.Flow) int { return strings.Compare(a.Tie, b.Tie) }
 
 // TiesOf returns the ties that end in an area.
 func TiesOf(area string, grid *pb.Grid) []*pb.Tie {
@@ -46,6 +30,10 @@ func FlowsOn(ties []*pb.Tie, flows []*pb.Flow) []*pb.Flow {
 		}
 	}
 	return on
+}
+
+func sameFlows(a, b []*pb.Flow) bool {
+	return slices.EqualFunc(a, b, func(a, b *pb.Flow) bool { return proto.Equal(a, b) })
 }
 
 // Meets reports whether an area's plan, and the table of exports that it answered with, are within

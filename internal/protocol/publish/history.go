@@ -1,7 +1,7 @@
 package publish
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,15 +14,16 @@ import (
 	"tieline/internal/host/store"
 )
 
-// A restored group first compares the backup's last versions with the other groups'. Each names its run,
-// whose id is random, so this recognises another system's backup whichever release wrote it.
+// A restored group first compares the backup's service and last versions with the other groups'.
 
 // errOtherHistory is why a restored group stays unreconciled until it is given another backup.
 var errOtherHistory = errors.New("the backup belongs to another group, or to another founding of this one")
 
+const ifRefounded = "If the other founding was the mistake, restore again with --refounded"
+
 // explain returns an error, having stored it for the group's callers if only a person can get past it.
 func explain(ctx context.Context, s store.Store, err error) error {
-	if errors.Is(err, errOtherHistory) || errors.Is(err, ErrContradiction) || errors.Is(err, errAlignmentArchived) {
+	if errors.Is(err, errOtherHistory) || errors.Is(err, ErrNeedsPerson) {
 		_, _ = s.Write(ctx, store.Change{
 			If:  []store.Condition{store.Exists(store.RestoredKey)},
 			Put: []store.Entry{{Key: store.UnreconciledKey, Value: []byte(err.Error())}},
@@ -46,116 +47,79 @@ func readUnlessArchived(ctx context.Context, s store.Store, number uint64) (vers
 	return version, err
 }
 
-// checkHistory compares an area's last version with the coordinator's.
-func (a Area) checkHistory(ctx context.Context, installed uint64) error {
-	if installed == 0 {
+// checkBackup sets the service to be continued. `known` is the last version up to `latest` that is not void.
+func (r *recovery) checkBackup(ctx context.Context, latest uint64, known Base) error {
+	r.service = r.Secret.Service()
+	r.service = r.serviceAfter(known)
+	ours := len(r.areas.that(func(memory *pb.Recollection) bool { return ServiceName(memory.Service) == r.service })) > 0
+	others := r.areas.that(func(memory *pb.Recollection) bool { return memory.Service != nil })
+	if !ours && len(others) > 0 {
+		furthest := slices.MaxFunc(others, func(a, b string) int { return cmp.Compare(r.areas[a].InstalledVersion, r.areas[b].InstalledVersion) })
+		theirs, published := ServiceName(r.areas[furthest].Service), r.areas[furthest].InstalledVersion > 0
+		switch refounded := r.orders.GetRefounded(); {
+		case r.Service == "" && (published || latest == 0): // The backup is older than its service's name, so its versions must tell.
+			r.service = theirs
+		case refounded && !published:
+		case refounded && latest == 0: // A coordinator that was founded anew has nothing to lose, and goes on as such a backup.
+			return cmp.Or(r.append(ctx, store.Change{If: []store.Condition{store.Exists(store.RestoredKey)}, Delete: []store.Span{store.Key(store.ServiceKey)}}), errAskAgain)
+		case published && latest > 0:
+			return fmt.Errorf("%w: it is of service %s, and %s has versions of service %s", errOtherHistory, r.service, furthest, theirs)
+		default:
+			return fmt.Errorf("%w: it is of service %s, and %s belongs to service %s. %s", errOtherHistory, r.service, furthest, theirs, ifRefounded)
+		}
+	}
+	if known.Version.Number == 0 {
 		return nil
 	}
-	own, err := readUnlessArchived(ctx, a.Store, installed)
-	if err != nil {
-		return err
-	}
-	decisions, err := a.Inquire(ctx, &pb.Inquiry{InstalledVersion: installed - 1, Archived: pb.Inquiry_ARCHIVED_SKIP_UNREADABLE})
-	if err != nil || len(decisions.Versions) == 0 {
-		return err
-	}
-	theirs := decisions.Versions[0]
-	otherTies := len(own.GetFlows()) > 0 && len(theirs.Flows) > 0 && Digest(own.Flows) != Digest(theirs.Flows)
-	if differ(own, theirs) || otherTies {
-		return fmt.Errorf("%w: its version %d is not the coordinator's", errOtherHistory, installed)
-	}
-	return nil
+	return r.checkVersions(ctx, known, ours || r.orders.GetRefounded())
 }
 
-// lastHeadings returns those of an area's version and of the one before.
-func (a Area) lastHeadings(ctx context.Context, last uint64) (headings []*pb.Version, err error) {
-	for number := max(last, 2) - 1; number <= last; number++ {
-		version, err := readUnlessArchived(ctx, a.Store, number)
-		if err != nil {
-			return nil, err
-		}
-		if version != nil && !version.Unread {
-			headings = append(headings, heading(version))
-		}
-	}
-	return headings, nil
-}
-
-// compareHistory checks a restored ledger's versions against the areas'. It reports whether it has had
-// to withdraw the latest, after which the areas must be asked again.
-func (l Ledger) compareHistory(ctx context.Context, latest uint64, areas Recollections) (withdrawn bool, err error) {
-	if latest == 0 {
-		return false, nil
-	}
-	base, err := l.Base(ctx, latest)
-	if err != nil {
-		return false, err
-	}
-	disowned, sharesPrevious, sharesAny := areas.disown(base), false, false
-	var mismatch error
-	for _, area := range areas.areas() {
-		for _, theirs := range areas[area].Earlier[:min(len(areas[area].Earlier), 2)] {
-			if theirs.Number > latest {
-				continue
-			}
-			own, err := readUnlessArchived(ctx, l.Store, theirs.Number)
+// checkVersions compares the backup's last versions with the areas', and withdraws the latest if it never committed.
+func (r *recovery) checkVersions(ctx context.Context, base Base, ours bool) error {
+	latest, disowned, sharesPrevious, sharesAny := base.Version.Number, r.areas.disown(base), false, false
+	for _, area := range r.areas.areas() {
+		for _, theirs := range r.areas[area].Earlier[:min(len(r.areas[area].Earlier), 2)] {
+			own, err := readUnlessArchived(ctx, r.Store, theirs.Number)
 			switch {
 			case err != nil:
-				return false, err
+				return err
 			case differ(own, theirs) && (theirs.Number < latest || !disowned):
-				mismatch = fmt.Errorf("%w: its version %d is not that of %s", errOtherHistory, theirs.Number, area)
+				return fmt.Errorf("%w: its version %d is not that of %s", errOtherHistory, theirs.Number, area)
 			case own != nil && proto.Equal(heading(own), theirs):
 				sharesAny, sharesPrevious = true, sharesPrevious || theirs.Number == latest-1
 			}
 		}
 	}
-	if area := areas.tooFarBehind(base); mismatch == nil && !sharesAny && area != "" {
-		mismatch = fmt.Errorf("%w: it has version %d, and %s only %d", errOtherHistory, latest, area, areas[area].InstalledVersion)
-	}
-	if disowned && latest == 1 { // There is no previous version, so only the restore can know whose backup it is.
-		var mark []byte
-		if err := store.Read(ctx, l.Store, store.Bytes(store.RestoredKey, &mark)); err != nil {
-			return false, err
-		}
-		sharesPrevious = bytes.HasSuffix(mark, []byte(store.OwnAndUnpublished))
-	}
-	switch {
-	case mismatch != nil || !disowned:
-		return false, mismatch
-	case !sharesPrevious:
-		return false, fmt.Errorf("%w: no area has its version %d", errOtherHistory, latest)
-	}
-	return true, l.withdraw(ctx, base)
-}
-
-// tooFarBehind returns an area that has kept its disks, and has versions, but too few to have voted for this
-// one. That shows another system's backup even if the versions that could be compared are in its archive.
-func (t Recollections) tooFarBehind(base Base) string {
-	voters := slices.DeleteFunc(t.areas(), func(area string) bool { return !slices.Contains(base.Areas(), area) })
-	if len(voters) == 0 { // Its areas have other names.
-		voters = t.areas()
-	}
-	for _, area := range voters {
-		if memory := t[area]; !memory.Restored && memory.InstalledVersion > 0 && memory.InstalledVersion < base.Version.Key.GetBaseVersion() {
-			return area
+	// This shows another system's backup even if the versions that could be compared are in its archive.
+	for _, area := range r.areas.that(func(memory *pb.Recollection) bool { return !memory.Restored && memory.InstalledVersion > 0 }) {
+		voted := slices.Contains(base.Areas(), area) || !slices.ContainsFunc(base.Areas(), func(voter string) bool { return r.areas[voter] != nil })
+		if has := r.areas[area].InstalledVersion; !ours && !sharesAny && voted && has < base.Version.Key.GetBaseVersion() {
+			return fmt.Errorf("%w: it has version %d, and %s only %d", errOtherHistory, latest, area, has)
 		}
 	}
-	return ""
+	if !disowned {
+		return nil
+	}
+	unheard, err := r.Unheard(ctx) // A version that an area had acknowledged has committed, whatever they say now.
+	if err != nil {
+		return err
+	}
+	if unheard == latest && ours || sharesPrevious && (unheard == latest || base.Version.Certificate == nil) {
+		return cmp.Or(r.withdraw(ctx, base), errAskAgain)
+	}
+	return fmt.Errorf("%w: no area has its version %d", errOtherHistory, latest)
 }
 
-// disown reports whether the areas show that a version never committed: every member that has kept its
-// disks has another under that number, or has neither it nor a plan for it.
+// disown reports whether the areas show that a version never committed: every intact member has another under that
+// number, or has neither it nor a plan for it.
 func (t Recollections) disown(base Base) (disowned bool) {
 	version := base.Version
 	for _, area := range base.Areas() {
-		memory := t[area]
-		if memory == nil || memory.Restored || memory.Leaving || !byVote(version) {
-			continue
-		}
-		_, prepared := corroborate(memory, heading(version), version)
-		other := slices.ContainsFunc(memory.Earlier, func(own *pb.Version) bool { return own.Number == version.Number && differ(own, version) })
-		if disowned = other || memory.InstalledVersion+1 == version.Number && !prepared; !disowned {
-			return false
+		if memory := t[area]; intact(memory) && byVote(version) {
+			other := slices.ContainsFunc(memory.Earlier, func(own *pb.Version) bool { return own.Number == version.Number && differ(own, version) })
+			if disowned = other || memory.InstalledVersion+1 == version.Number && denies(memory, version); !disowned {
+				return false
+			}
 		}
 	}
 	return disowned

@@ -30,7 +30,8 @@ func (a Area) Follow(ctx context.Context, agenda *pb.Agenda) error {
 		return a.reconcile(ctx, s)
 	}
 	over := func(run string) bool { return !slices.Contains(agenda.OpenRuns, run) }
-	if err == nil && (s.installed != agenda.LatestVersion || slices.ContainsFunc(s.joined, over) || a.Doubt.mayEnd(agenda.OpenRuns)) {
+	newService := agenda.Service != nil && ServiceName(agenda.Service) != s.service
+	if err == nil && (newService || s.installed != agenda.LatestVersion || slices.ContainsFunc(s.joined, over) || a.Doubt.mayEnd(agenda.OpenRuns)) {
 		var decisions *pb.Decisions
 		if decisions, err = a.catchUp(ctx, s); err == nil && a.Doubt.mayEnd(decisions.OpenRuns) {
 			ctx, cancel := context.WithTimeout(ctx, doubtfulPatience)
@@ -56,7 +57,7 @@ func (a Area) SharesHistory(ctx context.Context) bool {
 
 // catchUp installs every version that was committed before the call, if the replies are true, and returns the last reply.
 func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
-	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: fitInquiry(s.joined), Leaving: s.leaving, WithTies: true}
+	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: fitInquiry(s.joined), Leaving: s.leaving}
 	if len(s.prepared) == 0 || s.restored { // Otherwise the next version may have a plan to claim.
 		inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_UNREADABLE
 	}
@@ -68,6 +69,9 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 		}
 		if decisions.LatestVersion < inquiry.InstalledVersion {
 			return nil, fmt.Errorf("%w: it has version %d, and the coordinator %d", ErrAhead, inquiry.InstalledVersion, decisions.LatestVersion)
+		}
+		if err := a.noteService(ctx, &s, ServiceName(decisions.Service)); err != nil {
+			return nil, err
 		}
 		leaving := decisions.Leaving
 		decisions, err = a.noticingLeaving(&leaving).corroborate(ctx, inquiry, decisions)
@@ -93,11 +97,23 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 		if installed == inquiry.InstalledVersion {
 			return nil, fmt.Errorf("the coordinator says that it has version %d, but has not given version %d", decisions.LatestVersion, installed+1)
 		}
-		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs, Archived: pb.Inquiry_ARCHIVED_SKIP_UNREADABLE, WithTies: true}
+		inquiry = &pb.Inquiry{InstalledVersion: installed, Runs: inquiry.Runs, Archived: pb.Inquiry_ARCHIVED_SKIP_UNREADABLE}
 		if slices.ContainsFunc(decisions.Versions, (*pb.Version).GetUnread) { // An archive that hangs takes seconds to fail.
 			inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_ALL
 		}
 	}
+}
+
+// noteService keeps the name of the service that answers, so that the area can tell a restored coordinator whose it is.
+func (a Area) noteService(ctx context.Context, s *standing, service string) (err error) {
+	if s.isForeign(service) {
+		return fmt.Errorf("%w: its versions are of service %s, and the coordinator is %s", ErrAhead, s.service, service)
+	}
+	if service != "" && service != s.service {
+		s.service = service
+		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: store.HeardServiceKey, Value: []byte(service)}}})
+	}
+	return err
 }
 
 // fitInquiry returns as many of the runs as one inquiry can name.
@@ -145,13 +161,17 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 		source = planKey(version.Repeats)
 	}
 	var installed uint64
-	var plan []byte
+	var plan, bound []byte
 	var restored bool
 	var made sources
 	err := store.Read(ctx, a.Store, made.briefOf(version.Key), store.Count(installedKey, &installed), store.Bytes(source, &plan),
-		store.Has(store.RestoredKey, &restored))
+		store.Has(store.RestoredKey, &restored), store.Bytes(store.ServiceKey, &bound))
 	if err != nil || installed+1 != version.Number {
 		return err
+	}
+	service := ServiceName(version.Certificate.GetService())
+	if bound != nil && service != "" && service != string(bound) {
+		return fmt.Errorf("%w: its versions are of service %s, and version %d is of %s", ErrAhead, bound, version.Number, service)
 	}
 	// Otherwise an earlier store of the area may have voted, and then agreed to leave.
 	ownVote := plan != nil || restored
@@ -163,13 +183,13 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 			return err
 		}
 	}
-	if plan != nil || !tiesFit(version) {
-		version = withoutTies(version)
-	}
 	change := store.Change{
 		If:     []store.Condition{store.CounterAt(installedKey, installed)},
 		Put:    []store.Entry{store.Counter(installedKey, version.Number), store.Record(versionKey(version.Number), version)},
 		Delete: []store.Span{store.Under(preparedPrefix)},
+	}
+	if bound == nil && service != "" {
+		change.Put = append(change.Put, store.Entry{Key: store.ServiceKey, Value: []byte(service)})
 	}
 	if version.Void { // It is never the latest, so the area must not answer alone until it has the next.
 		change.Put, change.Delete = append(change.Put, blank("")), nil

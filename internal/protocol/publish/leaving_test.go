@@ -41,11 +41,3 @@ func TestANewStoreIsNoWitnessThatNothingHasCommitted(t *testing.T) {
 		t.Error("it rules out a version 2")
 	}
 }
-
-func TestAVersionThatOneAreaHasUnreadNeedsNoAreaThatHasLeft(t *testing.T) {
-	told := &pb.Recollection{InstalledVersion: 2, Installed: []*pb.Holding{{Version: &pb.Version{Number: 2, Unread: true}}}}
-	areas := Recollections{"a": told, "b": {InstalledVersion: 1, Leaving: true}}
-	if got, err := areas.version(2, Base{Version: &pb.Version{Number: 1}}, []string{"a", "b"}, nil); err != nil || !got.Version.Void {
-		t.Errorf("got %v, %v", got.Version, err)
-	}
-}

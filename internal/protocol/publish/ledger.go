@@ -3,7 +3,6 @@ package publish
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,19 +34,12 @@ func OpenKey(run string) string { return OpenPrefix + run }
 func workPrefix(run string) string     { return "work/" + run + "/" }
 func checkpointKey(run string) string  { return workPrefix(run) + "checkpoint" }
 func progressKey(run string) string    { return workPrefix(run) + "progress" }
-func proposalKey(run string) string    { return workPrefix(run) + "signed/proposal" }
+func proposalKey(run string) string    { return workPrefix(run) + "proposal" }
 func gridReadKey(run string) string    { return workPrefix(run) + "grid-read" }
 func gridChangedKey(run string) string { return workPrefix(run) + "grid-changed" }
 func suspectKey(run string) string     { return workPrefix(run) + "suspect" }
 func versionKey(number uint64) string  { return numbered("version", number) }
 func basisKey(number uint64) string    { return numbered("basis", number) }
-
-// unsealedProposalKey is where a leader of protocol 3 keeps its proposal. It must not find a sealed one there, because it
-// would commit that without the secret. Finding none, it has the areas prepare again.
-func unsealedProposalKey(run string) string { return workPrefix(run) + "proposal" }
-
-// unsignedProposalKey is the same for the builds that sealed a proposal, but did not sign its origin.
-func unsignedProposalKey(run string) string { return workPrefix(run) + "sealed/proposal" }
 
 func backToKey(run, part string) string { return workPrefix(run) + "back-to-" + part }
 
@@ -59,8 +51,9 @@ type Ledger struct {
 	Store store.Store
 	// Decided, if set, is told of each outcome that is stored through this value.
 	Decided func(*pb.Run)
-	// Identity is needed to publish and to recover.
-	Identity Identity
+	// Secret and Service are needed to publish and to recover: see Identified.
+	Secret  Secret
+	Service string
 }
 
 // Accept stores a new run and returns it, or returns the run that already has its key. If there is
@@ -242,8 +235,6 @@ type storedWork struct {
 	Work
 	record   *records.Run
 	progress *pb.Progress
-	unsealed *records.Proposal
-	unsigned *records.Proposal
 }
 
 func workQueries(ids []string) (found []storedWork, queries []store.Query) {
@@ -255,8 +246,7 @@ func workQueries(ids []string) (found []storedWork, queries []store.Query) {
 			store.Count(gridReadKey(id), &f.GridReadAfter), store.Count(gridChangedKey(id), &f.GridChangedAfter),
 			store.Has(workPrefix(id)+unconfirmedKey, &f.GridUnconfirmed), store.Has(suspectKey(id), &f.Suspected),
 			store.One(backToKey(id, "version"), &f.BackTo.Version), store.One(backToKey(id, "basis"), &f.BackTo.Basis),
-			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal),
-			store.One(unsealedProposalKey(id), &f.unsealed), store.One(unsignedProposalKey(id), &f.unsigned))
+			store.One(checkpointKey(id), &f.Checkpoint), store.One(proposalKey(id), &f.Proposal))
 	}
 	return found, queries
 }
@@ -281,11 +271,8 @@ func (l Ledger) Resume(ctx context.Context, ids ...string) (undecided []*Work, e
 		if f.Grid != nil {
 			f.Run = f.record.Run
 			f.Run.Progress = cmp.Or(f.progress, f.Run.Progress)
-			// If there are several, the earliest build wrote last, since each deletes those of the builds before it.
-			f.Proposal = cmp.Or(f.unsealed, f.unsigned, f.Proposal)
-			// An earlier build may have made the copy. No run waits for the archive: see LacksFlowsBefore.
-			if f.BackTo, err = l.withCarried(ctx, f.BackTo); err != nil && !errors.Is(err, ErrCarriedArchived) {
-				return nil, err
+			if f.Proposal.GetCertificate() == nil { // It is from before protocol 5, so the areas prepare again.
+				f.Proposal = nil
 			}
 			undecided = append(undecided, &f.Work)
 		}

@@ -135,20 +135,19 @@ func (a Area) isSafeToApply(ctx context.Context, version *pb.Version) (bool, err
 	var plan *records.Prepared
 	var installed uint64
 	err := store.Read(ctx, a.Store, store.One(preparedKey(version.Key), &plan), store.Count(installedKey, &installed))
-	voted := byVote(version) && !version.Absent && !version.Unread && sameContent(plan.GetHolding().GetVersion(), version)
-	// A vote does not show that the run committed, but the secret does: no follower has it before.
-	voted = voted && opens(version, plan.GetHolding())
+	own := plan.GetHolding().GetVersion()
+	voted := byVote(version) && !version.Absent && !version.Unread && proto.Equal(own.GetKey(), version.Key) && sameFlows(own.Flows, version.Flows)
+	// A vote does not show that the run committed, but the certificate does: no follower has its nonce before.
+	if voted = voted && isSigned(version) && digestOf(version.Certificate) == version.Key.Digest; voted {
+		_, voted = piecesOf(&pb.Holding{Version: version}, version.Certificate)
+		voted = voted && len(version.Ties) == len(version.Flows) && len(version.Salts) == len(version.Flows)
+	}
 	return version.Number <= installed || voted && version.Number == version.Key.BaseVersion+1, err
 }
 
 // bearsOut reports whether a later reply has all the versions of an earlier one.
 func bearsOut(later, earlier *pb.Decisions) bool {
-	same := func(a, b *pb.Version) bool { return proto.Equal(withoutTies(a), withoutTies(b)) }
+	same := func(a, b *pb.Version) bool { return proto.Equal(a, b) }
 	count := len(earlier.Versions)
 	return len(later.Versions) >= count && slices.EqualFunc(later.Versions[:count], earlier.Versions, same)
-}
-
-func sameContent(a, b *pb.Version) bool {
-	sameFlow := func(a, b *pb.Flow) bool { return proto.Equal(a, b) }
-	return proto.Equal(a.GetKey(), b.GetKey()) && slices.EqualFunc(a.GetFlows(), b.GetFlows(), sameFlow)
 }

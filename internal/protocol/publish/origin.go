@@ -60,7 +60,7 @@ func standIn(version *pb.Version) *pb.Run {
 	if origin == nil {
 		return run
 	}
-	run.Request = &pb.SubmitRunRequest{FromPeriod: origin.FromPeriod}
+	run.Request = &pb.SubmitRunRequest{FromPeriod: origin.FromPeriod, Scenario: version.Certificate.GetScenario()}
 	run.Submitted, run.Deadline, run.Decided = fromUnixMS(origin.SubmittedUnixMs), fromUnixMS(origin.DeadlineUnixMs), fromUnixMS(origin.DecidedUnixMs)
 	if origin.SlotUnixMs != 0 {
 		run.Slot = &pb.Slot{Kind: pb.Slot_KIND_INTRADAY, Opens: fromUnixMS(origin.SlotUnixMs), Closes: run.Deadline}
@@ -81,7 +81,7 @@ func rebuiltRun(base Base) []store.Entry {
 	run.Id, run.Outcome, run.LatestVersion = version.Key.Run, pb.Run_OUTCOME_COMMITTED, version.Number
 	run.Flows, run.Start, run.PeriodMinutes = version.Flows, base.Basis.Grid.Start, base.Basis.Grid.PeriodMinutes
 	run.Progress = &pb.Progress{Stage: pb.Progress_STAGE_PUBLISH}
-	run.Warnings = []string{"this run was rebuilt after a restore of the coordinator, so its scenario, options and rounds are not known"}
+	run.Warnings = []string{"this run was rebuilt after a restore of the coordinator, so its options and rounds are not known"}
 	entries := []store.Entry{store.Record(runPrefix+run.Id, &records.Run{Run: run, Key: version.Key})}
 	if version.Origin.KeyDigestHigh|version.Origin.KeyDigestLow != 0 {
 		entries = append(entries, store.Entry{Key: recoveredKey(version.Origin), Value: []byte(run.Id)})
@@ -89,10 +89,7 @@ func rebuiltRun(base Base) []store.Entry {
 	return entries
 }
 
-// sameVersion overlooks the origins and the secrets, which a restore may have lost, and the ties, which it may have added.
+// sameVersion overlooks what a restore may have lost of a version without a certificate, and the ties, which it may have added.
 func sameVersion(a, b *pb.Version) bool {
-	a, b = proto.CloneOf(a), proto.CloneOf(b)
-	a.Origin, b.Origin, a.Secret, b.Secret = nil, nil, nil, nil
-	a.OriginSignature, b.OriginSignature, a.Voucher, b.Voucher = nil, nil, nil, nil
-	return proto.Equal(withoutTies(a), withoutTies(b))
+	return proto.Equal(heading(a), heading(b)) && a.Absent == b.Absent && sameFlows(a.Flows, b.Flows)
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 )
 
 // Secret is the value of the coordinator's store.IdentityKey. It is drawn at the founding, every backup has it, and no
@@ -23,6 +25,21 @@ func (s Secret) key() ed25519.PrivateKey {
 }
 
 func (s Secret) signer() []uint64 { return toWords(s.key().Public().(ed25519.PublicKey)) }
+
+// Identified returns the ledger with its secret and its service, which the first leader names. In a restored ledger
+// that is for the recovery to do. The further queries share its read.
+func (l Ledger) Identified(ctx context.Context, further ...store.Query) (Ledger, error) {
+	var service []byte
+	var restored bool
+	err := store.Read(ctx, l.Store, append(further, store.Bytes(store.IdentityKey, (*[]byte)(&l.Secret)),
+		store.Bytes(store.ServiceKey, &service), store.Has(store.RestoredKey, &restored))...)
+	if err == nil && service == nil && !restored {
+		service = []byte(l.Secret.Service())
+		_, err = l.Store.Write(ctx, store.Change{If: []store.Condition{store.Absent(store.ServiceKey)}, Put: []store.Entry{{Key: store.ServiceKey, Value: service}}})
+	}
+	l.Service = string(service)
+	return l, err
+}
 
 // ServiceName turns an identity that has crossed the border into the form that is stored. It is empty for none.
 func ServiceName(service *pb.Token) string {

@@ -15,17 +15,14 @@ import (
 // has them whole, whereas the other groups can give back their flows alone. A file that cannot be read
 // counts as missing here, since a recovery must not depend on the archive.
 
-// recoverArchived appends a version with its prices, its run and that run's key, as the archive has
-// them. It reports false if the archive does not have the version, or is not to be believed.
-func (l Ledger) recoverArchived(ctx context.Context, number uint64, areas Recollections) (bool, error) {
-	read, err := shelfOf(ctx, l.Store)
+// fromArchive appends a version with its prices, its run and that run's key, as the archive has them. It returns
+// none if the archive does not have the version, or is not to be believed.
+func (r *recovery) fromArchive(ctx context.Context, number uint64, known Base) (Base, error) {
+	read, err := shelfOf(ctx, r.Store)
 	base := Base{Version: &pb.Version{}, Basis: &records.Basis{}}
-	if err != nil || !read(versionKey(number), base.Version) || !read(basisKey(number), base.Basis) {
-		return false, err
-	}
-	known, err := l.lastKnown(ctx, number-1)
-	if err != nil || !sharesHistory(read, known.Version) || !areas.allow(base, known) {
-		return false, err
+	if err != nil || !read(versionKey(number), base.Version) || !read(basisKey(number), base.Basis) ||
+		!sharesHistory(read, known.Version) || !r.allows(base, known) {
+		return Base{}, err
 	}
 	change := appending(base)
 	var record records.Run
@@ -36,10 +33,10 @@ func (l Ledger) recoverArchived(ctx context.Context, number uint64, areas Recoll
 			change.Put = append(change.Put, store.Entry{Key: keyPrefix + key, Value: []byte(run.Id)})
 		}
 		change.Delete = closing(run.Id) // The backup may have it open.
-	} else if byVote(base.Version) && l.isOpen(ctx, base.Version.Key.Run) {
-		return false, nil // It needs an outcome, which recoverVersion gives it.
+	} else if byVote(base.Version) && r.isOpen(ctx, base.Version.Key.Run) {
+		return Base{}, nil // It needs an outcome, which appendRebuilt gives it.
 	}
-	return true, l.append(ctx, change)
+	return base, r.append(ctx, change)
 }
 
 // isOpen reports whether a run is undecided. If the store cannot be read, it says yes.
@@ -53,17 +50,20 @@ func sharesHistory(read shelfReader, version *pb.Version) bool {
 	return version.Number == 0 || read(versionKey(version.Number), &archived) && sameVersion(&archived, version)
 }
 
-// allow reports whether no area's recollection rules out an archived version, which follows `known`.
-func (t Recollections) allow(archived, known Base) bool {
+// allows reports whether an archived version has the service's signature. If the backup cannot tell, it is enough that
+// some area took part in it, and that none rules it out.
+func (r *recovery) allows(archived, known Base) bool {
+	version := archived.Version
+	if trusted := r.isTrusted(version.Certificate, known); trusted || r.Service != "" {
+		return trusted && isSigned(version)
+	}
 	members := slices.Concat(archived.Areas(), known.Areas())
-	for area, memory := range t {
-		_, agrees := corroborate(memory, heading(archived.Version), known.Version)
-		if !agrees && (slices.Contains(members, area) || installed(memory, archived.Version.Number) != nil) {
+	for area, memory := range r.areas {
+		if differ(installed(memory, version.Number), version) || byVote(version) && slices.Contains(archived.Areas(), area) && denies(memory, version) {
 			return false
 		}
 	}
-	// A version that none of the areas took part in is another system's.
-	return archived.Version.Void || slices.ContainsFunc(members, func(area string) bool { return t[area] != nil })
+	return version.Void || slices.ContainsFunc(members, func(area string) bool { return r.areas[area] != nil })
 }
 
 // archivedPlan returns an area's stored plan for a version if its archive has it, or else nil.

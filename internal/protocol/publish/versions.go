@@ -94,24 +94,21 @@ func scheduleOf(number uint64, version *pb.Version) (*pb.Schedule, error) {
 // Decisions answers an area's inquiry.
 func (l Ledger) Decisions(ctx context.Context, area string, inquiry *pb.Inquiry) (*pb.Decisions, error) {
 	// One snapshot says both which runs are over and how many versions they can have made.
-	agenda, err := l.Agenda(ctx)
-	if err != nil {
+	agenda := &pb.Agenda{}
+	var service []byte
+	if err := store.Read(ctx, l.Store, append(agendaQueries(agenda), store.Bytes(store.ServiceKey, &service))...); err != nil {
 		return nil, err
 	}
 	bases, err := l.nextBases(ctx, inquiry, nextVersions(inquiry.InstalledVersion, agenda.LatestVersion))
 	if err != nil {
 		return nil, err
 	}
-	decisions := &pb.Decisions{LatestVersion: agenda.LatestVersion, OpenRuns: agenda.OpenRuns}
+	decisions := &pb.Decisions{LatestVersion: agenda.LatestVersion, OpenRuns: agenda.OpenRuns, Service: ServiceToken(string(service))}
 	room := versionBytesPerMessage
 	for _, base := range bases {
-		ties := TiesOf(area, base.Basis.GetGrid())
-		if base.Version.Flows = FlowsOn(ties, base.Version.Flows); inquiry.WithTies {
-			base.Version.Ties = ties
-		}
-		base.Version.Absent = !base.Version.Void && !slices.Contains(base.Areas(), area)
-		decisions.Versions = append(decisions.Versions, base.Version)
-		if room -= proto.Size(base.Version); room <= 0 {
+		version := base.partFor(area)
+		decisions.Versions = append(decisions.Versions, version)
+		if room -= proto.Size(version); room <= 0 {
 			break
 		}
 	}
@@ -154,15 +151,11 @@ func (l Ledger) endings(ctx context.Context, over []string) (endings []*pb.Decis
 	return endings, nil
 }
 
-// News tells an area, which has the given ties, the outcome of one run.
-func News(record *records.Run, ties []*pb.Tie) *pb.Decisions {
-	run := record.Run
-	news := &pb.Decisions{LatestVersion: run.LatestVersion, Endings: []*pb.Decisions_Ending{ending(run.Id, record)}}
-	if run.Outcome == pb.Run_OUTCOME_COMMITTED {
-		news.Versions = []*pb.Version{{
-			Number: run.Version, Key: record.Key, Flows: FlowsOn(ties, run.Flows),
-			Secret: record.Secret, Origin: originOf(run), OriginSignature: record.OriginSignature, Voucher: record.Voucher,
-		}}
+// News tells an area the outcome of one run, and the version that it has committed, if that is given.
+func News(record *records.Run, committed Base, area string) *pb.Decisions {
+	news := &pb.Decisions{LatestVersion: record.Run.LatestVersion, Endings: []*pb.Decisions_Ending{ending(record.Run.Id, record)}}
+	if committed.Version != nil {
+		news.Versions = []*pb.Version{committed.partFor(area)}
 	}
 	return news
 }

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 	"tieline/internal/host/store"
@@ -112,7 +113,7 @@ func TestOneReplicasWordDropsNoPreparedPlan(t *testing.T) {
 	} {
 		area := publish.Area{Store: storetest.Memory{}, Poll: groupOf(t, c.replies).poll}
 		_, err := area.Store.Write(t.Context(), publish.Join("r"))
-		err = errors.Join(err, area.Prepare(t.Context(), 1, &pb.Brief{Run: "r"}, &pb.Prepare{Key: &pb.PlanKey{Run: "r"}}, []byte("plan")))
+		err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, &pb.Prepare{Key: &pb.PlanKey{Run: "r"}}, []byte("plan")))
 		_, applied := area.ApplyNews(t.Context(), over)
 		held, recalled := area.Recall(t.Context(), 0)
 		if err = errors.Join(err, applied, recalled); err != nil || len(held.Prepared) != c.kept {
@@ -123,10 +124,15 @@ func TestOneReplicasWordDropsNoPreparedPlan(t *testing.T) {
 
 // prepare has an area vote for a version 1 of run r, which it returns.
 func prepare(t *testing.T, area publish.Area) *pb.Version {
-	version := &pb.Version{Number: 1, Key: &pb.PlanKey{Run: "r"}, Flows: []*pb.Flow{{Tie: "t", Mw: []float64{5}}}, Secret: &pb.Token{Low: 7}}
-	order := &pb.Prepare{Key: version.Key, Flows: version.Flows, Seal: publish.SealOf(version.Secret)}
+	grid := &pb.Grid{Ties: []*pb.Tie{{Name: "t"}}}
+	proposal := &records.Proposal{Key: &pb.PlanKey{Run: "r"}, Flows: []*pb.Flow{{Tie: "t", Mw: []float64{5}}}, Basis: &records.Basis{Grid: grid}}
+	secret := publish.Secret("the service's")
+	secret.Draft(proposal, secret.Service(), &pb.Version{}, "the leader's")
+	version := secret.Certified(&pb.Run{}, proposal).Version
+	version.Ties = grid.Ties
+	order := &pb.Prepare{Key: version.Key, Flows: version.Flows}
 	_, err := area.Store.Write(t.Context(), publish.Join("r"))
-	if err = errors.Join(err, area.Prepare(t.Context(), 1, &pb.Brief{Run: "r"}, order, []byte("plan"))); err != nil {
+	if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, order, []byte("plan"))); err != nil {
 		t.Fatal(err)
 	}
 	return version
@@ -153,14 +159,14 @@ func TestOneReplicaCannotPassOffAVotedVersionAsArchived(t *testing.T) {
 	}
 }
 
-func TestOneReplicaCannotCommitAVotedVersionWithoutItsSecret(t *testing.T) {
+func TestOneReplicaCannotCommitAVotedVersionWithoutItsCertificate(t *testing.T) {
 	area := publish.Area{Store: storetest.Memory{}}
 	version := prepare(t, area)
 	guess := proto.CloneOf(version)
-	guess.Secret = nil
+	guess.Certificate = nil
 	for i, news := range []*pb.Version{guess, version} {
 		if installed, err := area.ApplyNews(t.Context(), upTo(news)); installed != uint64(i) || err != nil {
-			t.Errorf("%d versions are installed with the secret %v (%v)", installed, news.Secret, err)
+			t.Errorf("%d versions are installed with the certificate %v (%v)", installed, news.Certificate, err)
 		}
 	}
 }
@@ -353,7 +359,7 @@ func TestOneReplicasWordDropsNoPlanOfAWhatIf(t *testing.T) {
 		area := hearingFirst(groupOf(t, c.replies))
 		_, err := area.Store.Write(t.Context(), publish.Join("r"))
 		for _, key := range c.votes {
-			err = errors.Join(err, area.Prepare(t.Context(), 1, &pb.Brief{Run: "r", WhatIf: true}, &pb.Prepare{Key: key}, []byte{byte(key.Epoch)}))
+			err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r", WhatIf: true}, &pb.Prepare{Key: key}, []byte{byte(key.Epoch)}))
 		}
 		if _, applied := area.ApplyNews(t.Context(), c.replies[0]); err != nil || applied != nil {
 			t.Fatal(err, applied)

@@ -64,7 +64,7 @@ func (p panicking) Write(ctx context.Context, change store.Change) (bool, error)
 }
 
 func TestAPanicWhileARunIsStoredRefusesThatRunAlone(t *testing.T) {
-	for _, part := range []string{"checkpoint", "signed/proposal"} {
+	for _, part := range []string{"checkpoint", "proposal"} {
 		b := newBench(t)
 		must(t, b.LoadGrid(t.Context(), toy.Grid("north", "south")))
 		b.lead()

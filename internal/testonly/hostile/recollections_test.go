@@ -22,9 +22,6 @@ type history struct {
 	versions []publish.Base
 	// unaware lists the areas that have yet to hear of the last decision.
 	unaware []string
-	// seal and originKey are what the areas were given when they last prepared.
-	seal      *pb.Token
-	originKey []uint64
 }
 
 func newHistory(t testing.TB) *history {
@@ -33,12 +30,7 @@ func newHistory(t testing.TB) *history {
 	h.lead()
 	for number := uint64(1); number <= 3; number++ {
 		h.submit()
-		h.serve(func(l letter) {
-			if prepare := l.GetOrder().GetPrepare(); prepare != nil {
-				h.seal, h.originKey = prepare.Seal, prepare.OriginKey
-			}
-			h.obey(l)
-		})
+		h.serve(h.obey)
 		if h.versions = append(h.versions, h.version(number)); number == 1 {
 			h.backup = maps.Clone(h.store)
 		}
@@ -54,14 +46,14 @@ func (h *history) version(number uint64) publish.Base {
 
 // memoryOf is an honest area's reply to a Recall.
 func (h *history) memoryOf(area string, after uint64) *pb.Recollection {
-	memory := &pb.Recollection{HighestEpoch: 1}
+	memory := &pb.Recollection{HighestEpoch: 1, Service: h.versions[0].Version.Certificate.Service}
 	for _, base := range h.versions {
-		ties, version := publish.TiesOf(area, base.Basis.Grid), proto.CloneOf(base.Version)
-		version.Flows = publish.FlowsOn(ties, version.Flows)
-		holding := &pb.Holding{Version: version, Ties: ties}
+		version := proto.CloneOf(base.Version)
+		version.Ties = publish.TiesOf(area, proto.CloneOf(base.Basis.Grid))
+		version.Flows, version.Salts = publish.SaltedFlowsOn(version.Ties, version.Flows, version.Salts)
+		holding := &pb.Holding{Version: version}
 		if slices.Contains(h.unaware, area) && version.Number == 3 {
-			version.Number, version.Secret, holding.Seal, memory.Prepared = 0, nil, h.seal, []*pb.Holding{holding}
-			version.Origin, version.OriginSignature, holding.OriginKey = nil, nil, h.originKey
+			memory.Prepared = []*pb.Holding{{Version: &pb.Version{Key: version.Key, Flows: version.Flows, Salts: version.Salts}, Ties: version.Ties}}
 		} else if memory.InstalledVersion = version.Number; version.Number > after {
 			memory.Installed = append(memory.Installed, holding)
 		}
@@ -125,13 +117,16 @@ var lies = map[string]func(*pb.Recollection){
 	"a version is void":           func(r *pb.Recollection) { r.Installed[0].Version.Void = true },
 	"a version has no key":        func(r *pb.Recollection) { r.Installed[0].Version.Key = nil },
 	"a version repeats the first": func(r *pb.Recollection) { r.Installed[1].Version.Repeats = 1 },
-	"another secret":              func(r *pb.Recollection) { r.Installed[0].Version.Secret = &pb.Token{} },
+	"another nonce":               func(r *pb.Recollection) { r.Installed[0].Version.Certificate.Nonce = &pb.Token{} },
+	"another service":             func(r *pb.Recollection) { r.Service = &pb.Token{} },
+	"no salts":                    func(r *pb.Recollection) { r.Installed[0].Version.Salts = nil },
+	"a far later version":         func(r *pb.Recollection) { r.Last = &pb.Version{Number: 99, Certificate: &pb.Certificate{}} },
 	"another origin":              func(r *pb.Recollection) { r.Installed[0].Version.Origin.SubmittedUnixMs++ },
-	"another signature":           func(r *pb.Recollection) { r.Installed[0].Version.OriginSignature = []uint64{1} },
+	"another signature":           func(r *pb.Recollection) { r.Installed[0].Version.Certificate.Signature = []uint64{1} },
 	"a holding is empty":          func(r *pb.Recollection) { r.Installed[0].Reset() },
 	"another flow":                func(r *pb.Recollection) { r.Installed[0].Version.Flows[0].Mw[0]++ },
-	"a tie ends elsewhere":        func(r *pb.Recollection) { r.Installed[0].Ties[0].ToArea = "west" },
-	"a tie more":                  func(r *pb.Recollection) { r.Installed[0].Ties = append(r.Installed[0].Ties, &pb.Tie{}) },
+	"a tie ends elsewhere":        func(r *pb.Recollection) { r.Installed[0].Version.Ties[0].ToArea = "west" },
+	"a tie more":                  func(r *pb.Recollection) { r.Installed[0].Version.Ties = append(r.Installed[0].Version.Ties, &pb.Tie{}) },
 	"a flow more": func(r *pb.Recollection) {
 		r.Installed[0].Version.Flows = append(r.Installed[0].Version.Flows, &pb.Flow{})
 	},
@@ -148,39 +143,15 @@ var lies = map[string]func(*pb.Recollection){
 
 func forge(version *pb.Version) {
 	version.Flows[0].Mw[0]++
-	version.Key.Digest = publish.Digest(version.Flows)
-}
-
-// restoredWithOneWitness returns the third version as a restored coordinator has it, if only the rogue claims to have heard of it.
-func restoredWithOneWitness(t *testing.T, secret func(*history) *pb.Token) (got, claimed *pb.Version) {
-	h := newHistory(t)
-	claim := h.memoryOf("rogue", 1)
-	claim.Installed[1].Version.Secret = secret(h)
-	h.restore()
-	h.unaware = []string{"south", "west"}
-	h.recover(claim)
-
-	third, _ := publish.Ledger{Store: store.Reconciled(h.store)}.Base(t.Context(), 3)
-	return third.Version, h.versions[2].Version
-}
-
-// All three areas prepared plans for a third version, and its run was refused just before the coordinator was lost.
-func TestOneAreaCannotHaveARefusedRunCommitted(t *testing.T) {
-	for name, guess := range map[string]func(*history) *pb.Token{
-		"nothing":           func(*history) *pb.Token { return nil },
-		"the seal":          func(h *history) *pb.Token { return h.seal },
-		"an earlier secret": func(h *history) *pb.Token { return h.versions[1].Version.Secret },
-	} {
-		if got, claimed := restoredWithOneWitness(t, guess); proto.Equal(got.GetKey(), claimed.Key) {
-			t.Errorf("the run was committed on the word of an area that showed %s", name)
-		}
-	}
+	version.Key.Digest, version.Certificate = plainDigest(version.Flows), nil
 }
 
 func TestAVersionOfWhichOnlyOneAreaHeardIsRecovered(t *testing.T) {
-	told := func(h *history) *pb.Token { return h.versions[2].Version.Secret }
-	if got, claimed := restoredWithOneWitness(t, told); !proto.Equal(got, claimed) {
-		t.Errorf("recovered %v instead of %v", got, claimed)
+	h := newHistory(t)
+	h.restore()
+	h.unaware = []string{"south", "west"}
+	if h.recover(nil); !proto.Equal(h.version(3).Version, h.versions[2].Version) {
+		t.Errorf("recovered %v instead of %v", h.version(3).Version, h.versions[2].Version)
 	}
 }
 
@@ -192,8 +163,8 @@ func (h *history) restore() {
 
 func TestOneAreaCannotEraseOrForgeTheOriginOfAVersion(t *testing.T) {
 	for name, lie := range map[string]func(*pb.Version){
-		"none":         func(v *pb.Version) { v.Origin, v.OriginSignature = nil, nil },
-		"no signature": func(v *pb.Version) { v.OriginSignature = nil },
+		"none":         func(v *pb.Version) { v.Origin = nil },
+		"no signature": func(v *pb.Version) { v.Certificate.Signature = nil },
 		"another time": func(v *pb.Version) { v.Origin.DecidedUnixMs++ },
 		"no such time": func(v *pb.Version) { v.Origin.DecidedUnixMs = math.MaxInt64 },
 		"another key":  func(v *pb.Version) { v.Origin.KeyDigestLow++ },

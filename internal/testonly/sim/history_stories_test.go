@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
@@ -85,18 +86,50 @@ func TestTheBackupOfAnOlderSystemIsNeverServedWithoutItsArchive(t *testing.T) {
 	s.wantLatest(2, s.groups()...)
 }
 
-// The command has refused another system's backups by their authorities, which the simulator does not have. This
-// one may be all that is left, from before the coordinator was founded again.
-func TestABackupOfAnEarlierFoundingWithoutVersionsRecoversThem(t *testing.T) {
+// order adds a person's decisions to a restore, as the command's flags do.
+func (g *group) order(orders *records.RestoreOrders) {
+	g.write(store.Change{Put: []store.Entry{store.Record(store.RestoreOrdersKey, orders)}})
+}
+
+var refounded = &records.RestoreOrders{Refounded: true}
+
+func TestATrialsBackupIsRefusedThoughEitherSideHasNoVersion(t *testing.T) {
+	for _, versions := range [][2]uint64{{0, 0}, {0, 1}, {1, 0}} {
+		for index, name := range []string{"the coordinator", "a gateway"} {
+			t.Run(fmt.Sprint(name, " with ", versions), func(t *testing.T) {
+				trial, s := newStory(t, 2), newStory(t, 1)
+				trial.runFor(time.Second)
+				trial.commit(1, versions[0])
+				s.runFor(time.Second)
+				s.commit(1, versions[1])
+				s.operatorsTake = 1000 * time.Hour
+				lost := s.groups()[index]
+				restore := s.backUp(lost)
+				s.restoreFrom(lost, trial.groups()[index])
+				s.wantOtherHistory(lost)
+
+				restore()
+				s.runFor(restoreTakes + 5*time.Second)
+				s.wantLatest(versions[1], s.groups()...)
+			})
+		}
+	}
+}
+
+// This backup may be all that is left, from before the coordinator was founded again.
+func TestABackupOfAnEarlierFoundingWithoutVersionsRecoversThemOnAPersonsWord(t *testing.T) {
 	earlier, s := newStory(t, 2), newStory(t, 1)
 	earlier.runFor(5 * time.Second)
 	s.commit(1, 1)
 	s.restoreFrom(s.coordinator, earlier.coordinator)
+	s.coordinator.order(refounded)
+	s.runFor(5 * time.Second)
 	s.wantLatest(1, s.groups()...)
+	s.commit(2, 2)
 }
 
 // This is no newStory, whose audit knows of one founding only.
-func TestABackupIsServedAfterEveryGroupHasBeenFoundedAgain(t *testing.T) {
+func TestABackupIsServedOnAPersonsWordAfterEveryGroupHasBeenFoundedAgain(t *testing.T) {
 	earlier := newStory(t, 2)
 	earlier.runFor(time.Second)
 	earlier.commit(1, 2)
@@ -105,10 +138,10 @@ func TestABackupIsServedAfterEveryGroupHasBeenFoundedAgain(t *testing.T) {
 	s.load()
 	s.runFor(5 * time.Second)
 	s.restoreFrom(s.coordinator, earlier.coordinator)
-	var err error
-	if s.do(func() { _, err = s.schedule(s.coordinator, 1) }); err != nil {
-		t.Error(err)
-	}
+	s.wantOtherHistory(s.coordinator)
+	s.coordinator.order(refounded)
+	s.runFor(5 * time.Second)
+	s.wantLatest(2, s.groups()...)
 }
 
 func TestAnotherAreasBackupIsNeverServed(t *testing.T) {
@@ -158,37 +191,6 @@ func TestADecisionThatWasOnlyInTheBackupsLogIsWithdrawn(t *testing.T) {
 	}
 }
 
-// The simulator's restore is that of a new machine, which cannot vouch for the backup.
-func TestABackupWithAFirstDecisionThatNeverCommittedCanBeRestored(t *testing.T) {
-	s := newStory(t, 1)
-	s.operatorsTake = 1000 * time.Hour
-	earlier := s.backUp(s.coordinator)
-	run := s.submit(dayAhead(time.Minute))
-	var before []store.Entry
-	var restore func()
-	s.until(beforeDecision, func(*leader) { before = slices.Clone(s.coordinator.entries) })
-	s.until(afterDecision, func(l *leader) { // The entry reaches the backup, and no majority.
-		restore = s.backUp(s.coordinator)
-		s.coordinator.entries = before
-		s.kill(l)
-	})
-	s.must(func() error { _, err := s.frontend(&process{}).Cancel(ctx, run.run.Id); return err })
-	s.wantRefused(run, pb.Run_REFUSAL_CANCELLED, 0)
-	s.runFor(5 * time.Second)
-
-	restore()
-	s.runFor(restoreTakes + 5*time.Second)
-	var err error
-	s.do(func() { _, err = s.schedule(s.coordinator, 0) })
-	if !strings.Contains(fmt.Sprint(err), "belongs to another group") {
-		t.Fatal("known issue L15 is gone: make this an ordinary test: ", err)
-	}
-	earlier()
-	s.runFor(restoreTakes + 5*time.Second)
-	s.wantLatest(0, s.groups()...)
-	t.Skip("known issue L15: a backup that ends in an uncommitted decision for version 1 is taken for another group's")
-}
-
 func TestTheGroupsOwnFirstDecisionIsWithdrawnOnlyIfItNeverCommitted(t *testing.T) {
 	for _, sequel := range []string{"it commits", "it is lost", "another commits", "two others commit"} {
 		t.Run(sequel, func(t *testing.T) {
@@ -215,7 +217,6 @@ func TestTheGroupsOwnFirstDecisionIsWithdrawnOnlyIfItNeverCommitted(t *testing.T
 			}
 
 			restore()
-			s.coordinator.write(store.Change{Put: []store.Entry{{Key: store.RestoredKey, Value: []byte(store.OwnAndUnpublished)}}})
 			s.runFor(restoreTakes + 5*time.Second)
 			s.wantLatest(latest, s.groups()...)
 			s.must(func() error {

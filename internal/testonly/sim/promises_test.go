@@ -99,7 +99,7 @@ func (p *promises) stored(g *group, change store.Change) {
 	for _, entry := range change.Put {
 		p.opened(entry)
 		p.revised(g, entry)
-		if run, found := strings.CutSuffix(entry.Key, "/signed/proposal"); found && g.area == "" {
+		if run, found := strings.CutSuffix(entry.Key, "/proposal"); found && g.area == "" {
 			if run = strings.TrimPrefix(run, "work/"); p.sealed[run].IsZero() {
 				p.sealed[run] = dawn.Add(p.world.now)
 			}

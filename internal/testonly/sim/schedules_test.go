@@ -168,6 +168,7 @@ func (s *schedule) finish() {
 		s.promises.broken("liveness", "a run after the last fault ended as %v", run)
 	}
 	s.audit(append(s.submissions, last)...)
+	s.do(s.promises.auditCertificates)
 	for _, run := range s.promises.outcomes {
 		if run.Refusal == pb.Run_REFUSAL_DEADLINE && run.Request.Deadline.AsDuration() == time.Hour {
 			s.promises.broken("liveness", "a run with an hour to spare was starved: %v", run)

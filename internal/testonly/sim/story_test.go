@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
 )
 
@@ -19,9 +22,18 @@ type story struct {
 	submissions        []*submission
 }
 
+// stories makes each one another service.
+var stories atomic.Int64
+
 // newStory has three areas in a row, with one worker each.
 func newStory(t *testing.T, rounds int) *story {
 	s := &story{world: newWorld(1, toy.Method(rounds), "north", "south", "west"), t: t}
+	secret := publish.Secret(fmt.Sprint("story ", stories.Add(1)))
+	s.coordinator.found(string(secret))
+	for _, g := range s.groups() { // A story begins after the groups have met. A schedule begins before.
+		key := map[bool]string{true: store.ServiceKey, false: store.HeardServiceKey}[g == s.coordinator]
+		g.write(store.Change{Put: []store.Entry{{Key: key, Value: []byte(secret.Service())}}})
+	}
 	s.north, s.south, s.west = s.areas[0], s.areas[1], s.areas[2]
 	for _, g := range s.areas {
 		s.hire(g, 10*ms)

@@ -506,46 +506,7 @@ func TestARunThatWentBackToAHorizonOffMidnightIsRecoveredWithoutTheArchive(t *te
 	if submit(dayAhead(period), 8); !aligned() {
 		t.Fatal("the limits have been shifted")
 	}
-	if !waits {
-		t.Fatal("known issue B12 is gone: make this an ordinary test")
-	}
-	t.Skip("known issue B12: a restore waits for the archive to learn whether a run that went back is aligned to the day")
-}
-
-func TestARestoreThatWaitsForALostArchiveSaysWhyAndEndsWithAnOlderBackup(t *testing.T) {
-	s, aligned := withDailyLimits(t)
-	s.coordinator.shelf = shelf{}
-	defer s.endOtherTimetable()
-	submit := func(request *pb.SubmitRunRequest, version uint64) {
-		request.Deadline = durationpb.New(period / 4)
-		s.wantCommitted(s.submit(request), version)
-		s.wantLatest(version, s.groups()...)
-	}
-	s.runTo(5*period + period/8)
-	s.do(func() {
-		s.setTimetable(&pb.Timetable{Day: durationpb.New(6 * period), IntradayEvery: durationpb.New(6 * period)})
-	})
-	s.runTo(6*period + period/2)
-	s.wantLatest(6, s.groups()...)
-	restoreOlder := s.backUp(s.coordinator)
-	for moved := true; moved; {
-		s.do(func() { moved, _ = s.anyReplica(s.coordinator).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
-	}
-	restore := s.backUp(s.coordinator)
-	submit(backTo(5), 7)
-
-	clear(s.coordinator.shelf)
-	restore()
-	s.runFor(restoreTakes + time.Second)
-	var err error
-	s.do(func() { _, err = s.ledger().LatestBase(ctx) })
-	if err == nil || !strings.Contains(err.Error(), "version 7 went back to version 5") {
-		t.Errorf("callers are told: %v", err)
-	}
-
-	restoreOlder()
-	s.runFor(restoreTakes + time.Second) // Any longer, and the next day's slot would come first.
-	if submit(dayAhead(period), 8); !aligned() {
-		t.Error("the limits have been shifted")
+	if waits {
+		t.Error("the restore has waited for the archive")
 	}
 }

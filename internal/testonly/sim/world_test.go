@@ -100,6 +100,7 @@ func (s step) String() string {
 
 func newWorld(seed uint64, method coordinator.Method, areas ...string) *world {
 	w := &world{scheduler: scheduler{Rand: rand.New(rand.NewPCG(seed, 0))}, method: method, coordinator: &group{}}
+	w.coordinator.found(fmt.Sprint("seed ", seed))
 	w.promises, w.solver = newPromises(w), toy.Solve
 	for _, area := range areas {
 		w.areas = append(w.areas, &group{area: area})
@@ -109,6 +110,11 @@ func newWorld(seed uint64, method coordinator.Method, areas ...string) *world {
 		w.elect(g, 0)
 	}
 	return w
+}
+
+// found gives the coordinator its secret, as its first leader's claim does.
+func (g *group) found(secret string) {
+	g.write(store.Change{Put: []store.Entry{{Key: store.IdentityKey, Value: []byte(secret)}}, Delete: []store.Span{store.Key(store.ServiceKey)}})
 }
 
 func (w *world) groups() []*group { return append([]*group{w.coordinator}, w.areas...) }
@@ -210,6 +216,7 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 		Send: func(area string, instruction *pb.Instruction) {
 			w.send(step{leader: l, area: area, instruction: instruction})
 		},
+		Secret: fmt.Sprint(l.name, " in life ", l.group.life),
 		TrustedAreas: func() []string {
 			return slices.DeleteFunc(w.areaNames(), func(area string) bool { return slices.Contains(w.expelled, area) })
 		},

@@ -1,0 +1,181 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// ErrNeedsPerson means that a restore cannot go on without losing a version, or believing one that it cannot verify.
+var ErrNeedsPerson = errors.New("the restore needs a person's decision")
+
+// rebuild returns the version with a number that some area has reached. `known` is the last before it that is not void.
+func (r *recovery) rebuild(ctx context.Context, number uint64, known Base) (Base, error) {
+	claim, void, err := r.believed(number, known)
+	if err != nil {
+		return Base{}, err
+	}
+	var wait error
+	switch {
+	case claim == nil:
+		wait = r.whyUnproven(number, known)
+	case !byVote(claim):
+		original := known
+		if claim.Repeats != known.Version.Number {
+			original, err = r.Base(ctx, claim.Repeats)
+		}
+		if err != nil || proto.Equal(original.Version.Key, claim.Key) {
+			claim.Flows = original.Version.Flows
+			return Base{Version: claim, Basis: original.Basis}, err
+		}
+	case claim.Certificate != nil && known.Version.Number+1 == number && byVote(known.Version) && !proto.Equal(claim.Certificate.Previous, link(known.Version)):
+		return Base{}, fmt.Errorf("%w: the areas' version %d does not follow its version %d", errOtherHistory, number, number-1)
+	default:
+		base, whole := r.assemble(claim, known)
+		if whole {
+			return base, nil
+		}
+		wait = r.whyIncomplete(base, known)
+	}
+	switch {
+	case void != nil: // An earlier restore has given it up.
+		return Base{Version: void, Basis: &records.Basis{}}, nil
+	case wait == nil || number <= r.orders.GetGiveUpThrough():
+		return r.void(number, known), nil
+	}
+	return Base{}, fmt.Errorf("%w: %w. To make the version void instead, restore again with --give-up %d", ErrNeedsPerson, wait, number)
+}
+
+// believed returns the version with a number that some area can prove, without its ties. Another area may have the number as void.
+func (r *recovery) believed(number uint64, known Base) (claim, void *pb.Version, err error) {
+	var witness string
+	for _, area := range r.areas.areas() {
+		switch version := installed(r.areas[area], number); {
+		case version == nil || claim != nil && proto.Equal(link(version), link(claim)) || !r.believes(version, known):
+		case version.Void:
+			void = proven(version)
+		case claim == nil:
+			claim, witness = proven(version), area
+		case !proto.Equal(heading(version), heading(claim)):
+			return nil, nil, fmt.Errorf("%w: %s and %s can each prove another version %d. Restore the gateway whose version was never in force",
+				ErrNeedsPerson, witness, area, number)
+		}
+	}
+	if claim != nil && claim.Certificate == nil {
+		claim.Origin, err = r.agreedOrigin(claim)
+	}
+	return claim, void, err
+}
+
+// believes reports whether a version that is later than `known` has the service's signature.
+func (r *recovery) believes(version *pb.Version, known Base) bool {
+	if version.Certificate != nil && !isSigned(version) {
+		return false
+	}
+	return r.isTrusted(version.Certificate, known) || r.takesOnWord(version, known)
+}
+
+// isTrusted reports whether a certificate names the ledger's own key, or that of its last version.
+func (r *recovery) isTrusted(certificate *pb.Certificate, known Base) bool {
+	return certificate != nil && (slices.Equal(certificate.Signer, r.Secret.signer()) || slices.Equal(certificate.Signer, known.Version.Certificate.GetSigner()))
+}
+
+// newest returns the last version that any area can prove, and at least `known`.
+func (r *recovery) newest(known Base) *pb.Version {
+	newest := known.Version
+	for _, memory := range r.areas {
+		for _, version := range slices.Backward(shown(memory)) {
+			if version.Number > newest.Number && !version.Void && r.believes(version, known) {
+				newest = version
+			}
+		}
+	}
+	return newest
+}
+
+// proven returns the fields of a version that its signature covers.
+func proven(version *pb.Version) *pb.Version {
+	signed := heading(version)
+	signed.Origin, signed.Certificate = version.Origin, version.Certificate
+	return signed
+}
+
+// assemble gives a version each tie that matches one of its hashes, whoever has it.
+func (r *recovery) assemble(claim *pb.Version, known Base) (_ Base, whole bool) {
+	certificate := claim.Certificate
+	if certificate == nil {
+		return r.assembleUncertified(claim, known)
+	}
+	found := map[string]piece{}
+	for _, memory := range r.areas {
+		pieces, _ := piecesOf(part(memory, claim), certificate)
+		for _, p := range pieces {
+			found[p.flow.Tie] = p
+		}
+	}
+	base := withPieces(claim, found, certificate.Areas, certificate.Periods)
+	base.Basis.Scenario = certificate.Scenario
+	return base, len(found) == len(certificate.TieHashes)
+}
+
+func withPieces(version *pb.Version, pieces map[string]piece, areas []string, periods uint32) Base {
+	grid := &pb.Grid{Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key), Periods: periods, Areas: areas}
+	for _, name := range slices.Sorted(maps.Keys(pieces)) {
+		p := pieces[name]
+		if version.Flows, grid.Ties = append(version.Flows, p.flow), append(grid.Ties, p.tie); p.salt != nil {
+			version.Salts = append(version.Salts, p.salt)
+		}
+	}
+	return Base{Version: version, Basis: &records.Basis{Grid: grid}}
+}
+
+// whyIncomplete says whom to wait for when some ties of a version are missing, or returns nil if there is nobody. A new
+// store, or a trust file without the area, does not show that its earlier disks are gone. Its operator's restore does,
+// and a later certificate shows that it has left the grid.
+func (r *recovery) whyIncomplete(base Base, known Base) error {
+	number, newest := base.Version.Number, r.newest(known)
+	var lacking, awaited []string
+	for _, area := range base.Areas() {
+		memory := r.areas[area]
+		if _, sound := piecesOf(part(memory, base.Version), base.Version.Certificate); sound {
+			continue
+		}
+		lacking = append(lacking, area)
+		forgot := memory.GetRestored() || mayHaveVoted(memory) || memory.GetInstalledVersion() >= number && part(memory, base.Version) == nil
+		left := newest.Number > number && newest.Certificate != nil && !slices.Contains(newest.Certificate.Areas, area)
+		if !forgot && !left {
+			awaited = append(awaited, area)
+		}
+	}
+	switch {
+	case len(awaited) > 0:
+		return fmt.Errorf("some ties of version %d are missing, and an earlier store of %s may have them. Admit each of these areas, "+
+			"and bring back its disks or its newest backup", number, strings.Join(awaited, " or "))
+	case len(lacking) < 2: // A tie has two ends.
+		return fmt.Errorf("some ties of version %d are missing, although they cannot have lost both their ends. "+
+			"An area has not been admitted, or has given a false account", number)
+	}
+	return nil
+}
+
+// whyUnproven is whyIncomplete for a number of which no area can prove anything. They may have it unread.
+func (r *recovery) whyUnproven(number uint64, known Base) error {
+	claimants := r.areas.that(func(memory *pb.Recollection) bool { return installed(memory, number) != nil })
+	if len(claimants) == 0 {
+		if r.newest(known).Number > number {
+			return nil
+		}
+		claimants = r.areas.that(func(memory *pb.Recollection) bool { return memory.InstalledVersion >= number })
+	}
+	return fmt.Errorf("this backup cannot verify the version %d of %s. If that is false, restore that gateway or expel the area. "+
+		"If it is what was published, restore again with --believe %s", number, strings.Join(claimants, " and "), cmp.Or(claimants...))
+}
