@@ -97,3 +97,17 @@ def test_a_workers_file_is_checked_in_the_same_way(tmp_path: Path) -> None:
     assert WorkerConfig.read(tmp_path / "good").gateways == ["g:1"]
     with pytest.raises(BadRequestError, match=r"bad: tls\.trus: .* did you mean 'trust'"):
         WorkerConfig.read(tmp_path / "bad")
+
+
+@pytest.mark.parametrize(
+    ("fields", "fault"),
+    [('"trust": "other.json"', "tls.trust: must be"), ('"key": "k2"', "key: appears twice")],
+)
+def test_a_workers_file_has_no_field_without_effect(
+    tmp_path: Path, fields: str, fault: str
+) -> None:
+    (path := tmp_path / "node.json").write_text(
+        '{"gateways": ["g:1"], "tls": {"cert": "c", "key": "k", "ca": "a", ' + fields + "}}"
+    )
+    with pytest.raises(BadRequestError, match=fault):
+        WorkerConfig.read(path)

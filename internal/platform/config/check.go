@@ -38,6 +38,9 @@ func (n *Node) checkRole() error {
 		}
 		return nil
 	case identity.Gateway:
+		if n.Limits != (Limits{}) {
+			return errors.New("limits: are the coordinator's, and would do nothing at a gateway")
+		}
 		if n.Coordinator != nil && len(n.Coordinator) == 0 {
 			return errors.New("coordinator: a gateway needs the coordinator's addresses")
 		}

@@ -1,12 +1,14 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/agnivade/levenshtein"
@@ -15,12 +17,20 @@ import (
 // commentPrefix begins the keys that are free for an operator's own notes.
 const commentPrefix = "x-"
 
-// checkKnown returns an error for the first key, at any depth, that a type has no field for. The
-// document must already have been decoded into that type. encoding/json can refuse such keys too, but
-// it neither says where they are nor allows comments, and it ignores the case of letters.
+// checkKnown returns an error for the first field, at any depth, that would have no effect: one that a type lacks,
+// one that is given again, or a zero that would be taken for the default. The document must already have been decoded
+// into that type. encoding/json can refuse unknown keys too, but it neither says where they are nor allows comments,
+// and it ignores the case of letters.
 func checkKnown(path string, document json.RawMessage, t reflect.Type) (err error) {
 	switch t.Kind() {
+	case reflect.Int, reflect.Uint64, reflect.Float64:
+		if number, err := strconv.ParseFloat(string(document), 64); err == nil && number == 0 {
+			return fmt.Errorf("%s: must be above 0. Leave it out for its default", path)
+		}
 	case reflect.Pointer:
+		if t.Elem().Kind() != reflect.Struct { // This number may be 0.
+			return nil
+		}
 		return checkKnown(path, document, t.Elem())
 	case reflect.Slice:
 		var items []json.RawMessage
@@ -32,6 +42,9 @@ func checkKnown(path string, document json.RawMessage, t reflect.Type) (err erro
 		var members map[string]json.RawMessage
 		_ = json.Unmarshal(document, &members)
 		fields := fieldsOf(t)
+		if key := repeatedKey(document); key != "" {
+			return fmt.Errorf("%s: appears twice", strings.TrimPrefix(path+"."+key, "."))
+		}
 		for _, key := range slices.Sorted(maps.Keys(members)) {
 			here := strings.TrimPrefix(path+"."+key, ".")
 			if field, known := fields[key]; known {
@@ -42,6 +55,24 @@ func checkKnown(path string, document json.RawMessage, t reflect.Type) (err erro
 		}
 	}
 	return err
+}
+
+// repeatedKey returns the first key that an object has twice, comments aside, or "".
+func repeatedKey(object json.RawMessage) string {
+	decoder, seen := json.NewDecoder(bytes.NewReader(object)), map[string]bool{}
+	if opening, _ := decoder.Token(); opening != json.Delim('{') {
+		return ""
+	}
+	for decoder.More() { // It has been decoded before, so none of this can fail.
+		token, _ := decoder.Token()
+		key, _ := token.(string)
+		if seen[key] && !strings.HasPrefix(key, commentPrefix) {
+			return key
+		}
+		seen[key] = true
+		_ = decoder.Decode(&json.RawMessage{})
+	}
+	return ""
 }
 
 // fieldsOf returns the types of a struct's fields, by the names that they have in a file.

@@ -53,5 +53,8 @@ func (p *Page) check() error {
 	if (p.Cert == "") != (p.Key == "") {
 		return errors.New("page.cert and page.key: give both or neither")
 	}
+	if p.Cert != "" && p.Plain() {
+		return errors.New("page.cert: would not be used, because page.url is not https")
+	}
 	return nil
 }

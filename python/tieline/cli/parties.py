@@ -157,7 +157,7 @@ def enrol(
 ) -> None:
     """Request, sign and install a certificate in one step, for a folder on this machine."""
     with _signing(folder) as party:
-        party.enrol(holder, role, name, days, **_settings(settings or []))
+        party.enrol(holder, role, name, days, **_settings(settings or [], role))
     _say(as_json, [f"{holder} now holds the credentials of {name}."], name=name, role=role)
 
 
@@ -305,7 +305,7 @@ def accept(
     from tieline.operations.party import enrolment
 
     answer = enrolment.Grant.read(grant)
-    enrolment.accept(holder, answer, **_settings(settings or []))
+    enrolment.accept(holder, answer, **_settings(settings or [], answer.role))
     line = f"{holder} now holds the credentials of {answer.name}."
     _say(as_json, [line], name=answer.name, role=answer.role)
 
@@ -328,7 +328,14 @@ def _signing(folder: Path) -> Iterator[Party]:
         yield Party(folder)
 
 
-def _settings(pairs: list[str]) -> dict[str, object]:
+def _settings(pairs: list[str], role: str) -> dict[str, object]:
+    from tieline.operations.party.enrolment import NODE_ROLES
+
+    if pairs and role not in NODE_ROLES:
+        raise BadRequestError(f"--set: is for a node's file, and no {role} has one")
+    fields = [pair.partition("=")[0] for pair in pairs]
+    for field in (field for field in fields if fields.count(field) > 1):
+        raise BadRequestError(f"--set: {field}: is given twice. Give all of its value at once")
     try:
         return {field: json.loads(text) for field, _, text in (p.partition("=") for p in pairs)}
     except ValueError as error:

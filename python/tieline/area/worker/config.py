@@ -2,14 +2,15 @@
 
 import json
 import math
+from functools import partial
 from pathlib import Path
 from typing import Self
 
 from pydantic import BaseModel, Field, ValidationError
 
 from tieline.client import BadRequestError, Credentials, Endpoint
-from tieline.client.trust import Trust
-from tieline.common.known_fields import dotted, unknown_fields
+from tieline.client.trust import FILE, Trust
+from tieline.common.known_fields import COMMENT_PREFIX, dotted, unknown_fields
 from tieline.external.program import ExternalProgram
 
 # Our own solvers wait for nothing but the machine.
@@ -67,7 +68,7 @@ class WorkerConfig(BaseModel):
     def read(cls, path: Path) -> Self:
         """Relative paths in the file start from its folder."""
         try:
-            document = json.loads(path.read_bytes())
+            document = json.loads(path.read_bytes(), object_pairs_hook=partial(_members, path))
             for fault in unknown_fields(cls, document):
                 raise BadRequestError(f"{path}: {dotted(fault.path)}: {fault.reason}")
             config = cls.model_validate(document)
@@ -82,6 +83,8 @@ class WorkerConfig(BaseModel):
         config.tls = Tls(**{name: path.parent / file for name, file in config.tls if file})
         if not config.gateways and not config.tls.trust:
             raise BadRequestError(f"{path}: tls.trust: is required, unless there are gateways")
+        if config.tls.trust and config.tls.trust.name != FILE:
+            raise BadRequestError(f"{path}: tls.trust: must be a file named {FILE}")
         if program := config.program:
             if config.solver != "default":
                 raise BadRequestError(f"{path}: solver: cannot be given together with program")
@@ -103,3 +106,13 @@ class WorkerConfig(BaseModel):
         if not self.gateways and self.tls.trust:
             return Trust.read(self.tls.trust.parent).own.endpoint(credentials)
         return Endpoint({address: address for address in self.gateways}, credentials)
+
+
+def _members(path: Path, pairs: list[tuple[str, object]]) -> dict[str, object]:
+    """json would let the later of two equal keys override the earlier."""
+    members: dict[str, object] = {}
+    for key, value in pairs:
+        if key in members and not key.startswith(COMMENT_PREFIX):
+            raise BadRequestError(f"{path}: {key}: appears twice")
+        members[key] = value
+    return members
