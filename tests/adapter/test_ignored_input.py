@@ -12,6 +12,7 @@ from tieline.client import BadRequestError
 from tieline.study import InputError, load_study
 
 from tests.adapter.example import ENGINES, engines_study
+from tests.cluster.rig import tieline
 
 MODEL = (ENGINES / "areas/valley.lp").read_text()
 
@@ -40,3 +41,9 @@ def test_a_claim_of_one_bus_that_the_network_contradicts() -> None:
     file = {"solver": "pypsa", "buses": {"a": {}, "b": {}}, "tie_bus": {"x": "a", "y": "b"}}
     with pytest.raises(ValueError, match="several buses"):
         NetworkFile.read(Area(file | {"single_bus": True}, ["x", "y"], 1, 0, 1, {}))
+
+
+def test_a_program_for_an_area_that_is_to_imitate_one(tmp_path: Path) -> None:
+    engines = "--engine", "town=true", "--engine", "quarry=true"
+    done = tieline("up", ENGINES, "--dir", tmp_path / "cluster", *engines, "--bids-only", "town")
+    assert (done.status, "'town' also has an --engine" in done.stderr) == (2, True)

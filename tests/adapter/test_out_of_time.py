@@ -21,7 +21,7 @@ from valley import Valley
 
 from tests.adapter.example import ENGINES, EXAMPLE, engines_study, example_study
 from tests.adapter.test_program import IDLE, answer_of, shell, writes
-from tests.cluster.rig import Rig
+from tests.cluster.rig import Rig, tieline
 
 
 class NeverCloses(Valley):
@@ -179,6 +179,11 @@ def test_a_built_in_search_goes_on_while_it_is_cut_short_and_far_from_its_bound(
     assert answer(ENGINES, "town", solver, kind, search_seconds=1e-6).plan_json
     assert verdicts[0]
     assert not verdicts[-1]
+
+
+def test_validate_names_the_files_whose_solvers_can_run_out_of_time() -> None:
+    named = tieline("validate", ENGINES, "--json").json()["solvers_with_time_limits"]
+    assert named == [f"areas/{name}.json" for name in ("harbour", "quarry", "valley")]
 
 
 def test_the_run_is_refused_at_its_deadline_and_names_the_area(tmp_path: Path) -> None:

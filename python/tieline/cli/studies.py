@@ -4,13 +4,16 @@ import json
 import time
 from itertools import chain
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
 from typer import Argument, Exit, Option
 
 from tieline.cli import options
 from tieline.cli.exits import Status, tell
 from tieline.client import BadRequestError
+
+if TYPE_CHECKING:
+    from tieline.study import Study
 
 _SHOWN_VIOLATIONS = 20
 
@@ -146,10 +149,30 @@ def validate(
             f"\nAC ties without a reactance: {len(exchanges)}. "
             "They are scheduled exchanges, whose physical flows will differ."
         )
+    if timed := _with_time_limits(loaded):
+        text += (
+            f"\nSolvers that can run out of time: {', '.join(timed)}. A plan that one returns at "
+            "its limit is used only within 2% of the optimum. `tieline conform` shows their gaps."
+        )
     facts = {"areas": areas, "ties": ties, "periods": periods, "scenarios": scenarios}
+    facts |= {"solvers_with_time_limits": timed}
     facts |= {"ac_ties_without_reactance": exchanges}
     facts |= {"notes": outlook.notes(), "series_ends": outlook.series_ends()}
     tell("\n".join([text, *outlook.notes()]), {"valid": True, **facts}, as_json=as_json)
+
+
+def _with_time_limits(study: "Study") -> list[str]:
+    """The files of the areas whose own solver is anything but a linear programme."""
+    from tieline.common.solver_interface import Solver
+    from tieline.study import OwnFile
+
+    files = []
+    for name, file in study.areas.items():
+        if isinstance(file, OwnFile):
+            engine = file.check(study.brief(name))
+            if not (isinstance(engine, Solver) and engine.can_relax and not engine.decisions):
+                files.append(f"areas/{name}.json")
+    return files
 
 
 def check(
