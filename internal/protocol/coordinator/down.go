@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -27,6 +28,19 @@ type downArea struct {
 	cause string
 	// final says that the run is not to wait for it any longer, even if it cannot be held.
 	final bool
+}
+
+func lacksWorker(area string) string { return area + " has no worker" }
+func tooLate(area string) string     { return "the solver of " + area + " is too late" }
+
+// WhyNotHeld returns the end of a missed deadline's reason if that says why this very area could not be held.
+func WhyNotHeld(reason, area string) string {
+	for _, cause := range []string{lacksWorker(area), tooLate(area)} {
+		if i := strings.Index(reason, "; "+cause+CannotHoldClause); i >= 0 {
+			return reason[i:]
+		}
+	}
+	return ""
 }
 
 // callTimes is what this leader has seen of an area's calls in a run's main branch.
@@ -67,9 +81,9 @@ func (l *Leader) downAreas(r *run, failure *method.Failure) (down []downArea) {
 		switch {
 		case calls.open == nil:
 		case lacksWorkers && now.Sub(since) >= noWorkerDown:
-			down = append(down, downArea{area, area + " has no worker", r.Slot == nil && now.Sub(since) >= noWorkerRefused})
+			down = append(down, downArea{area, lacksWorker(area), r.Slot == nil && now.Sub(since) >= noWorkerRefused})
 		case calls.last > max(l.left(r), leastLateCall) && calls.last/lateFactor > quickest:
-			down = append(down, downArea{area, "the solver of " + area + " is too late", false})
+			down = append(down, downArea{area, tooLate(area), false})
 		}
 	}
 	return down

@@ -110,10 +110,12 @@ func redactReason(area string, run *pb.Run) {
 		}
 	case pb.Run_REFUSAL_DEADLINE:
 		var waited bool
+		own := coordinator.WhyNotHeld(run.Reason, area)
 		run.Reason, _, waited = strings.Cut(run.Reason, coordinator.WaitingForClause)
 		if waited && slices.Contains(run.Progress.GetWaitingFor(), area) {
 			run.Reason += coordinator.WaitingForClause + area + " and perhaps others"
 		}
+		run.Reason += own
 	}
 }
 

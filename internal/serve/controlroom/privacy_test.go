@@ -44,6 +44,21 @@ func TestOnlyAnAreaItselfIsToldWhyItCannotBeHeld(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAreaItselfIsToldWhyItWasNotHeldBeforeADeadline(t *testing.T) {
+	for _, cause := range []string{"far south has no worker", "the solver of far south is too late"} {
+		for _, area := range []string{"south", "far south"} {
+			why := "; " + cause + coordinator.CannotHoldClause + ": other files"
+			run := &pb.Run{
+				Refusal: pb.Run_REFUSAL_DEADLINE, Reason: "the deadline passed" + coordinator.WaitingForClause + "east, far south" + why,
+				Progress: &pb.Progress{WaitingFor: []string{"east", "far south"}},
+			}
+			if redact(area, run); strings.HasSuffix(run.Reason, why) != (area == "far south") || strings.Contains(run.Reason, "east") {
+				t.Errorf("the %s is told: %s", area, run.Reason)
+			}
+		}
+	}
+}
+
 func TestAnAreaSeesNoSumOverTheAreasInATrace(t *testing.T) {
 	gap := float32(3)
 	line := &pb.Progress_Sample{Round: 7, MismatchMw: 1, PrimalResidual: 3, DualResidual: 3, GapBound: &gap, NetWeight: 3, TieWeight: 3, WaitedFor: "north"}
