@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tieline/internal/protocol/publish"
+)
+
+func TestAUnitsOutageIsPlacedOnEveryPeriodThatItTouches(t *testing.T) {
+	untimed := publish.Horizon{Period: time.Hour, Periods: 8}
+	timed := untimed
+	timed.Start = time.Date(2030, 1, 7, 6, 0, 0, 0, time.UTC)
+	for _, c := range []struct {
+		horizon             publish.Horizon
+		start, outage, want string
+	}{
+		{untimed, `null`, `"from": 2, "until": 4`, "2-4"},
+		{untimed, `null`, `"from": 2`, "2-8"},
+		{timed, `null`, `"from": "2030-01-07T08:00:00Z", "until": "2030-01-07T10:00:00Z"`, "2-4"},
+		{timed, `null`, `"from": "2030-01-07T09:30+01:00", "until": "2030-01-07T10:01Z"`, "2-5"},
+		{timed, `null`, `"from": "2030-01-06T00:00Z"`, "0-8"},
+		{timed, `null`, `"from": "2030-01-06T00:00Z", "until": "2030-01-07T06:00Z"`, ""},
+		{timed, `null`, `"from": "2030-01-07T14:00Z"`, ""},
+		{timed, `null`, `"from": 7, "until": 9`, "1-3"},
+		{timed, `"2030-01-07T04:00Z"`, `"from": 7, "until": 9`, "5-7"},
+		{timed, `"2030-01-07T04:00Z"`, `"from": 1, "until": 2, "counted_from": "2030-01-07T08:00Z"`, "3-4"},
+	} {
+		got := ""
+		for _, o := range unitOutages(fmt.Appendf(nil, `{"start": %s, "recorded_outages": {"coal": [{%s}]}}`, c.start, c.outage), c.horizon) {
+			got += fmt.Sprintf("%d-%d", o.FromPeriod, o.UntilPeriod)
+		}
+		if got != c.want {
+			t.Errorf("{%s} in a file that starts at %s: got %q, want %q", c.outage, c.start, got, c.want)
+		}
+	}
+}
