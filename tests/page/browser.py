@@ -3,9 +3,12 @@
 import os
 import re
 import shutil
+from collections.abc import Callable
+from datetime import datetime
+from typing import Any
 
 import pytest
-from playwright.sync_api import Locator, Page, expect
+from playwright.sync_api import Locator, Page, Route, expect
 
 from tests.waiting import PATIENCE_S
 
@@ -33,3 +36,25 @@ def number(cell: Locator) -> float:
 
 def press(page: Page, name: str) -> None:
     page.get_by_role("button", name=name, exact=True).click()
+
+
+def alarm(page: Page, word: str) -> Locator:
+    return page.locator(f'.alarm:has(.word:text-is("{word}"))')
+
+
+def amend(page: Page, procedure: str, change: Callable[[Any], Any]) -> None:
+    """Has the page get what `change` makes of each of a call's replies."""
+
+    def answer(route: Route) -> None:
+        route.fulfill(json=change(route.fetch().json()))
+
+    page.route(f"**/{procedure}", answer)
+
+
+def set_server_clock(page: Page, now: datetime) -> None:
+    amend(page, "GetHealth", lambda health: health | {"now": now.isoformat()})
+
+
+def moment(time: datetime) -> re.Pattern[str]:
+    """A time with its day, as the page writes it."""
+    return re.compile(rf"{time:%a},? {time.day} {time:%b}\w?( {time.year})? {time:%H:%M}")

@@ -4,7 +4,7 @@ import pytest
 from playwright.sync_api import Browser, Page, sync_playwright
 
 from tests.page.browser import BROWSER
-from tests.page.room import Room
+from tests.page.room import Room, TimedRoom
 from tests.waiting import PATIENCE_S
 
 
@@ -15,9 +15,18 @@ def room(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Room]:
 
 
 @pytest.fixture(scope="module")
+def timed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[TimedRoom]:
+    with TimedRoom(tmp_path_factory.mktemp("timed"), 1, "--replicas", 1).furnished() as room:
+        yield room
+
+
+@pytest.fixture(scope="module")
 def browser() -> Iterator[Browser]:
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=BROWSER)
+        # Playwright turns off the back/forward cache, which a dispatcher's browser has.
+        yield playwright.chromium.launch(
+            executable_path=BROWSER, ignore_default_args=["--disable-back-forward-cache"]
+        )
 
 
 @pytest.fixture
@@ -33,4 +42,5 @@ def page(browser: Browser) -> Iterator[Page]:
         tab.on("console", lambda said: faults.append(said) if "Policy" in said.text else None)
         tab.on("request", lambda r: None if r.url.startswith("http://127.") else faults.append(r))
         yield tab
+        tab.unroute_all(behavior="ignoreErrors")
     assert faults == []

@@ -4,6 +4,7 @@ import json
 import ssl
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError
@@ -13,7 +14,7 @@ from tieline.client import Access, ControlRoom
 from tieline.generate import Networks, Settings, generate
 from tieline.operations.cluster import Cluster, processes
 
-from tests.cluster.rig import PERIODS, Rig
+from tests.cluster.rig import PERIODS, Rig, write_json
 from tests.waiting import PATIENCE_S
 
 SERVICE = "/tieline.v1.ControlRoomService/"
@@ -63,6 +64,28 @@ class Room(Rig):
     def links(self, area: str | None = None) -> list[str]:
         with ControlRoom(self.keys(area).endpoint()) as control_room:
             return list(control_room.login().links)
+
+
+class TimedRoom(Room):
+    """Two areas with one replica each, and a day whose third period is under way."""
+
+    PERIOD = timedelta(hours=3)
+
+    @contextmanager
+    def furnished(self) -> Iterator["TimedRoom"]:
+        now = datetime.now(UTC)
+        begun = now.replace(hour=now.hour // 3 * 3, minute=0, second=0, microsecond=0)
+        self.start = begun - 2 * self.PERIOD
+        grid = json.loads((self.study / "grid.json").read_bytes())
+        timed = {"start": self.start.isoformat(), "period_minutes": 180}
+        write_json(self.study / "grid.json", grid | timed)
+        with self.running():
+            self.run().json()
+            yield self
+
+    def time(self, period: float) -> datetime:
+        """By the first horizon."""
+        return self.start + period * self.PERIOD
 
 
 def ask(

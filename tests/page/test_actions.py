@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import Page, Route, expect
 
 from tests.cluster.rig import BASIN, NORTH
-from tests.page.browser import IN_BROWSER, press, region
+from tests.page.browser import IN_BROWSER, cells, press, region
 from tests.page.room import Room
 
 pytestmark = IN_BROWSER
@@ -127,9 +127,7 @@ def test_a_tie_is_taken_out_for_the_next_run_and_put_back(room: Room, page: Page
     page.get_by_label("Out from").select_option("4")
     page.get_by_label("Back at").select_option("2")
     press(page, "Review")
-    press(page, "Take it out")
-    expect(page.get_by_role("dialog")).to_contain_text("until: must be after from")
-    press(page, "Back")
+    expect(page.get_by_role("dialog")).to_contain_text("must be back after it goes out")
     page.get_by_label("Back at").select_option("6")
     press(page, "Review")
     press(page, "Take it out")
@@ -176,3 +174,28 @@ def test_a_login_that_cannot_act_is_offered_no_action(room: Room, page: Page) ->
         expect(page.get_by_role("status")).to_contain_text("in touch")
         expect(page.get_by_role("button", name="Trace")).to_be_visible()
         expect(page.get_by_role("button", name="…")).to_have_count(0)
+
+
+def test_cancelling_a_run_here_raises_no_alarm_here(room: Room, page: Page) -> None:
+    page.goto(room.links()[0])
+    page.get_by_role("button", name="Trace").wait_for()
+    with room.paused(f"{BASIN}-worker-0"):
+        running = room.start_run()
+        press(page, "Cancel…")
+        press(page, "Cancel the run")
+        running.wait()
+    expect(region(page, "History").get_by_role("button").first).to_contain_text("Cancelled")
+    expect(page.locator(".alarm.standing")).to_have_count(0)
+
+
+def test_a_colleagues_change_is_explained_in_plain_words(room: Room, page: Page) -> None:
+    charted, other = max(room.ties()), min(room.ties())
+    page.goto(room.links()[0])
+    cells(page, charted).first.click()
+    press(page, "Take a tie out…")
+    press(page, "Review")
+    expect(page.get_by_role("dialog")).to_contain_text(f"{charted} will be out of service")
+    assert room("outage", other).status == 0
+    press(page, "Take it out")
+    expect(page.get_by_role("dialog")).to_contain_text("Somebody has just changed the grid")
+    assert room("outage", other, "--over").status == 0

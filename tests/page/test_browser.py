@@ -9,9 +9,8 @@ from tieline.operations.party.party import Party
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS
 from tests.page.browser import IN_BROWSER, cells, number, press, region
-from tests.page.room import Room, ask, read
+from tests.page.room import Room, read
 from tests.privacy import nodes
-from tests.waiting import eventually
 
 pytestmark = IN_BROWSER
 
@@ -21,7 +20,11 @@ def test_the_map_shows_the_flows_of_the_chosen_period(room: Room, page: Page) ->
     schedule = room.schedule()
     expect(region(page, "Schedule")).to_contain_text(f"Version {schedule['version']} in force")
     assert "login" not in page.url
+    page.get_by_label("Period").fill("3")
     page.reload()
+    expect(page.get_by_label("Period")).to_have_value("3")
+    page.locator(".chart .u-over").hover()
+    expect(page.locator(".chart .readout")).to_have_text(re.compile(r"Period \d: .* MW at"))
     for period in (0, PERIODS - 1):
         page.get_by_label("Period").fill(str(period))
         for name, tie in room.ties().items():
@@ -175,7 +178,7 @@ def test_a_tie_whose_ends_were_swapped_is_compared_the_same_way_round(
             grid: { periods: 1,
                 ties: [{ name: "t", fromArea, toArea, limitMw: [50], reverseLimitMw: [50] }] },
             flows: [{ tie: "t", mw: [50 * sign] }],
-            prices: [{ tie: "t", perMwh: [30], spreadPerMwh: [20 * sign] }] });
+            prices: [{ tie: "t", fromPerMwh: [30 - 10 * sign], toPerMwh: [30 + 10 * sign] }] });
         const [{ mw, prices, was }] = tiesIn(version("b", "a", -1), version("a", "b", 1), 0);
         return [mw, prices, was.prices];
     }""")
@@ -199,7 +202,7 @@ def test_a_kept_period_is_not_held_to_limits_that_came_later(room: Room, page: P
         return [0, 1].map((period) => tiesIn(version, null, period).map((t) => words(t).trim()));
     }""")
     assert seen == [
-        ["NaN NaN false 30,30", "NaN NaN false", "0 out false", "90 1 true"],
+        ["NaN NaN false 30", "NaN NaN false", "0 out false", "90 1 true"],
         ["0 out false", "40 1 true", "0 out false", "90 1 true"],
     ]
 
@@ -227,41 +230,6 @@ def test_the_page_outlives_its_replica_and_says_when_it_is_stale(room: Room, pag
     expect(stale).to_have_count(0)
 
 
-def test_an_ended_login_leaves_nothing_on_the_screen(room: Room, page: Page) -> None:
-    link = room.links()[0]
-    page.goto(link)
-    expect(page.locator(".area")).to_have_count(3)
-    ask(link, "/login", method="DELETE")
-    expect(page.locator("body")).to_contain_text("You are not logged in")
-    expect(page.locator("main")).to_have_count(0)
-
-    page.goto(link.partition("#")[0] + "#" + room.links()[0].partition("#")[2])
-    expect(page.locator(".area")).to_have_count(3)
-    page.get_by_role("button", name="Log out").click()
-    expect(page.locator("body")).to_contain_text("You are not logged in")
-
-
-def test_a_log_out_that_no_replica_has_taken_says_so(room: Room, page: Page) -> None:
-    def refuse_to_end(route: Route) -> None:
-        if route.request.method == "DELETE":
-            route.fulfill(status=503, body="{}")
-        else:
-            route.fallback()
-
-    link = room.links()[0]
-    page.goto(link)
-    expect(page.locator(".area")).to_have_count(3)
-    page.route("**/login", refuse_to_end)
-    page.get_by_role("button", name="Log out").click()
-    expect(page.locator("header.top")).to_contain_text("Log out failed")
-    assert ask(link, "/login")[0] == 200
-
-    page.unroute("**/login")
-    page.get_by_role("button", name="Log out").click()
-    expect(page.locator("body")).to_contain_text("You are not logged in")
-    eventually(lambda: ask(link, "/login")[0] == 401)
-
-
 def test_a_certificate_that_is_about_to_expire_is_shown(room: Room, page: Page) -> None:
     party, folder = Party(room.keys(None).folder), room.folder / "nodes" / "coordinator-1"
     page.goto(room.links()[0])
@@ -287,6 +255,7 @@ def test_a_full_store_is_shown(room: Room, page: Page) -> None:
 
 def test_local_time_stands_beside_utc(room: Room, page: Page) -> None:
     page.goto(room.links()[0])
+    expect(page.locator(".top time")).to_be_visible()
     clocks = re.findall(r"(\d\d):(\d\d)[: ]", page.locator(".top time").inner_text() + " ")
     utc, local = (60 * int(hours) + int(minutes) for hours, minutes in clocks[:2])
     assert (local - utc) % (24 * 60) == 330  # The tab is in India.

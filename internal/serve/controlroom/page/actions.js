@@ -1,10 +1,13 @@
 // Starting and cancelling runs.
 
+import { noteCancelled } from "./alarms.js";
 import { act, callCoordinator, Rejected, randomId } from "./api.js";
+import { now } from "./clock.js";
+import { periodAt } from "./detail.js";
 import { choice, confirmFirst } from "./dialog.js";
 import { html } from "./lib/lit-html/lit-html.js";
-import { periodChoices } from "./periods.js";
-import { latestVersion, now, state, update } from "./state.js";
+import { periodChoices, startOf, stretches } from "./periods.js";
+import { latestVersion, state, update } from "./state.js";
 import { beside, count, person, runKind, when, withScenario } from "./words.js";
 
 const USUAL_DEADLINE_MINUTES = 15;
@@ -17,8 +20,10 @@ export function startRun(whatIf) {
   };
   callCoordinator("ListScenarios").then(named, () => null);
   const { latest } = state;
-  const later = latestVersion() ? periodChoices(latest).slice(1) : [];
-  const first = latest?.startMs && !whatIf ? "the first that has not begun" : "the first";
+  const marked = ([t, name]) => [t, t < begun(latest) ? `${name}, which has begun` : name];
+  const later = latestVersion() ? periodChoices(latest).slice(1).map(marked) : [];
+  const keeps = latest?.startMs && latestVersion() && !whatIf;
+  const first = keeps ? "the first that has not begun" : "the first of the horizon";
   const fields = () => html`
     ${choice("Scenario", "scenario", [["", scenarios ? "none" : "none (the list is loading)"], ...(scenarios ?? []).map((name) => [name, name])])}
     ${choice("First period to plan", "from", [[0, first], ...later])}
@@ -43,7 +48,6 @@ function proposeRun(whatIf, { scenario, from, minutes, hold }, latest) {
     whatIf,
     allowHold: Boolean(hold),
   };
-  const inForce = state.latest?.run?.request?.scenario;
   const replaces = latestVersion() ? `replaces version ${latestVersion()}` : "is published";
   const sentences = [
     whatIf
@@ -52,10 +56,6 @@ function proposeRun(whatIf, { scenario, from, minutes, hold }, latest) {
     `It uses ${scenario ? `the scenario ${scenario}` : "no scenario"}, and is refused unless it is done within ${count(Number(minutes), "minute")}.`,
     fromText && `It plans from ${fromText}, and keeps the periods before that.`,
     hold && "An area whose solver is down may be held at its last plan.",
-    !whatIf &&
-      inForce &&
-      inForce !== scenario &&
-      `This drops the scenario ${inForce}, which the version in force has.`,
   ];
   // A rejection must hold for the earlier tries too, whose copies may still be on their way.
   let id = randomId();
@@ -66,15 +66,58 @@ function proposeRun(whatIf, { scenario, from, minutes, hold }, latest) {
     });
     update({ inspected: whatIf ? `run/${run.id}` : null }); // A run that publishes is shown anyway.
   };
-  return { sentences, verb: whatIf ? "Start the what-if" : "Start and publish", send };
+  const warnings = () => warningsOf(request, latest, minutes);
+  return { sentences, warnings, verb: whatIf ? "Start the what-if" : "Start and publish", send };
+}
+
+/** How many periods of a horizon have begun. */
+const begun = (shown) =>
+  shown.startMs === null ? 0 : Math.min(shown.periods, Math.max(0, periodAt(shown, now()) + 1));
+
+/** What the coordinator would warn of, or reject, only once it has the request. */
+function warningsOf({ whatIf, scenario, fromPeriod }, chosenOn, minutes) {
+  const { latest } = state;
+  const inForce = latest?.run?.request?.scenario;
+  const drops = inForce && inForce !== scenario;
+  return [
+    drops && `This drops the scenario ${inForce}, which version ${latestVersion()} has.`,
+    latest &&
+      (fromPeriod || whatIf || !latestVersion()
+        ? replanning(fromPeriod ? chosenOn : latest, fromPeriod, whatIf)
+        : keeping(latest, minutes)),
+  ];
+}
+
+function replanning(shown, from, whatIf) {
+  if (from >= begun(shown)) return null;
+  const past = stretches(shown, [...Array(begun(shown)).keys()].slice(from));
+  if (!latestVersion()) return `This also plans ${past}, which has passed or begun.`;
+  return `This plans ${past} again, although that time has passed or begun.
+    ${whatIf ? "Those hours may then differ from the published ones." : "What was published for it will be replaced."}`;
+}
+
+/** A run that keeps the periods that have begun must be done before its first open period ends. */
+function keeping(latest, minutes) {
+  if (begun(latest) === latest.periods) {
+    return "Every period has begun, so this run will be rejected. Roll the horizon with `tieline run --start`.";
+  }
+  const passesMs = startOf(latest, begun(latest) + 1);
+  return (
+    latest.startMs !== null &&
+    passesMs < now() + 60_000 * minutes &&
+    `The deadline will be brought forward to ${when(passesMs)}, when the first period that it plans ends.`
+  );
 }
 
 export function cancelRun(run) {
   const by = beside(" by ", person(run.submittedBy));
   const sentences = [
-    `The run “${withScenario(runKind(run), run)}” was started${by} at ${when(run.submitted, now())}.`,
+    `The run “${withScenario(runKind(run), run)}” was started${by} on ${when(run.submitted)}.`,
     "It will be refused, and the version in force stays. If it finishes first, its outcome stands.",
   ];
-  const send = () => act("CancelRun", { run: run.id });
+  const send = async () => {
+    const { run: ended } = await act("CancelRun", { run: run.id });
+    if (ended.refusal === "REFUSAL_CANCELLED") noteCancelled(run.id);
+  };
   confirmFirst("Cancel a run", null, () => ({ sentences, verb: "Cancel the run", send }));
 }

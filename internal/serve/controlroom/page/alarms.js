@@ -1,8 +1,10 @@
-// What a dispatcher must not miss: stale data, refused runs and missed slots.
+// What a dispatcher must not miss: stale data, a version that no longer holds, refused runs and missed slots.
 
+import { gridNotices, hasEnded, noticeView } from "./changes.js";
+import { isStale, now } from "./clock.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { staleness } from "./shell.js";
-import { isStale, latestVersion, now, state, update } from "./state.js";
+import { latestVersion, state, update } from "./state.js";
 import { fullStores } from "./stores.js";
 import { few, reasonOf, runKind, sentence, slotKind, when } from "./words.js";
 
@@ -10,14 +12,16 @@ import { few, reasonOf, runKind, sentence, slotKind, when } from "./words.js";
 const NEWS_MS = 12 * 3_600_000;
 
 export const alarms = () =>
-  html`${staleness("the coordinator")} ${restored()} ${fullStore()} ${setback()}`;
+  html`${staleness("the coordinator")} ${restored()} ${fullStore()} ${gridNotices(state.latest).map(noticeView)} ${setback()}`;
 
 /** For the title of a tab that is not in front. */
 export function alarmWord() {
   if (isStale(state.overviewAt)) return "STALE";
   if (state.overview?.filesUnconfirmed) return "RESTORED";
   if (fullStores().length) return "FULL";
-  return setbacks().find((each) => !each.acknowledged)?.word;
+  const notices = gridNotices(state.latest);
+  const grave = notices.find(({ look }) => look === "standing");
+  return (grave ?? setbacks().find((each) => !each.acknowledged) ?? notices[0])?.word;
 }
 
 function restored() {
@@ -59,11 +63,19 @@ function setbacks() {
     stands: Date.parse(slot.opens) > committedMs,
   });
   const seen = acknowledged();
-  return [...refusals.map(refused), ...missedSlots.map(missed)]
+  return [
+    ...refusals.filter(({ id }) => !cancelledHere().includes(id)).map(refused),
+    ...missedSlots.map(missed),
+  ]
     .filter((each) => each.stands || now() - each.atMs < NEWS_MS)
     .map((each) => ({ ...each, acknowledged: seen.includes(each.atMs) }))
     .sort((a, b) => b.atMs - a.atMs);
 }
+
+/** Whoever has cancelled a run needs no alarm about it. */
+const cancelledHere = () => JSON.parse(localStorage.getItem("cancelled") ?? "[]");
+export const noteCancelled = (id) =>
+  localStorage.setItem("cancelled", JSON.stringify([id, ...cancelledHere()].slice(0, 20)));
 
 const acknowledged = () => JSON.parse(localStorage.getItem("acknowledged") ?? "[]");
 
@@ -82,7 +94,7 @@ function setback() {
   const look = first.acknowledged ? "quiet" : first.stands ? "standing" : "past";
   return html`<div class="alarm ${look}" role="alert">
     <b class="word">${first.word}</b>
-    <div><strong>${first.what} at ${when(first.atMs, now())}.</strong> ${earlier}
+    <div><strong>${first.what} on ${when(first.atMs)}.</strong> ${earlier}
       <p>${sentence(first.reason ?? "")}.</p></div>
     <b class="kept">${consequence(first)}</b>
     ${first.acknowledged ? nothing : html`<button @click=${() => acknowledge(all)}>Acknowledge</button>`}
@@ -91,6 +103,7 @@ function setback() {
 
 function consequence({ stands, kept }) {
   const latest = latestVersion();
+  if (latest && state.latest && hasEnded(state.latest)) return `Version ${latest} has ended`;
   if (stands) return latest ? `Version ${latest} stays in force` : "There is no schedule yet";
   return kept
     ? `Version ${kept} was kept, and ${latest} is now in force`

@@ -1,7 +1,9 @@
 // Calls to the group that served the page, at whichever of its replicas answers.
 
+import { noteEnded, ownLogin, unendedLogins } from "./login.js";
+
 const PATIENCE_MS = 2500;
-/** A plan has every unit of an area, and may take long to arrive. */
+/** A plan or a file has every unit of an area, and may take long to read. */
 const PLAN_PATIENCE_MS = 20_000;
 const GREETING_MS = 30_000;
 
@@ -12,16 +14,6 @@ export class Rejected extends Error {}
 /** When each replica was last greeted, by its URL. */
 const replicas = new Map([[location.origin, 0]]);
 let preferred = location.origin;
-
-/** Moves a link's login out of the address bar. It then lasts as long as this tab. */
-export function takeLogin() {
-  const login = new URLSearchParams(location.hash.slice(1)).get("login");
-  if (login) {
-    sessionStorage.setItem("login", login);
-    history.replaceState(null, "", location.pathname);
-  }
-  return sessionStorage.getItem("login");
-}
 
 /** A replica that has seen the login can still report its health when it has lost its majority. */
 export function meetReplica(url) {
@@ -53,20 +45,19 @@ export const randomId = () => crypto.getRandomValues(new BigUint64Array(2)).join
 
 export const describeLogin = () => ask("GET", "/login");
 
-/** Keeps the login unless the group has ended it, or nobody could try again. */
-export async function logOut() {
-  try {
-    await ask("DELETE", "/login");
-  } catch (error) {
-    if (!(error instanceof LoginEnded)) throw error;
+/** Ends the logins that this browser has given up. It throws if no replica can record that. */
+export async function endLogins() {
+  for (const login of unendedLogins()) {
+    await ask("DELETE", "/login", undefined, login).catch((error) => {
+      if (!(error instanceof LoginEnded)) throw error;
+    });
+    noteEnded(login);
   }
-  sessionStorage.removeItem("login");
-  location.reload();
 }
 
-async function ask(method, path, body) {
+async function ask(method, path, body, login) {
   for (const replica of new Set([preferred, ...replicas.keys()])) {
-    const reply = await attempt(replica + path, method, body).catch(() => null);
+    const reply = await attempt(replica + path, method, body, login).catch(() => null);
     if (reply?.status === 401) throw new LoginEnded();
     if ([400, 403, 429].includes(reply?.status)) throw new Rejected(JSON.parse(reply.text).message);
     if (reply?.status === 200 || reply?.status === 404) {
@@ -77,15 +68,15 @@ async function ask(method, path, body) {
   throw new Error("no replica answers");
 }
 
-async function attempt(url, method, body) {
+async function attempt(url, method, body, login = ownLogin()) {
   const response = await fetch(url, {
     method,
     body,
     headers: {
-      Authorization: `Bearer ${sessionStorage.getItem("login")}`,
+      Authorization: `Bearer ${login}`,
       "Content-Type": "application/json",
     },
-    signal: AbortSignal.timeout(url.endsWith("/GetPlan") ? PLAN_PATIENCE_MS : PATIENCE_MS),
+    signal: AbortSignal.timeout(/\/Get(Plan|Changes)$/.test(url) ? PLAN_PATIENCE_MS : PATIENCE_MS),
   });
   return { status: response.status, text: await response.text() };
 }

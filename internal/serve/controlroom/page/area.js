@@ -1,23 +1,35 @@
 // An area's own page. It is served by the area's gateway, and calls nothing else.
 
 import { callGateway } from "./api.js";
-import { isSound, readHealth, replicaList } from "./health.js";
+import { changesOf, livePeriods, noticeView, readChanges } from "./changes.js";
+import { isStale, stamp } from "./clock.js";
+import { firstContact, isSound, readHealth, replicaList } from "./health.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { planView, readPlan, shortageText } from "./plan.js";
+import { planNotices } from "./plan-notices.js";
 import { failed, poll, staleness, startPage, topBar } from "./shell.js";
-import { isStale, state, update } from "./state.js";
-import { count, few, sentence } from "./words.js";
+import { state, update } from "./state.js";
+import { beside, count, few, sentence } from "./words.js";
+
+/** The gateway reads the area's whole file for each answer. */
+const CHANGES_POLL_MS = 3000;
+
+const TIE_OUTAGES = html`<p class="muted footnote">A tie’s outage reaches this page only with the next version.
+  The control-room page shows it at once.</p>`;
+
+const changes = () => changesOf(state.schedule?.version ?? 0);
 
 const page = () => html`
-  <div class="overhead">${topBar(inForce(), summary())} ${staleness("your gateway")} ${alarms()}</div>
+  <div class="overhead">${topBar(inForce(), summary())} ${staleness("your gateway")} ${planNotices().map(noticeView)}</div>
   <main class=${isStale(state.overviewAt) ? "stale" : ""}>
-    <div class="wide">${state.plan ? planView(state.plan) : html`<section class="card plan empty">${whyNoPlan()}</section>`}</div>
-    <aside>${state.plan ? shortages(state.plan) : nothing} ${replicas()}</aside>
+    <div class="wide">${state.plan ? planView(state.plan, changes().unitOutages ?? []) : html`<section class="card plan empty">${whyNoPlan()}</section>`}</div>
+    <aside>${state.plan ? shortages(state.plan) : nothing} ${replicas()} ${state.plan?.ties.length ? TIE_OUTAGES : nothing}</aside>
   </main>`;
 
 const inForce = () =>
   html`<span><b>${state.holder?.area}</b>
-    ${state.schedule?.version ? `version ${state.schedule.version}` : ""}</span>`;
+    ${state.schedule?.version ? `version ${state.schedule.version}` : ""}
+    ${beside("· scenario ", state.plan?.scenario)}</span>`;
 
 function whyNoPlan() {
   if (!state.schedule) return "Loading…";
@@ -27,35 +39,33 @@ function whyNoPlan() {
     : "The gateway no longer has this version’s plan.";
 }
 
-const shed = () => state.plan && shortageText(state.plan, state.plan.shedMw);
-const isHeld = () => state.schedule?.held?.includes(state.holder?.area);
-const alarmWord = () =>
-  isStale(state.overviewAt) ? "STALE" : shed() ? "SHED" : isHeld() && "HELD";
+const alarmWord = () => (isStale(state.overviewAt) ? "STALE" : planNotices()[0]?.word);
 
-const alarm = (look, word, text) =>
-  html`<div class="alarm ${look}" role="alert"><b class="word">${word}</b><div><strong>${text}</strong></div></div>`;
-
-const alarms = () => [
-  shed() ? alarm("standing", "SHED", `This plan sheds load: ${shed()}.`) : nothing,
-  isHeld()
-    ? alarm(
-        "past",
-        "HELD",
-        "Your solver did not answer, so this version keeps your earlier plan and flows.",
-      )
-    : nothing,
-];
-
-const shortages = (plan) => html`<section class="card facts" aria-label="Shortages">
-  <header><h3>Shortages</h3></header>
-  <p><span class="muted">Load shed:</span> ${shed() || "none"}</p>
-  <p><span class="muted">Reserve lacking:</span> ${shortageText(plan, plan.reserveShortMw) || "none"}</p>
-</section>`;
+function shortages(plan) {
+  const live = livePeriods(plan);
+  const past = [...Array(plan.periods - live.length).keys()];
+  const line = (name, seriesMw) => {
+    const earlier = shortageText(plan, seriesMw, past, 3);
+    return html`<p><span class="muted">${name}:</span> ${shortageText(plan, seriesMw, live, 6) || (earlier ? "none ahead" : "none")}
+      ${earlier ? html`<br /><span class="muted">Earlier: ${earlier}</span>` : nothing}</p>`;
+  };
+  return html`<section class="card facts" aria-label="Shortages">
+    <header><h3>Shortages</h3></header>
+    ${line("Load shed", plan.shedMw)} ${line("Reserve lacking", plan.reserveShortMw)}
+  </section>`;
+}
 
 /** What needs attention, the gravest first, as [level, text]. */
 function troubles() {
   const { epoch, replicas } = state.health;
-  const { workers, links = [], filesUnconfirmed, mismatches = [] } = state.status ?? {};
+  const {
+    workers,
+    links = [],
+    filesUnconfirmed,
+    noFile,
+    noAcceptedTies,
+    mismatches = [],
+  } = state.status ?? {};
   const named = (test) =>
     few(
       replicas.filter(test).map(({ name }) => name),
@@ -67,10 +77,13 @@ function troubles() {
     ["bad", !epoch && "Your gateway has no leader"],
     ["bad", state.status && !workers && "Your area has no worker"],
     ["bad", filesUnconfirmed && "Your files must be loaded or confirmed after the restore"],
+    ["bad", noFile && "Your area has loaded no file"],
+    ["bad", noAcceptedTies && "Your area has accepted no ties"],
     ["bad", full && `The store of ${full} is full`],
     ...mismatches.map((text) => ["bad", sentence(text)]),
     ["weak", cut && `${state.status.node} cannot reach the coordinator`],
     ["weak", down && `${down} down`],
+    ["weak", changes().refusedRuns && "Runs are refused"],
   ].filter(([, text]) => text);
 }
 
@@ -102,10 +115,10 @@ function replicas() {
 
 /** A version's number is shown together with its plan, never ahead of it. */
 async function readSchedule() {
-  if (!state.holder) return;
   const { schedule = {} } = await callGateway("GetSchedule");
-  const change = { schedule, overviewAt: Date.now() };
+  const change = { schedule, overviewAt: stamp() };
   if (schedule.version && schedule.version !== state.schedule?.version) {
+    readChanges().catch(failed);
     const found = !schedule.absent && (await fetchPlan(schedule.version));
     change.plan = found && readPlan(state.holder.area, schedule, found);
   }
@@ -122,5 +135,7 @@ const readStatus = async () => update({ status: await callGateway("GetStatus").c
 
 startPage(page, alarmWord, "tieline login --dir DIR --gateway");
 poll(readHealth);
+await firstContact;
 poll(readSchedule);
+poll(readChanges, CHANGES_POLL_MS);
 poll(readStatus);

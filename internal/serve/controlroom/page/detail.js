@@ -2,8 +2,6 @@
 
 /** The flows of a settled run lie a little inside a limit that binds. */
 const CONGESTED_LOADING = 0.99;
-/** A spread against the flow, or below this share of the price, is what the stopping test let pass. */
-const PRICE_NOISE = 0.03;
 /** The two ends of a tie may differ by this much, so less is no flow and no change. */
 export const TOLERANCE_MW = 0.5;
 
@@ -19,21 +17,35 @@ export function readDetail({ run, grid, flows = [], prices = [], physicalFlows =
     periods: grid?.periods ?? 0,
     periodMs: (grid?.periodMinutes ?? 0) * 60_000,
     startMs: grid?.start ? Date.parse(grid.start) : null,
+    fromPeriod: run?.request?.fromPeriod ?? 0,
     ties: (grid?.ties ?? []).map((tie) => ({
       ...tie,
       // An area is shown its own ties only.
       hidden: Boolean(run) && !flowsByTie.has(tie.name),
       flowMw: flowsByTie.get(tie.name) ?? [],
       physicalMw: physicalByTie.get(tie.name) ?? [],
-      price: pricesByTie.get(tie.name)?.perMwh.map(Number) ?? [],
-      spread: pricesByTie.get(tie.name)?.spreadPerMwh.map(Number) ?? [],
+      ...readPrices(pricesByTie.get(tie.name) ?? {}),
     })),
   };
 }
 
+const readPrices = ({ perMwh = [], spreadPerMwh = [], fromPerMwh, toPerMwh, agreed = [] }) => ({
+  price: perMwh.map(Number),
+  spread: spreadPerMwh.map(Number),
+  // A version that was stored without end prices has only the two series above.
+  endPrices: fromPerMwh && [fromPerMwh.map(Number), toPerMwh.map(Number)],
+  agreed,
+});
+
+export const hasEndPrices = ({ ties }) => ties.some((tie) => tie.endPrices);
+
 /** The period that holds a time, which may lie outside the horizon. Null without times. */
 export const periodAt = (detail, ms) =>
   detail.startMs === null ? null : Math.floor((ms - detail.startMs) / detail.periodMs);
+
+/** The first period that has yet to end. Without times, that is the first that the run planned. */
+export const firstLivePeriod = (detail, ms) =>
+  Math.max(0, periodAt(detail, ms) ?? detail.fromPeriod);
 
 /** The other's period for the same time. Horizons roll, so its number may differ. */
 export function matchingPeriod(shown, other, period) {
@@ -67,6 +79,7 @@ const reversed = (stood) => ({
   flowMw: -stood.flowMw,
   physicalMw: -stood.physicalMw,
   prices: stood.prices.toReversed(),
+  spread: -stood.spread,
 });
 
 function standing(detail, tie, period) {
@@ -80,8 +93,9 @@ function standing(detail, tie, period) {
   const loading = limitMw <= 0 ? 0 : Math.abs(flowMw) / limitMw;
   const congested = loading >= CONGESTED_LOADING;
   const out = forwardMw === 0 && reverseMw === 0;
-  const prices = out ? [] : endPrices(tie.price[period], tie.spread[period], flowMw);
-  return { flowMw, physicalMw: tie.physicalMw[period], prices, limitMw, loading, congested, out };
+  const physicalMw = tie.physicalMw[period];
+  const priced = out ? { prices: [] } : pricesOf(tie, period);
+  return { flowMw, physicalMw, ...priced, limitMw, loading, congested, out };
 }
 
 /** A run ignores its limits in the periods that it keeps. If they exclude the flow, they came later. */
@@ -92,10 +106,11 @@ function limitsOf({ run }, tie, period) {
   return cameLater ? [Number.NaN, Number.NaN] : [forwardMw, reverseMw];
 }
 
-/** The prices in `fromArea` and in `toArea`, if they may be seen. */
-function endPrices(middle, spread, flowMw) {
-  const half = (flowMw < 0 ? -spread : spread) > PRICE_NOISE * Math.abs(middle) ? spread / 2 : 0;
-  return [middle - half, middle + half].filter(Number.isFinite);
+/** The stored figures as they are. `prices` are those in `fromArea` and in `toArea`, or else the one between them. */
+function pricesOf({ endPrices, price, spread, agreed }, t) {
+  const prices = endPrices?.map((series) => series[t]) ?? [price[t]];
+  const known = prices.some(Number.isFinite);
+  return { prices: known ? prices : [], middle: price[t], spread: spread[t], agreed: agreed[t] };
 }
 
 /** Parallel ties as one: their net flow, under the name and prices of the one that carries most. */
@@ -110,6 +125,7 @@ export function acrossBorder(parallel) {
     was: main.was && { flowMw: net(({ was }) => was.flowMw) },
     congested: working.length > 0 && working.every((each) => each.congested),
     out: working.length === 0,
+    breach: parallel.find((each) => each.breach)?.breach,
   };
 }
 

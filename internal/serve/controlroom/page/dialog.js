@@ -29,7 +29,8 @@ export function show(content) {
 
 /**
  * Asks for an action. `propose` is given the values of the `fields`, if there are any, and returns
- * {sentences, verb, send}. `send` must do no harm if it is repeated, since a failover repeats it.
+ * {objection} or {sentences, warnings, verb, send}. `warnings` is a function, since time passes while the dialog
+ * is open. `send` must do no harm if it is repeated, since a failover repeats it.
  */
 export function confirmFirst(title, fields, propose) {
   const action = { title, fields, propose, proposal: fields ? null : propose() };
@@ -44,13 +45,18 @@ function form(action) {
   const { fields, proposal, error } = action;
   const review = (event) => {
     event.preventDefault();
-    action.proposal = action.propose(Object.fromEntries(new FormData(event.target)));
+    const proposed = action.propose(Object.fromEntries(new FormData(event.target)));
+    Object.assign(action, { error: proposed.objection, proposal: proposed.send && proposed });
     update();
     focusOnSafeChoice();
   };
   return html`<form @submit=${review}>
     <fieldset ?hidden=${Boolean(proposal)}>${fields?.()}</fieldset>
     ${proposal?.sentences.filter(Boolean).map((text) => html`<p>${text}</p>`)}
+    ${proposal
+      ?.warnings?.()
+      .filter(Boolean)
+      .map((text) => html`<p class="warning" role="alert">${text}</p>`)}
     ${error ? html`<p class="refused" role="alert">${error}</p>` : nothing}
     <footer>${proposal ? confirmation(action) : html`<button type="button" @click=${close}>Close</button><button class="primary">Review</button>`}</footer>
   </form>`;
@@ -77,7 +83,7 @@ async function send(action) {
     await action.proposal.send();
     if (state.dialog === action) close();
   } catch (error) {
-    if (error instanceof LoginEnded) return update({ holder: null });
+    if (error instanceof LoginEnded) return update({ loggedOut: true });
     action.error = error instanceof Rejected ? `${sentence(error.message)}.` : UNKNOWN;
     action.sending = false;
     show(action); // Even if it was closed meanwhile.

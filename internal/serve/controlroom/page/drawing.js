@@ -7,7 +7,7 @@ import { layOut } from "./layout.js";
 const LABELLED_ROOM = 20_000;
 /** The layout is made for one shape and stretched, so that areas stay put when a banner opens. */
 const ASPECT = 2.3;
-const LABEL = { width: 66, height: 30 };
+const LABEL = { width: 76, height: 30 };
 const LABEL_PLACES = [0.5, 0.44, 0.56, 0.38, 0.62, 0.31, 0.69, 0.24, 0.76];
 
 const ruler = document.createElement("canvas").getContext("2d");

@@ -28,7 +28,7 @@ class SizedView extends Sized {
   }
 }
 
-/** <line-chart .chart=${{key, data, options}}> is a uPlot, made anew when the key changes. */
+/** <line-chart .chart=${{key, data, options, describe}}> is a uPlot, made anew when the key changes. */
 class LineChart extends Sized {
   #chart;
   #plot;
@@ -44,11 +44,26 @@ class LineChart extends Sized {
     const size = { width: this.clientWidth, height: this.clientHeight };
     if (!size.width) return;
     const { options, data } = this.#chart;
-    const plain = { legend: { show: false }, cursor: { show: false } };
+    const plain = {
+      legend: { show: false },
+      ...(this.#chart.describe ? this.#readout() : { cursor: { show: false } }),
+    };
     this.#plot ??= new globalThis.uPlot({ ...size, ...plain, ...options }, data, this);
     if (this.#plot.width !== size.width || this.#plot.height !== size.height) {
       this.#plot.setSize(size);
     }
+  }
+
+  /** Says in words what is under the pointer. */
+  #readout() {
+    const init = (plot) =>
+      plot.over.append(Object.assign(document.createElement("span"), { className: "readout" }));
+    const setCursor = ({ over, cursor, posToVal }) => {
+      over.querySelector(".readout").textContent =
+        cursor.left >= 0 ? this.#chart.describe(Math.floor(posToVal(cursor.left, "x"))) : "";
+    };
+    const cursor = { y: false, points: { show: false }, drag: { x: false, y: false } };
+    return { cursor, plugins: [{ hooks: { init, setCursor } }] };
   }
 
   disconnectedCallback() {

@@ -1,28 +1,32 @@
 // Keeps the state up to date.
 
 import { call } from "./api.js";
+import { readChanges } from "./changes.js";
+import { stamp } from "./clock.js";
 import { readDetail } from "./detail.js";
-import { readHealth } from "./health.js";
+import { firstContact, readHealth } from "./health.js";
 import { readOutages } from "./outages.js";
 import { failed, poll } from "./shell.js";
-import { changes, latestVersion, state, update } from "./state.js";
+import { latestVersion, state, update, updates } from "./state.js";
 import { readTrace } from "./trace.js";
 
 /** For what changes seldom or is long. All the pages at a replica share its 20 reads a second. */
 const SLOW_POLL_MS = 5000;
 
-export function startFeed() {
-  poll(readOverview);
+export async function startFeed() {
   poll(readHealth);
+  await firstContact;
+  poll(readOverview);
+  poll(readChanges, SLOW_POLL_MS);
   poll(readOutages, SLOW_POLL_MS);
   poll(readTrace, SLOW_POLL_MS);
-  changes.addEventListener("change", readChosen);
+  updates.addEventListener("change", readChosen);
 }
 
 /** A new version's number is shown together with its flows, never ahead of them. */
 async function readOverview() {
   const overview = await call("GetOverview");
-  const change = { overview, overviewAt: Date.now() };
+  const change = { overview, overviewAt: stamp() };
   const version = Number(overview.latestVersion ?? 0);
   if (!version || version !== latestVersion()) {
     const [latest, { runs = [] }] = await Promise.all([
@@ -30,6 +34,7 @@ async function readOverview() {
       call("ListVersions", { before: version + 1 }),
     ]);
     if (latest && Number(latest.run?.version ?? 0) !== version) return; // The first has just come.
+    if (version) readChanges().catch(failed);
     change.latest = latest ? readDetail(latest) : state.latest;
     change.versions = joinVersions(runs, state.versions);
   }

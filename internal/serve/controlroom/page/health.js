@@ -1,17 +1,24 @@
 // Each replica group, as the coordinator's own connections see it.
 
 import { call, meetReplica } from "./api.js";
+import { isStale, now, setClock, stamp } from "./clock.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { readHolder } from "./shell.js";
-import { isStale, now, state, update } from "./state.js";
+import { state, update } from "./state.js";
 import { fullStores, storeWarnings } from "./stores.js";
 import { count, duration, enumWord, few } from "./words.js";
+
+const contact = Promise.withResolvers();
+/** Nothing else is read until the holder and the time are known. */
+export const firstContact = contact.promise;
 
 export async function readHealth() {
   await readHolder();
   const health = await call("GetHealth");
   for (const replica of health.replicas) meetReplica(replica.pageUrl);
-  update({ health, healthAt: Date.now() });
+  setClock(health.now);
+  update({ health, healthAt: stamp() });
+  contact.resolve();
 }
 
 export const isSound = ({ state }) => /^STATE_(LEADING|FOLLOWING|ATTENDING)$/.test(state);

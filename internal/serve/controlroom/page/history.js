@@ -1,13 +1,15 @@
 // What has happened, newest first: versions, refusals, missed slots and what-ifs.
 
+import { now } from "./clock.js";
 import { readOlderVersions } from "./feed.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
-import { latestVersion, now, state, update } from "./state.js";
+import { latestVersion, state, update } from "./state.js";
 import {
   beside,
+  clock,
+  day,
   few,
   localClock,
-  moment,
   nameOf,
   runKind,
   slotKind,
@@ -24,16 +26,18 @@ export function history() {
   const older = html`<li><button class="link" @click=${readOlderVersions}>Older versions</button></li>`;
   return html`<section class="card history" aria-label="History">
     <header><h3>History</h3><span class="muted">${entries.length ? `UTC${localClock(now()) && " · local time"}` : "nothing yet"}</span></header>
-    <ul class="rows scroll">${entries.map(row)} ${state.versions.at(-1)?.version > 1 ? older : nothing}</ul>
+    <ul class="rows scroll">${[...Map.groupBy(entries, ({ at }) => (at ? day(at) : "Day not known"))].map(dayView)} ${state.versions.at(-1)?.version > 1 ? older : nothing}</ul>
   </section>`;
 }
+
+const dayView = ([title, entries]) => [html`<li class="day">${title}</li>`, entries.map(row)];
 
 function row({ name, title, look, text, hint, at, choice }) {
   const chosen = name === (state.inspected ?? `version/${latestVersion()}`);
   return html`<li><button class=${chosen ? "chosen" : ""} title=${hint ?? text ?? nothing}
       ?disabled=${!choice} @click=${() => update(choice)}>
     <b class=${look ?? ""}>${title}</b><span class="muted">${text}</span>
-    <time>${at ? moment(at, now()) + beside(" · ", localClock(at)) : ""}</time>
+    <time>${at ? clock(at) + beside(" · ", localClock(at)) : ""}</time>
   </button></li>`;
 }
 
@@ -54,7 +58,8 @@ function spentEntry(run) {
   const name = nameOf(run);
   const entry = { name, at: run.decided, hint: run.reason, choice: { inspected: name } };
   if (!run.request.whatIf) {
-    return { ...entry, title: "Refused", look: "refused", text: withScenario(runKind(run), run) };
+    const title = run.refusal === "REFUSAL_CANCELLED" ? "Cancelled" : "Refused";
+    return { ...entry, title, look: "refused", text: withScenario(runKind(run), run) };
   }
   if (run.outcome === "OUTCOME_REFUSED") {
     return { ...entry, title: "What-if", look: "muted", text: withScenario("refused", run) };

@@ -1,6 +1,7 @@
 // The control room. feed.js fills the state, and each change draws the whole page from it again.
 
 import { alarms, alarmWord } from "./alarms.js";
+import { isStale, now } from "./clock.js";
 import { dialog } from "./dialog.js";
 import { startFeed } from "./feed.js";
 import { health, healthSummary } from "./health.js";
@@ -10,7 +11,7 @@ import { outages } from "./outages.js";
 import { runs } from "./runs.js";
 import { schedule } from "./schedule.js";
 import { startPage, topBar } from "./shell.js";
-import { isStale, latestVersion, now, state } from "./state.js";
+import { latestVersion, state } from "./state.js";
 import { duration, slotKind, when } from "./words.js";
 
 const page = () => html`
@@ -25,13 +26,13 @@ function inForce() {
   const decided = state.latest?.run?.decided;
   if (!latestVersion()) return nothing;
   return html`<span><b>Version ${latestVersion()}</b>
-    <span class="muted">${decided ? `since ${when(decided, now())}` : ""}</span></span>`;
+    <span class="muted">${decided ? `since ${when(decided)}` : ""}</span></span>`;
 }
 
 function nextSlot() {
   const slot = state.overview?.nextSlot;
   if (!slot) return nothing;
-  return html`<span class="next"><span class="muted">Next</span> ${slotKind(slot)} run at ${when(slot.opens, now())}
+  return html`<span class="next"><span class="muted">Next</span> ${slotKind(slot)} run: ${when(slot.opens)}
     <span class="muted">in ${duration(Date.parse(slot.opens) - now())}</span></span>`;
 }
 

@@ -3,6 +3,7 @@
 import {
   acrossBorder,
   along,
+  hasEndPrices,
   netExportMw,
   routeOf,
   signOf,
@@ -15,7 +16,7 @@ import { remembering } from "./elements.js";
 import { awayAreas } from "./health.js";
 import { html, nothing, svg } from "./lib/lit-html/lit-html.js";
 import { state, update } from "./state.js";
-import { prices, signed, whole } from "./words.js";
+import { BREACHES, beside, prices, signed, whole } from "./words.js";
 
 /** The latest grid gives the map its shape, so that areas stay put between versions. */
 const drawingFor = remembering((latest, shown, other, area, width, height) => {
@@ -63,9 +64,20 @@ const choose = (choice) => (event) => {
   update(choice);
 };
 
-function look({ tie, mw, was, out, congested }) {
-  const kind = was ? "changed" : congested ? "congested" : "flowing";
-  const classes = [moves(mw) ? kind : "idle", out && "out", isDimmed(tie) && "dimmed"];
+const chooseTie =
+  ({ name }) =>
+  (event) => {
+    choose({ tie: name })(event);
+    document.querySelector("tr.chosen")?.scrollIntoView({ block: "nearest" });
+  };
+
+function look({ tie, mw, was, out, congested, breach }) {
+  const kind = breach ? "breach" : was ? "changed" : congested ? "congested" : "flowing";
+  const classes = [
+    moves(mw) ? kind : "idle",
+    (out || breach === "out") && "out",
+    isDimmed(tie) && "dimmed",
+  ];
   return [...classes, tie.name === state.tie && "chosen"].filter(Boolean).join(" ");
 }
 
@@ -76,8 +88,8 @@ function tieLine(each, { lines, dense }, widestMw) {
   const { shaft, head } = moves(mw)
     ? arrow(along(signOf(each), points), width)
     : { shaft: path(points) };
-  return svg`<g class="tie ${look(each)}" data-tie=${tie.name} @click=${choose({ tie: tie.name })}>
-    <title>${tie.name}: ${tie.hidden ? "not one of your ties" : `${whole(Math.abs(each.flowMw))} MW ${routeOf(each)}`}</title>
+  return svg`<g class="tie ${look(each)}" data-tie=${tie.name} @click=${chooseTie(tie)}>
+    <title>${tie.name}: ${tie.hidden ? "not one of your ties" : `${whole(Math.abs(each.flowMw))} MW ${routeOf(each)}`}${beside(", ", BREACHES[each.breach])}</title>
     <path class="halo" d=${path(points)} />
     <path class="shaft" d=${shaft} stroke-width=${width} />
     <path class="head" d=${head ?? nothing} />
@@ -89,11 +101,12 @@ function borderLabel(each, { x, y }) {
   if (Number.isNaN(mw) || (was && !moves(mw) && !out)) return nothing;
   const change = was && moves(mw) && signed(signOf(each) * mw);
   const flow = change || (out ? "out" : whole(Math.abs(mw)));
-  const price = was || !each.prices.length ? "" : prices(along(signOf(each), each.prices), "→");
+  const priced = !was && each.prices.length && prices(along(signOf(each), each.prices), "→");
+  const price = BREACHES[each.breach] ?? (priced || "");
   const width = 10 + Math.max(7.2 * flow.length, 5.9 * price.length);
   const height = price ? 28 : 17;
   return svg`<g class="label ${look(each)}" data-tie=${tie.name} transform="translate(${x} ${y})"
-      @click=${choose({ tie: tie.name })}>
+      @click=${chooseTie(tie)}>
     <rect x=${-width / 2} y=${-height / 2} width=${width} height=${height} rx="5" />
     <text class="flow" y=${price ? -2 : 4}>${flow}</text>
     ${price ? svg`<text class="price" y="10">${price}</text>` : nothing}
@@ -131,7 +144,7 @@ function netPosition(mw) {
   return moves(mw) ? `${mw > 0 ? "exports" : "imports"} ${whole(Math.abs(mw))} MW` : "balanced";
 }
 
-export function legend({ other }) {
+export function legend({ shown, other }) {
   const own = state.holder?.area ? " on your own ties" : "";
   return html`<ul class="legend">
     <li class="bars-key">Bars: ${other ? "how much differs" : "ties at their limit"}</li>
@@ -141,6 +154,6 @@ export function legend({ other }) {
         : html`<li class="flowing">MW across ${own ? "your borders" : "the border"}</li><li class="congested">at its limit</li>`
     }
     <li class="out">out of service</li>
-    ${other ? nothing : html`<li class="price">price per MWh${own} (sending → receiving end)</li>`}
+    ${other ? nothing : html`<li class="price">price per MWh${own} (${hasEndPrices(shown) ? "sending → receiving end" : "halfway between the ends"})</li>`}
   </ul>`;
 }

@@ -1,12 +1,14 @@
 // The ties that are out of service, and a dispatcher's changes to them.
 
-import { act, callCoordinator, randomId } from "./api.js";
-import { periodAt } from "./detail.js";
+import { act, callCoordinator, Rejected, randomId } from "./api.js";
+import { readChanges } from "./changes.js";
+import { now } from "./clock.js";
+import { firstLivePeriod } from "./detail.js";
 import { choice, confirmFirst, mayAct } from "./dialog.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { periodChoices, startOf } from "./periods.js";
 import { failed } from "./shell.js";
-import { now, state, update } from "./state.js";
+import { state, update } from "./state.js";
 import { when } from "./words.js";
 
 const NO_RUN_STARTS = "This starts no run. The schedule changes with the next one.";
@@ -51,15 +53,16 @@ const row = (outage) => html`<li>
 </li>`;
 
 function lasting({ from, until, fromPeriod = 0, untilPeriod }) {
-  const end = until ? when(until, now()) : untilPeriod ? `period ${untilPeriod}` : "further notice";
-  return `from ${from ? when(from, now()) : `period ${fromPeriod}`} until ${end}`;
+  const end = until ? when(until) : untilPeriod ? `period ${untilPeriod}` : "further notice";
+  return `from ${from ? when(from) : `period ${fromPeriod}`} until ${end}`;
 }
 
 function takeOut() {
   const { latest } = state;
   const periods = periodChoices(latest);
   const ties = state.outages.ties.map((name) => [name, name]);
-  const [tie, current] = [state.tie, periodAt(latest, now())];
+  const tie = document.querySelector("tr.chosen")?.dataset.tie; // the one in the chart
+  const current = Math.min(firstLivePeriod(latest, now()), latest.periods - 1);
   const fields = () => [
     choice("Tie", "tie", ties, tie),
     choice("Out from", "from", periods, current),
@@ -67,7 +70,12 @@ function takeOut() {
     choice("Kind", "kind", KINDS),
   ];
   confirmFirst("Take a tie out of service", fields, (values) => {
-    const outage = outageOf(latest, values.tie, Number(values.from), Number(values.until));
+    const [from, until] = [Number(values.from), Number(values.until)];
+    const outage = outageOf(latest, values.tie, from, until);
+    if (until && until <= from) return { objection: "The tie must be back after it goes out." };
+    if (Date.parse(outage.until) <= now()) {
+      return { objection: "That outage is over already, so no run would take it into account." };
+    }
     outage.booked = values.kind ? values.kind === "booked" : markOf(latest, outage);
     const text = html`<b>${outage.tie} will be out of service</b> ${lasting(outage)}, in every run that starts from now on.`;
     return {
@@ -104,9 +112,16 @@ function putBack(outage) {
 function change(request) {
   const gridRevision = revisionOf(state.outages);
   const { mark } = state.outages;
-  const ticket = mark ? { mark, id: randomId() } : undefined; // A replica of an earlier release gives no mark.
+  const ticket = { mark, id: randomId() };
   return () =>
-    act("ChangeTieOutages", { ...request, gridRevision, ticket }).finally(() =>
-      readOutages().catch(failed),
-    );
+    act("ChangeTieOutages", { ...request, gridRevision, ticket })
+      .catch(explain)
+      .finally(() => Promise.all([readOutages(), readChanges()]).catch(failed));
+}
+
+function explain(error) {
+  if (!(error instanceof Rejected && error.message.startsWith("grid_revision:"))) throw error;
+  throw new Rejected(
+    "somebody has just changed the grid or its outages, so nothing was done. Look at them, and start again",
+  );
 }

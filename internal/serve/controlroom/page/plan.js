@@ -1,11 +1,9 @@
 // An area's own plan for one version: its balance over the horizon, and its units and ties in one period.
 
-import { periodAt } from "./detail.js";
 import { axis, line } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
-import { periodAxis, periodBars, periodMark, span } from "./periods.js";
-import { now, state } from "./state.js";
-import { count, whole } from "./words.js";
+import { periodAxis, periodBars, periodMark, shownPeriod, span, stretches } from "./periods.js";
+import { amount, whole } from "./words.js";
 
 /** Less than this is a solver's rounding, and no shortage. */
 const LEAST_SHORTAGE_MW = 0.005;
@@ -40,6 +38,8 @@ export function readPlan(area, schedule, { json, inputs }) {
     periods,
     periodMs: schedule.periodMinutes * 60_000,
     startMs: schedule.start ? Date.parse(schedule.start) : null,
+    fromPeriod: inputs?.brief.fromPeriod ?? 0,
+    scenario: inputs?.brief.scenario,
     units,
     ties,
     generationMw,
@@ -50,11 +50,8 @@ export function readPlan(area, schedule, { json, inputs }) {
   };
 }
 
-export function planView(plan) {
-  const period = Math.min(
-    plan.periods - 1,
-    Math.max(0, state.period ?? periodAt(plan, now()) ?? 0),
-  );
+export function planView(plan, unitOutages) {
+  const period = shownPeriod(plan);
   const sheds = plan.shedMw.some(Boolean);
   const figure = (name, mw) =>
     html`<div><dt class="muted">${name}</dt><dd>${Number.isNaN(mw) ? "not known" : `${whole(mw)} MW`}</dd></div>`;
@@ -68,7 +65,7 @@ export function planView(plan) {
       <line-chart .chart=${chart(plan, period, sheds)}></line-chart>
       ${periodBars(plan, period, plan.units.length ? plan.generationMw : plan.exportMw.map(Math.abs), "flowing")}
     </section>
-    <div class="ties">${plan.units.length ? unitTable(plan, period) : nothing} ${tieTable(plan, period)}</div>`;
+    <div class="ties">${plan.units.length ? unitTable(plan, period, unitOutages) : nothing} ${tieTable(plan, period)}</div>`;
 }
 
 function chart(plan, period, sheds) {
@@ -80,6 +77,10 @@ function chart(plan, period, sheds) {
   return {
     key: [plan.startMs, period, sheds].join(),
     data: [[...steps[0].keys()], ...steps],
+    describe: (t) =>
+      t < plan.periods
+        ? `${span(plan, t)}: demand ${whole(plan.demandMw[t])}, generation ${whole(plan.generationMw[t])}, net export ${whole(plan.exportMw[t])} MW`
+        : "",
     options: {
       padding: [6, 32, 0, 0],
       scales: { x: { time: false } },
@@ -105,13 +106,26 @@ const table = (
   <tbody>${rows.map((cells) => html`<tr>${cells.map((cell) => html`<td>${cell}</td>`)}</tr>`)}</tbody>
 </table></section>`;
 
-function unitTable({ units }, t) {
+/** An own solver's plan and a renewable unit have no `on`. */
+export const runsWhileOut = (unit, t, outages) => unit.on?.[t] && isOut(unit, t, outages);
+
+const isOut = ({ name }, t, outages) =>
+  outages.some(
+    ({ unit, fromPeriod = 0, untilPeriod }) => unit === name && fromPeriod <= t && t < untilPeriod,
+  );
+
+function unitTable({ units }, t, outages) {
   const thermal = units.filter(({ on }) => on);
   const title = `Units: ${thermal.filter(({ on }) => on[t]).length} of ${thermal.length} thermal on`;
-  const standing = (on) => (on ? (on[t] ? "on" : "off") : "renewable");
+  const breaks = (unit) => Number(Boolean(runsWhileOut(unit, t, outages)));
+  const standing = (unit) => {
+    if (breaks(unit)) return html`<b class="refused">on, but out of service</b>`;
+    if (!unit.on) return "renewable";
+    return isOut(unit, t, outages) ? "out of service" : unit.on[t] ? "on" : "off";
+  };
   const rows = units
-    .toSorted((a, b) => b.mw[t] - a.mw[t])
-    .map((unit) => [unit.name, standing(unit.on), whole(unit.mw[t]), whole(unit.reserve_mw?.[t])]);
+    .toSorted((a, b) => breaks(b) - breaks(a) || b.mw[t] - a.mw[t])
+    .map((unit) => [unit.name, standing(unit), whole(unit.mw[t]), whole(unit.reserve_mw?.[t])]);
   return table("Units", [title, "State", "MW", "Reserve MW"], rows);
 }
 
@@ -122,12 +136,11 @@ const tieTable = ({ ties }, t) =>
     ties.map((tie) => [tie.name, tie.neighbour, whole(tie.exportMw[t])]),
   );
 
-/** A shortage in one sentence, or nothing if there is none. */
-export function shortageText(plan, seriesMw) {
-  const peakMw = Math.max(...seriesMw);
-  if (!peakMw) return "";
-  const mwh = (sum(seriesMw) * plan.periodMs) / 3_600_000;
-  const worst = span(plan, seriesMw.indexOf(peakMw)).toLowerCase();
-  const periods = count(seriesMw.filter(Boolean).length, "period");
-  return `${whole(mwh)} MWh in ${periods}, and at most ${whole(peakMw)} MW (${worst}${plan.startMs === null ? "" : " UTC"})`;
+/** A shortage in some of a plan's periods, beginning with the first that is short. Empty if none is. */
+export function shortageText(plan, seriesMw, among, mostSpans) {
+  const periods = among.filter((t) => seriesMw[t]);
+  if (!periods.length) return "";
+  const mw = periods.map((t) => seriesMw[t]);
+  const mwh = (sum(mw) * plan.periodMs) / 3_600_000;
+  return `${stretches(plan, periods, mostSpans)} (${amount(mwh)} MWh, and at most ${amount(Math.max(...mw))} MW)`;
 }

@@ -1,12 +1,13 @@
 // The runs that are under way, and the one that the viewer is looking at.
 
 import { cancelRun, startRun } from "./actions.js";
+import { now } from "./clock.js";
 import { TOLERANCE_MW } from "./detail.js";
 import { mayAct } from "./dialog.js";
 import { axis, line } from "./elements.js";
 import { awayAreas, whyAway } from "./health.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
-import { now, state, update } from "./state.js";
+import { state, update } from "./state.js";
 import { showTrace } from "./trace.js";
 import {
   beside,
@@ -52,11 +53,12 @@ const startButtons = () => html`
 const leftMs = (run) => Date.parse(run.deadline) - now();
 
 function runView(run) {
-  const { round = 0, mismatchMw = 0, history = [] } = run.progress ?? {};
+  const { round = 0, mismatchMw = 0, history = [], solves = {} } = run.progress ?? {};
+  const calls = Object.values(solves).reduce((sum, n) => sum + n, 0);
   return html`<article class=${run.outcome ? "over" : "live"} data-run=${run.id}>
     ${run.outcome ? outcome(run) : standing(run)}
     <p class="muted">
-      Round ${round}${history.length ? ` · mismatch ${rough(mismatchMw < FLOOR_MW ? 0 : mismatchMw)} MW` : ""}
+      Round ${round}${run.outcome ? "" : ` · ${count(calls, "solve")}${state.holder.area ? " of yours" : ""}`}${history.length ? ` · mismatch ${rough(mismatchMw < FLOOR_MW ? 0 : mismatchMw)} MW` : ""}
       ${Number.isFinite(run.gapBound) ? gap(run) : nothing}
     </p>
     ${run.held?.length ? html`<p class="caution">Held at their previous plans and flows: ${run.held.join(", ")}.</p>` : nothing}

@@ -1,22 +1,28 @@
 // The schedule that is shown, alone or against another: its heading, map, periods and ties.
 
+import { breach, hasEnded } from "./changes.js";
+import { now } from "./clock.js";
+import { differences } from "./comparison.js";
 import { matchingPeriod, periodAt, tiesIn } from "./detail.js";
 import { remembering } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { legend, map } from "./map.js";
-import { periods } from "./periods.js";
-import { latestVersion, now, state, update } from "./state.js";
+import { FOLLOW_THE_CLOCK, periods, shownPeriod } from "./periods.js";
+import { latestVersion, state, update } from "./state.js";
 import { tieChart, tieTable } from "./ties.js";
 import { count, few, moment, nameOf, scheduleTitle, whole } from "./words.js";
 
 export function schedule() {
   const shown = state.shown ? state.details.get(state.shown) : state.latest;
   const other = state.compared && state.details.get(state.compared);
-  if (!shown?.periods || (state.compared && !other?.periods)) return absence(shown, other);
+  if (!state.overview || !shown?.periods || (state.compared && !other?.periods))
+    return absence(shown, other);
   const scene = stage(shown, other);
+  const note = other && differences(shown, other);
   return html`
     <section class="card schedule" aria-label="Schedule">
       <header>${heading(scene)} ${shown.run ? comparison(shown) : nothing}</header>
+      ${note ? html`<p class="note caution">${note}</p>` : nothing}
       ${map(scene)} ${shown.run ? [legend(scene), periods(scene)] : nothing}
     </section>
     ${shown.run && scene.ties.length ? html`<div class="ties">${tieTable(scene)} ${tieChart(scene)}</div>` : nothing}`;
@@ -38,12 +44,10 @@ const horizonOf = remembering((shown, other) => {
 /** Gathers what every part of the view needs. Widths compare across periods: they have one scale. */
 function stage(shown, other) {
   const { horizon, widestMw } = horizonOf(shown, other);
-  const wanted = state.period ?? (other ? mostChanged(horizon) : periodAt(shown, now()));
-  const period = Math.min(
-    shown.periods - 1,
-    Math.max(0, wanted ?? shown.run?.request?.fromPeriod ?? 0),
-  );
-  return { shown, other, horizon, widestMw, period, ties: horizon[period] };
+  const period = shownPeriod(shown, other ? mostChanged(horizon) : undefined);
+  const inForce = !other && Number(shown.run?.version) === latestVersion();
+  const judged = (each) => ({ ...each, ...(inForce && breach(shown, each.tie, period)) });
+  return { shown, other, horizon, widestMw, period, ties: horizon[period].map(judged) };
 }
 
 function mostChanged(horizon) {
@@ -54,11 +58,11 @@ function mostChanged(horizon) {
 function heading(scene) {
   const { run } = scene.shown;
   if (!run) return html`<h2>No version has been committed yet</h2>`;
-  const inForce = Number(run.version) === latestVersion();
-  const standing = inForce ? "in force" : run.version ? "superseded" : "not published";
+  const standing = standingOf(scene.shown);
   return html`
     <h2>${scheduleTitle(run)}</h2>
-    <span class="tag ${inForce ? "" : "aside"}">${standing}</span>
+    <span class="tag ${standing === "in force" ? "" : "aside"}">${standing}</span>
+    ${run.version && run.request?.scenario ? html`<span class="tag">scenario ${run.request.scenario}</span>` : nothing}
     ${run.held?.length ? html`<span class="tag caution">${few(run.held, 1)} held</span>` : nothing}
     ${run.wideGap ? html`<span class="tag caution">wide gap</span>` : nothing}
     ${run.noGapBound ? html`<span class="tag caution">no gap bound</span>` : nothing}
@@ -66,21 +70,27 @@ function heading(scene) {
     ${state.shown || state.compared ? backButton() : nothing}`;
 }
 
+function standingOf(shown) {
+  const { version } = shown.run;
+  if (Number(version) !== latestVersion()) return version ? "superseded" : "not published";
+  return hasEnded(shown) ? "ended" : periodAt(shown, now()) < 0 ? "not begun" : "in force";
+}
+
 function summary({ shown, other, horizon, period, ties }) {
   if (!other) {
-    const congested = ties.filter((tie) => tie.congested).length;
+    const congested = ties.filter((tie) => tie.congested && !tie.breach).length;
     const known = ties.filter(({ tie }) => !tie.hidden).length;
     return `${congested} of ${known < ties.length ? "your " : ""}${count(known, "tie")} at their limit in this period`;
   }
   const matching = matchingPeriod(shown, other, period);
   if (matching < 0 || matching >= other.periods) return "The other does not cover this period";
   const movedMw = horizon.flat().reduce((sum, { mw }) => sum + (Math.abs(mw) || 0), 0);
-  return `${whole((movedMw * shown.periodMs) / 3_600_000)} MWh differ over the horizon`;
+  return `${whole((movedMw * shown.periodMs) / 3_600_000)} MWh differ over the periods that both have`;
 }
 
 const backButton = () =>
-  html`<button @click=${() => update({ shown: null, compared: null, inspected: null, period: null })}>
-    ${state.shown ? "Back to the version in force" : "Stop comparing"}</button>`;
+  html`<button @click=${() => update({ shown: null, compared: null, inspected: null, ...FOLLOW_THE_CLOCK })}>
+    ${state.shown ? "Back to the latest version" : "Stop comparing"}</button>`;
 
 function comparison(shown) {
   const evaluated = state.overview.whatIfs?.filter((run) => run.outcome === "OUTCOME_EVALUATED");
@@ -89,7 +99,7 @@ function comparison(shown) {
   choices.delete(nameOf(shown.run));
   const option = ([name, run]) =>
     html`<option value=${name} .selected=${name === state.compared}>
-      ${scheduleTitle(run)}${run.decided ? ` (${moment(run.decided, now())})` : ""}</option>`;
+      ${scheduleTitle(run)}${run.decided ? ` (${moment(run.decided)} UTC)` : ""}</option>`;
   return html`<label class="against">Compare with
     <select @change=${(event) => update({ compared: event.target.value || null })}>
       <option value="" .selected=${!state.compared}>nothing</option>

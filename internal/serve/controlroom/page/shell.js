@@ -1,43 +1,66 @@
 // What the control room and an area's own page have in common: the login, the top bar and the polling.
 
-import { describeLogin, LoginEnded, logOut, takeLogin } from "./api.js";
+import { describeLogin, endLogins, LoginEnded } from "./api.js";
+import { ageMs, isStale, now } from "./clock.js";
 import { html, nothing, render } from "./lib/lit-html/lit-html.js";
-import { changes, isStale, now, state, update } from "./state.js";
-import { beside, clock, duration, local, moment } from "./words.js";
+import { forgetLogin, giveUpLogin, noteLeaving, takeLogin, unendedLogins } from "./login.js";
+import { state, update, updates } from "./state.js";
+import { beside, clock, day, duration, local, when } from "./words.js";
 
 const POLL_MS = 1000;
+/** The viewer's choices, which a reload keeps. */
+const VIEW = ["shown", "compared", "inspected", "instantMs", "period", "area", "tie"];
+const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** Draws the whole page again from the state whenever that changes. */
 export function startPage(page, alarmWord, loginCommand) {
-  changes.addEventListener("change", () => {
-    const out = state.holder === null;
-    document.title = [out ? "LOGGED OUT" : alarmWord(), "Tieline"].filter(Boolean).join(" · ");
-    render(out ? loggedOut(loginCommand) : page(), document.body);
+  updates.addEventListener("change", () => {
+    state.loggedOut ||= now() >= Date.parse(state.holder?.expires); // even if no replica is there to say so
+    const word = state.loggedOut ? "LOGGED OUT" : alarmWord();
+    document.title = [word, "Tieline"].filter(Boolean).join(" · ");
+    render(state.loggedOut ? loggedOut(loginCommand) : page(), document.body);
   });
   addEventListener("hashchange", () => location.reload()); // Another link was pasted into this tab.
+  // The back/forward cache keeps the page as this leaves it.
+  addEventListener("pagehide", () => {
+    noteLeaving();
+    if (!state.loggedOut) sessionStorage.setItem("view", JSON.stringify(state, VIEW));
+    update({ loggedOut: true });
+  });
+  addEventListener("pageshow", (event) => event.persisted && forgetLogin());
   setInterval(update, 500); // Clocks run, and data go stale, with no news at all.
-  update(takeLogin() ? {} : { holder: null });
+  const view = location.hash ? null : JSON.parse(sessionStorage.getItem("view")); // A link starts afresh.
+  sessionStorage.removeItem("view");
+  update({ ...view, loggedOut: !takeLogin() });
+  keepEndingLogins();
 }
 
 export async function poll(read, everyMs = POLL_MS) {
-  while (state.holder !== null) {
+  while (!state.loggedOut) {
     await read().catch(failed);
-    await new Promise((resolve) => setTimeout(resolve, everyMs));
+    await pause(everyMs);
   }
 }
 
 /** Any other failure shows as stale data, and the next poll tries again. */
 export function failed(error) {
-  if (error instanceof LoginEnded) update({ holder: null });
+  if (error instanceof LoginEnded) update({ loggedOut: true });
 }
 
 export async function readHolder() {
   if (!state.holder) update({ holder: await describeLogin() });
 }
 
-function tryToLogOut() {
-  update({ logOutFailed: false });
-  logOut().catch(() => update({ logOutFailed: true }));
+/** The data go at once, whether or not a replica answers. */
+function logOut() {
+  giveUpLogin();
+  update({ loggedOut: true });
+  keepEndingLogins();
+}
+
+async function keepEndingLogins() {
+  while (unendedLogins().length) await endLogins().catch(() => pause(POLL_MS));
+  update();
 }
 
 export function topBar(facts, { level, text }) {
@@ -47,18 +70,20 @@ export function topBar(facts, { level, text }) {
     <h1><img src="icon.svg" alt="" />Tieline</h1>
     ${facts}
     <span class="light ${level}" role="status">${text}</span>
-    <span class="muted" title=${holder ? `This login ends ${moment(holder.expires, 0)} UTC` : nothing}>
+    <span class="muted" title=${holder ? `This login ends on ${when(holder.expires)}` : nothing}>
       ${holder?.area || holder?.name}${readOnly ? " (read-only)" : ""} ·
-      <button class="link" @click=${tryToLogOut}>Log out</button></span>
-    ${state.logOutFailed ? html`<span class="light bad" role="alert">Log out failed, and this login may still be valid. Try again.</span>` : nothing}
-    <time>${clock(now())} <span class="muted">UTC${beside(" · ", local(now()))}</span></time>
+      <button class="link" @click=${logOut}>Log out</button></span>
+    ${Number.isNaN(now()) ? nothing : timeView(now())}
   </header>`;
 }
+
+const timeView = (ms) =>
+  html`<time><span class="muted">${day(ms)}</span> ${clock(ms)} <span class="muted">UTC${beside(" · ", local(ms))}</span></time>`;
 
 /** `group` is who should have answered, such as "the coordinator". */
 export function staleness(group) {
   if (!isStale(state.overviewAt)) return nothing;
-  const ageMs = Date.now() - state.overviewAt;
+  const { atMs } = state.overviewAt;
   const cause =
     state.health && !isStale(state.healthAt)
       ? `${state.health.node} answers, but ${group} cannot confirm what is current`
@@ -66,15 +91,21 @@ export function staleness(group) {
   return html`<div class="alarm stale" role="alert">
     <b class="word">STALE</b>
     <div><strong>${cause}.</strong>
-      <p>What you see is from ${clock(now() - ageMs)} UTC, and a newer version may exist. Still trying.</p></div>
-    <b class="kept">${duration(ageMs)} old</b>
+      <p>${Number.isNaN(atMs) ? nothing : `What you see is from ${when(atMs)}, and a newer version may exist.`} Still trying.</p></div>
+    <b class="kept">${duration(ageMs(state.overviewAt))} old</b>
   </div>`;
 }
 
 const loggedOut = (command) => html`<section class="card login">
   <h1><img src="icon.svg" alt="" />Tieline</h1>
   <h2>You are not logged in</h2>
+  ${
+    unendedLogins().length
+      ? html`<p class="caution" role="alert">No replica has confirmed the log-out yet, so the link may still work
+          in another browser. Keep this tab open: it tries again until one does.</p>`
+      : nothing
+  }
   <p>A login ends when it expires, when you log out, or when the certificate behind it is revoked.
-    To get a new link, run this where your organisation’s certificate is:</p>
+    A tab also forgets it when it leaves this page. To get a new link, run this where your organisation’s certificate is:</p>
   <pre>${command}</pre>
 </section>`;

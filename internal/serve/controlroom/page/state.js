@@ -1,17 +1,20 @@
 // All that the page knows, and the one way to change it.
 
-/** Data are stale once this old. A failover takes less. */
-const STALE_MS = 5000;
+import { stamp } from "./clock.js";
 
 export const state = {
-  /** The login's holder: undefined until known, and null once there is no login. */
-  holder: undefined,
-  logOutFailed: false,
+  /** The login's holder, once known. */
+  holder: null,
+  /** Nothing sets this back: it takes a new page. */
+  loggedOut: false,
   overview: null,
   health: null,
-  /** When each was last read, by this browser's clock. */
-  overviewAt: Date.now(),
-  healthAt: Date.now(),
+  /** What the latest version does not take into account, as GetChanges has it. */
+  changes: null,
+  /** When each was last read. */
+  overviewAt: stamp(),
+  healthAt: stamp(),
+  changesAt: stamp(),
   /** The runs that committed the versions, newest first. */
   versions: [],
   /** The latest version, whose grid also gives the map its shape. */
@@ -30,23 +33,19 @@ export const state = {
   shown: null,
   compared: null,
   inspected: null,
+  /** The chosen period: its start where periods have times, since a roll renumbers them, and otherwise its number. */
+  instantMs: null,
   period: null,
   area: null,
   tie: null,
   dialog: null,
 };
 
-export const changes = new EventTarget();
+export const updates = new EventTarget();
 
 export function update(change = {}) {
-  Object.assign(state, change);
-  changes.dispatchEvent(new Event("change"));
+  if (!state.loggedOut) Object.assign(state, change);
+  updates.dispatchEvent(new Event("change"));
 }
-
-export const isStale = (readAt) => Date.now() - readAt > STALE_MS;
-
-/** The coordinator's time, which deadlines go by. This browser's own may be wrong. */
-export const now = () =>
-  Date.now() + (state.overview ? Date.parse(state.overview.now) - state.overviewAt : 0);
 
 export const latestVersion = () => Number(state.overview?.latestVersion ?? 0);

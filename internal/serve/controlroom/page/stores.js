@@ -1,6 +1,7 @@
 // The stores that are filling, full or damaged. An area says only whether its own is filling or full.
 
-import { isStale, state } from "./state.js";
+import { isStale } from "./clock.js";
+import { state } from "./state.js";
 
 const MIB = 2 ** 20;
 

@@ -1,15 +1,16 @@
 // The ties of one period as a table, and one tie over the horizon.
 
-import { along, routeOf, signOf, touches } from "./detail.js";
+import { along, hasEndPrices, routeOf, signOf, touches } from "./detail.js";
 import { axis, colour, line } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
-import { periodAxis, periodMark } from "./periods.js";
+import { periodAxis, periodMark, span } from "./periods.js";
 import { state, update } from "./state.js";
-import { nameOf, prices, scheduleTitle, signed, whole } from "./words.js";
+import { BREACHES, cents, nameOf, price, prices, scheduleTitle, signed, whole } from "./words.js";
 
 /** The viewer's own first, then the fullest or most changed. Only the chosen area's, if any. */
 function ranked({ ties, other }) {
-  const size = ({ mw, loading }) => (other ? Math.abs(mw) : Math.round(100 * loading)) || 0;
+  const size = ({ mw, loading, breach }) =>
+    breach ? 1000 : (other ? Math.abs(mw) : Math.round(100 * loading)) || 0;
   const own = ({ tie }) => touches(tie, state.holder?.area);
   return ties
     .filter(({ tie }) => !tie.hidden && (!state.area || touches(tie, state.area)))
@@ -23,9 +24,10 @@ const charted = (scene) =>
 
 export function tieTable(scene) {
   const physical = scene.shown.ties.some((tie) => tie.reactance);
+  const priceTitles = hasEndPrices(scene.shown) ? ["End prices", ""] : ["Price", "Spread"];
   const titles = scene.other
     ? ["Was", "Is", "Change", "Price was", "Price is"]
-    : ["MW", ...(physical ? ["Physical"] : []), "Limit", "Loading", "Price"];
+    : ["MW", ...(physical ? ["Physical"] : []), "Limit", "Loading", ...priceTitles];
   const chosen = charted(scene);
   return html`<section class="card table" aria-label="Ties"><table>
     <thead><tr>
@@ -58,17 +60,38 @@ const priceText = (standing, sign) => prices(along(sign, standing.prices), " →
 const physicalCell = (each) =>
   html`<td class="physical" title=${each.tie.reactance ? nothing : "This tie has no reactance, so it is a scheduled exchange"}>${whole(signOf(each) * each.physicalMw)}</td>`;
 
-const loadingText = ({ out, loading }) =>
-  out ? "out" : Number.isNaN(loading) ? "not known" : `${whole(100 * loading)}%`;
+/** Only a tie that counts as at its limit reads 99% or more. */
+function loadingText({ out, loading, congested, breach }) {
+  if (breach || out) return BREACHES[breach] ?? "out";
+  if (Number.isNaN(loading)) return "not known";
+  return `${whole(Math.min(100 * loading, congested ? Number.POSITIVE_INFINITY : 98))}%`;
+}
 
 const flowCells = (each, physical) => html`
   <td class="flow">${whole(Math.abs(each.flowMw))}</td>
   ${physical ? physicalCell(each) : nothing}
   <td class="muted">${whole(each.limitMw)}</td>
-  <td class=${each.congested ? "congested" : ""}>
+  <td class=${each.breach ? "breach" : each.congested ? "congested" : ""}>
     ${loadingText(each)}<progress value=${each.loading || 0}></progress>
   </td>
-  <td class="price">${priceText(each, signOf(each))}</td>`;
+  <td class="price" title=${exported(each)}>${priceText(each, signOf(each))}</td>
+  ${each.tie.endPrices ? agreementCell(each) : html`<td class="price">${spreadText(each, signOf(each))}</td>`}`;
+
+/** A difference has no more decimals than the prices. */
+const spreadText = ({ spread, middle }, sign) =>
+  Math.abs(middle) >= 1 ? cents(sign * spread) : price(sign * spread);
+
+/** The figures of the exports, which go by the tie's own direction. */
+const exported = (each) =>
+  each.prices.length
+    ? `Halfway: ${price(each.middle)}. Spread (${each.tie.toArea} less ${each.tie.fromArea}): ${spreadText(each, 1)}.`
+    : nothing;
+
+const AGREED =
+  "No limit holds this tie, and the two ends of every such tie in its zone are within 5% of each other";
+
+const agreementCell = ({ agreed }) =>
+  html`<td class="muted" title=${agreed ? AGREED : nothing}>${agreed ? "zone agrees" : nothing}</td>`;
 
 const changeCells = (each, sign) => html`
   <td class="muted">${whole(sign * each.was.flowMw)}</td>
@@ -114,14 +137,20 @@ function chart({ shown, other, horizon, period }, tie, sign) {
     times,
     series((each, t) => drawnLimit(each, sign * tie.limitMw[t])),
     series((each, t) => drawnLimit(each, -sign * tie.reverseLimitMw[t])),
-    ...[0, 1].map((end) => series((each) => (other ? Number.NaN : each.prices[end]))),
+    ...[0, 1].map((end) => series((each) => (other ? Number.NaN : each.prices.at(-end)))),
     series((each) => sign * each.was?.flowMw),
     series((each) => sign * each.flowMw),
   ];
-  const priced = data[3].some((value) => value !== null);
+  const priced = [...data[3], ...data[4]].some((value) => value !== null);
   return {
     key: [nameOf(shown.run), period, priced].join(),
     data,
+    describe: (t) => {
+      const each = horizon[t]?.[row];
+      return each
+        ? `${span(shown, t)}: ${whole(sign * each.flowMw)} MW at ${priceText(each, sign)}`
+        : "";
+    },
     options: look(shown, period, priced),
   };
 }
@@ -159,7 +188,7 @@ function look(shown, period, priced) {
         space: 26,
         stroke: colour("price"),
         grid: { show: false },
-        values: labels((price) => String(price)),
+        values: labels(String),
       }),
     ],
   };

@@ -1,5 +1,7 @@
 // Numbers, times and runs in words. A time is in UTC, with the browser's local time beside it where there is room.
 
+import { now } from "./clock.js";
+
 const NONE = "–";
 
 const inDigits = (options) => {
@@ -11,17 +13,27 @@ const inDigits = (options) => {
 export const whole = inDigits({ maximumFractionDigits: 0, signDisplay: "negative" });
 export const signed = inDigits({ maximumFractionDigits: 0, signDisplay: "exceptZero" });
 export const rough = inDigits({ maximumSignificantDigits: 2, signDisplay: "negative" });
-/** Prices come in any currency, so it is their size that sets the number of decimals. */
-const price = inDigits({
-  maximumFractionDigits: 0,
+export const cents = inDigits({
+  minimumFractionDigits: 2,
+  maximumFractionDigits: 2,
+  signDisplay: "negative",
+});
+/** Prices come in any currency, so a small one gets more decimals than a cent's. */
+export const price = inDigits({
+  minimumFractionDigits: 2,
+  maximumFractionDigits: 2,
   minimumSignificantDigits: 3,
   maximumSignificantDigits: 3,
   roundingPriority: "morePrecision",
   signDisplay: "negative",
 });
 
-/** One price, or one for each end of a tie. */
-export const prices = (pair, join) => [...new Set(pair.map(price))].join(join) || NONE;
+/** The price at each end of a tie, or the one that a version without end prices has. */
+export const prices = (ends, join) =>
+  ends.some(Number.isFinite) ? [...new Set(ends.map(price))].join(join) : NONE;
+
+/** A shortage is never rounded to nothing. */
+export const amount = (x) => (x < 10 ? rough(x) : whole(x));
 
 export const count = (n, noun) => `${n} ${noun}${n === 1 ? "" : "s"}`;
 export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
@@ -31,17 +43,18 @@ export const enumWord = (name = "") => name.replace(/^[A-Z]+_/, "").toLowerCase(
 export const clock = (time) => new Date(time).toISOString().slice(11, 19);
 export const shortClock = (time) => clock(time).replace(/:00$/, "");
 
-const days = new Intl.DateTimeFormat("en-GB", {
-  weekday: "short",
-  day: "numeric",
-  month: "short",
-  timeZone: "UTC",
-});
-export const day = (time) => days.format(new Date(time));
+const dayParts = { weekday: "short", day: "numeric", month: "short", timeZone: "UTC" };
+const days = new Intl.DateTimeFormat("en-GB", dayParts);
+const yearOf = (time) => new Date(time).getUTCFullYear();
 
-/** The time, and the day unless it is today. */
-export const moment = (time, nowMs) =>
-  day(time) === day(nowMs) ? clock(time) : `${day(time)} ${clock(time).slice(0, 5)}`;
+/** Such as "Fri 8 Jan", with the year unless it is this one. */
+export const day = (time) =>
+  days.format(new Date(time)) + (yearOf(time) === yearOf(now()) ? "" : ` ${yearOf(time)}`);
+
+export const weekday = (time) => days.formatToParts(new Date(time))[0].value;
+
+/** Every time has its day: a horizon spans several, and a page stays open over midnight. */
+export const moment = (time) => `${day(time)} ${shortClock(time)}`;
 
 const localClocks = new Intl.DateTimeFormat("en-GB", {
   hour: "2-digit",
@@ -54,8 +67,8 @@ const localDays = new Intl.DateTimeFormat("en-GB", { weekday: "short" });
 export function local(time) {
   const date = new Date(time);
   if (!date.getTimezoneOffset()) return "";
-  const weekday = date.getDay() === date.getUTCDay() ? "" : `${localDays.format(date)} `;
-  return weekday + localClocks.format(date);
+  const otherDay = date.getDay() === date.getUTCDay() ? "" : `${localDays.format(date)} `;
+  return otherDay + localClocks.format(date);
 }
 
 /** The same without the name of the zone. */
@@ -64,9 +77,8 @@ export const localClock = (time) => local(time).replace(/ \S+$/, "");
 /** A text between two others, or nothing at all if it is empty. */
 export const beside = (before, text, after = "") => (text ? before + text + after : "");
 
-/** Such as "14:30 UTC (15:30 CET)". */
-export const when = (time, nowMs) =>
-  `${moment(time, nowMs).replace(/(:\d\d):00$/, "$1")} UTC${beside(" (", local(time), ")")}`;
+/** Such as "Fri 8 Jan 14:30 UTC (15:30 CET)". */
+export const when = (time) => `${moment(time)} UTC${beside(" (", local(time), ")")}`;
 
 export function duration(ms) {
   const s = Math.max(0, Math.round(ms / 1000));
@@ -81,6 +93,9 @@ export const few = (names, most) =>
   names.length > most + 1
     ? `${names.slice(0, most).join(", ")} and ${names.length - most} more`
     : names.join(", ");
+
+/** How the latest version breaks a tie's present limits. */
+export const BREACHES = { out: "now out", over: "over limit" };
 
 export const slotKind = (slot) => (slot.kind === "KIND_INTRADAY" ? "intraday" : "day-ahead");
 

@@ -1,0 +1,132 @@
+// Where the latest version no longer matches the clock, the outages or the files. Both pages say so for as long as it is true.
+
+import { call } from "./api.js";
+import { ageMs, isStale, now, stamp } from "./clock.js";
+import { firstLivePeriod, periodAt, TOLERANCE_MW } from "./detail.js";
+import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { startOf, stretches } from "./periods.js";
+import { state, update } from "./state.js";
+import { beside, few, sentence, when, whole } from "./words.js";
+
+/** Several polls have failed by then. */
+const UNCHECKED_MS = 20_000;
+
+/** Replies are ordered by their requests, and not by version, which a restore takes back. */
+let [asked, shown] = [0, 0];
+
+export async function readChanges() {
+  const turn = ++asked;
+  const changes = await call("GetChanges");
+  if (turn < shown) return;
+  shown = turn;
+  update({ changes, changesAt: stamp() });
+}
+
+/** What is known of one version's changes. */
+export const changesOf = (version) =>
+  (Number(state.changes?.version ?? 0) === Number(version) && state.changes) || {};
+
+/** A notice is {look, word, headline, more}. */
+export const noticeView = ({ look, word, headline, more }) =>
+  html`<div class="alarm notice ${look}" role="alert"><b class="word">${word}</b>
+    <div><strong>${headline}</strong> ${more ?? nothing}</div></div>`;
+
+export const hasEnded = (schedule) => periodAt(schedule, now()) >= schedule.periods;
+
+export function uncovered(schedule, version) {
+  const ended = hasEnded(schedule);
+  if (!schedule.periods || !(ended || periodAt(schedule, now()) < 0)) return null;
+  return {
+    look: ended ? "standing" : "past",
+    word: "NO PLAN",
+    headline: `Version ${version} does not cover the present hour.`,
+    more: ended
+      ? `It ended on ${when(startOf(schedule, schedule.periods))}.`
+      : `It begins on ${when(schedule.startMs)}.`,
+  };
+}
+
+/** Silence must not pass for a match. */
+export const unchecked = () =>
+  ageMs(state.changesAt) > UNCHECKED_MS &&
+  !isStale(state.overviewAt) && {
+    look: "past",
+    word: "UNCHECKED",
+    headline: "The page cannot tell whether the outages or the files have changed.",
+  };
+
+/**
+ * Ties or units that a version uses although it must not. Each of `uses` is {name, periods, mw}, where the periods
+ * have yet to end. A run does not change those that it keeps, so if there are no others, nobody can act on it.
+ */
+export function misuse(schedule, version, word, verb, uses) {
+  if (!uses.length) return null;
+  const [{ name, periods, mw }, ...others] = uses.toSorted((a, b) => a.periods[0] - b.periods[0]);
+  const kept = uses.every((use) => use.periods.at(-1) < schedule.fromPeriod);
+  const names = others.map((use) => use.name);
+  return {
+    look: kept ? "past" : "standing",
+    word,
+    headline: `Version ${version} ${verb(name)}.`,
+    more: `It has up to ${whole(Math.max(...periods.map(mw)))} MW in ${stretches(schedule, periods)}.
+      ${beside("The same goes for ", few(names, 3), ".")}
+      ${kept ? "Its run kept that period, which had begun." : "Only a new run changes that."}`,
+  };
+}
+
+export const livePeriods = (schedule) =>
+  [...Array(schedule.periods).keys()].slice(firstLivePeriod(schedule, now()));
+
+const todays = (latest, tie) =>
+  changesOf(latest.run?.version).ties?.find(({ name }) => name === tie.name) ?? tie;
+
+/** {breach, limitMw} if the latest version's flow on a tie breaks today's limits in a period that has yet to end. */
+export function breach(latest, tie, period) {
+  const { limitMw, reverseLimitMw } = todays(latest, tie);
+  const [mw, forwardMw, reverseMw] = [tie.flowMw[period], limitMw[period], reverseLimitMw[period]];
+  const breaks = Math.max(mw - forwardMw, -mw - reverseMw) > TOLERANCE_MW;
+  if (!breaks || period < firstLivePeriod(latest, now())) return null;
+  const out = forwardMw === 0 && reverseMw === 0;
+  return { breach: out ? "out" : "over", limitMw: mw < 0 ? reverseMw : forwardMw };
+}
+
+/** A tie whose limits are the same was listed for something else, such as its ramp. */
+function matters(latest, today, live) {
+  const was = latest.ties.find(({ name }) => name === today.name);
+  const differs = (t) =>
+    was.limitMw[t] !== today.limitMw[t] || was.reverseLimitMw[t] !== today.reverseLimitMw[t];
+  return !was || live.some(differs) || ![...was.limitMw.keys()].some(differs);
+}
+
+/** The control room's notices about the latest version. */
+export function gridNotices(latest) {
+  const version = latest?.run?.version;
+  if (!version) return [];
+  const live = livePeriods(latest);
+  const uses = (kind) =>
+    latest.ties
+      .map((tie) => ({
+        name: tie.name,
+        periods: live.filter((t) => breach(latest, tie, t)?.breach === kind),
+        mw: (t) => Math.abs(tie.flowMw[t]),
+      }))
+      .filter(({ periods }) => periods.length);
+  const [out, over] = [uses("out"), uses("over")];
+  const { ties = [], incomparable } = live.length ? changesOf(version) : {};
+  const others = ties
+    .filter((tie) => matters(latest, tie, live))
+    .map(({ name }) => name)
+    .filter((name) => ![...out, ...over].some((use) => use.name === name));
+  return [
+    uncovered(latest, version),
+    misuse(latest, version, "OUTAGE", (tie) => `still uses ${tie}, which is out of service`, out),
+    misuse(latest, version, "LIMIT", (tie) => `is over the present limit of ${tie}`, over),
+    (others.length || incomparable) && {
+      look: "past",
+      word: "OUTDATED",
+      headline: `Version ${version} was planned before a change to ${few(others, 3) || "the public files"}.`,
+      more: incomparable ? `${sentence(incomparable)}.` : "The next run takes it into account.",
+    },
+    unchecked(),
+  ].filter(Boolean);
+}

@@ -1,0 +1,69 @@
+// What an area's operator must not miss about its plan.
+
+import { changesOf, livePeriods, misuse, unchecked, uncovered } from "./changes.js";
+import { runsWhileOut, shortageText } from "./plan.js";
+import { state } from "./state.js";
+import { count, sentence, when } from "./words.js";
+
+/** The gravest first. */
+export function planNotices() {
+  const { plan, schedule, holder } = state;
+  if (!schedule) return [];
+  const { version = 0, held = [] } = schedule;
+  const { filesChanged, unitOutages = [], refusedRuns } = changesOf(version);
+  const outage = plan && misusedUnits(plan, version, unitOutages);
+  const shed = plan && shortageText(plan, plan.shedMw, livePeriods(plan));
+  const notices = [
+    plan && uncovered(plan, version),
+    outage,
+    shed && { look: "standing", word: "SHED", headline: `This plan sheds load in ${shed}.` },
+    refusedRuns && refusal(refusedRuns, version),
+    held.includes(holder.area) && {
+      look: "past",
+      word: "HELD",
+      headline: "Your solver did not answer, so this version keeps your earlier plan and flows.",
+    },
+    filesChanged && {
+      look: "past",
+      word: "OUTDATED",
+      headline: `Version ${version} was planned before the last change to your files or outages.`,
+      more: "The next run takes it into account.",
+    },
+    unchecked(),
+  ].filter(Boolean);
+  return notices.toSorted((a, b) => (b.look === "standing") - (a.look === "standing"));
+}
+
+function misusedUnits(plan, version, outages) {
+  const live = livePeriods(plan);
+  const uses = plan.units
+    .filter(({ name }) => outages.some(({ unit }) => unit === name))
+    .map((unit) => ({
+      name: unit.name,
+      periods: live.filter((t) => runsWhileOut(unit, t, outages)),
+      mw: (t) => unit.mw[t],
+    }))
+    .filter(({ periods }) => periods.length);
+  return misuse(
+    plan,
+    version,
+    "OUTAGE",
+    (unit) => `still runs ${unit}, which is out of service`,
+    uses,
+  );
+}
+
+/** A gateway is not told why a run ended, but knows if it was the cause. */
+function refusal(runs, version) {
+  const [{ received, declined, noSchedule }] = runs;
+  const own = declined
+    ? `Your gateway declined it: ${declined}.`
+    : noSchedule && "Your area had no schedule at any flows.";
+  const which = runs.length > 1 ? `the last ${count(runs.length, "run")} were` : "the last run was";
+  return {
+    look: "standing",
+    word: "REFUSED",
+    headline: `${sentence(which)} refused or cancelled, so ${version ? `version ${version} is still the latest` : "there is no plan yet"}.`,
+    more: `${runs.length > 1 ? "The last" : "It"} began on ${when(received)}. ${own || "The control-room page says why."}`,
+  };
+}

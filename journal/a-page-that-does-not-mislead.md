@@ -1,0 +1,58 @@
+# A page that does not mislead
+
+## The problem
+
+A trial in Chromium at 8262d353, as a dispatcher and as an area's operator, found twelve ways in which a page showed
+something untrue or hid something that mattered. Every figure came from the store, and none was miscalculated. What was
+missing were rules about what a figure is shown *as*.
+
+| Rule | What it replaced |
+|---|---|
+| The server's clock is the only clock. It comes with `GetHealth`, which both groups answer without a majority. | The control room took it from the overview, and an area's page used the browser's. |
+| A chosen period is an instant. | An index, which a roll of six hours moved from Friday 18:00 to Saturday 00:00. |
+| Every time has its day. | The day was left out if it was today, and from every span. |
+| A version is compared with the present hour, outages and files on every poll. | Nothing: it was "in force" until the next one. |
+| The page derives no price. | It made two ends out of the middle and the spread, and hid spreads under 3%. |
+| A warning comes before the confirmation, and is worked out again while the dialog is open. | The coordinator's warnings, after submission. |
+| Logged out means no data. | The data stayed until a replica had confirmed the log-out. |
+| Progress is stored even if the checkpoint is not. | One write for both. |
+
+## Comparing a version with the present
+
+| Option | Outcome |
+|---|---|
+| Compare the run's revision number with the present one | Rejected without a trial. It stays on after an outage is put back, misses a scenario's patch, and cannot say which tie. |
+| Place the outages on the horizon in JavaScript | Rejected. It repeats the coordinator's rules, and misses a lowered limit. |
+| `GetChanges`: the coordinator places today's grid on the version's horizon, and returns the ties that differ | Chosen. Limits are public, so it needs no rule of privacy. The page compares them with whatever flows its viewer may see. |
+
+A gateway answers the same call from its own store. It compares the plan's sources with the files in force, and lists the
+publishing runs that ended after the last version. No message across the border was added. The cost of that is that an
+area's page has no reason for a refusal, misses a run that never reached it, and learns of a tie's outage only with the
+next version. The page says the last of these.
+
+A run counts as refused if it was submitted after every recent version's run. Comparing with the latest version's run alone
+would be wrong: a quick run that overtook a slow one was submitted later, is over, and did commit.
+
+Each open page makes one more call every 5 s, or 3 s at a gateway, where it parses the area's file. That was not timed.
+The first notices were solid red bars like a refusal's. Three of them filled the top of the screen and cannot be
+acknowledged, so only their word is now in full colour.
+
+## Logging out
+
+The report blamed the back/forward cache for a live plan after a log-out and Back. The cause is simpler. The two pages
+have different origins, so each has its own `sessionStorage`, and logging out of one cannot reach the other's login. So a
+tab now forgets a login when it leaves the page, and keeps it only through a reload within 30 s. The page also blanks itself
+on `pagehide`, so that a cached copy holds nothing. Ending the forgotten login at the server was rejected, because the same
+link may be open on a wall display. The cost is that somebody who leaves the page must open the link again.
+
+## A large run that seemed to stand still
+
+A run of 40 areas and 192 periods showed one round for six minutes. Progress was stored only with a checkpoint. Those are
+written at 1 MiB a second at most, and fail beyond the store's 16 MiB, which a run of that size can pass. The first guess,
+that a slow area starves the writes, was wrong: each answer leads to a checkpoint.
+
+In the simulator, with checkpoints of 32 MiB, clients still saw round 1 three seconds after round 20 had been ordered.
+Progress now has a key of its own, which is written when it is 2 s behind, or 10 s for a what-if. The checkpoint keeps its
+own copy, because a new leader that resumed from a later history would repeat lines of the trace. A run whose checkpoints
+keep up makes no extra write. The first version cost a round trip before a refusal, which a test caught: the new key was
+missing from the leader's prefetch. The 40-area run itself was not repeated, and its checkpoints still fail.
