@@ -31,5 +31,3 @@ func (s *Service) Page() http.Handler {
 		},
 	})
 }
-
-func init() { policy[api.ControlRoomServiceGetChangesProcedure] = viewers }

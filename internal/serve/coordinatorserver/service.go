@@ -69,6 +69,7 @@ var (
 		api.ControlRoomServiceListVersionsProcedure:     viewers,
 		api.ControlRoomServiceGetDetailProcedure:        viewers,
 		api.ControlRoomServiceCreateLoginProcedure:      viewers,
+		api.ControlRoomServiceGetChangesProcedure:       viewers,
 		api.ControlRoomServiceGetHealthProcedure:        append(viewers, identity.Coordinator),
 		api.BorderServiceAttendProcedure:                gateways,
 		api.BorderServiceRelayProcedure:                 append(gateways, identity.Coordinator),
