@@ -16,6 +16,7 @@ COMMANDS = {
     "main-job": ("main_job", "one cold run on a fresh cluster, and intraday runs after it"),
     "load": ("load.command", "runs beside what-ifs, a flood of calls or open pages"),
     "failover": ("failover", "what the death of a node costs a run"),
+    "upgrade": ("upgrade", "the upgrade of a cluster that has a day of versions"),
     "days": ("days.command", "days of operation by a timetable, with faults"),
     "split-network": ("split_network", "a PyPSA network as two areas, timed against PyPSA"),
     "own-solver": ("own_solver", "runs with PyPSA areas, against PyPSA's own central solve"),
