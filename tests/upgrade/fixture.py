@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from tieline.client import Coordinator, Gateway
 from tieline.operations.cluster import Cluster, Node, lifecycle, processes
 
 from tests.cluster.rig import Done, tieline, write_json
@@ -27,6 +28,7 @@ class Fixture:
     def __init__(self, build: str, root: Path) -> None:
         with tarfile.open(FIXTURES / f"{build}.tar.xz") as packed:
             packed.extractall(root, filter="tar")
+        self.build = build
         self.root, self.folder, self.study = root, root / "cluster", root / "study"
         settings = json.loads((self.folder / "settings.json").read_bytes())
         settings["up"]["study"] = str(self.study)
@@ -55,10 +57,17 @@ class Fixture:
         )
 
     def result(self, version: int) -> dict[str, Any]:
-        out = self.root / f"again-{version}"
-        done = self("schedule", "--version", version, "--out", out)
-        assert done.status == 0, done.stderr
-        return files_of(out)
+        """As `schedule --out` has it, without the time that a command takes to start."""
+        with Coordinator(self.cluster.endpoint()) as coordinator:
+            schedule = coordinator.schedule(version)
+        flows = {flow.tie: list(flow.mw) for flow in schedule.flows}
+        start = schedule.start.ToJsonString()
+        result = {"schedule": {"version": schedule.version, "start": start, "flows": flows}}
+        for area in self.cluster.areas:
+            with Gateway(self.cluster.endpoint(area)) as gateway:
+                result[area] = json.loads(gateway.plan(version)) | {"version": version}
+                assert all(list(f.mw) == flows[f.tie] for f in gateway.schedule(version).flows)
+        return result
 
     def recorded(self, version: int | str) -> dict[str, Any]:
         return files_of(self.root / f"results/{version}")

@@ -1,12 +1,15 @@
 """What earlier builds stored opens whole, and runs follow."""
 
+import json
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from tieline.client import Gateway
 from tieline.operations.cluster import processes
 
+from tests.cluster.rig import write_json
 from tests.upgrade.fixture import (
     BUILDS,
     Fixture,
@@ -15,7 +18,7 @@ from tests.upgrade.fixture import (
     stored_files,
     unpacked,
 )
-from tests.upgrade.make_fixture import VERSIONS
+from tests.upgrade.make_fixture import FORECAST, VERSIONS
 from tests.waiting import eventually
 
 
@@ -32,6 +35,8 @@ def test_a_cluster_comes_up_whole(old: Fixture) -> None:
 
     assert [stored_files(replica, "before-upgrade") for replica in replicas] == disks
     old.assert_whole()
+    assert old("schedule", "--version", 1, "--out", old.root / "first").status == 0
+    assert_has_all_of(files_of(old.root / "first"), old.recorded(1))
     for replica in old.cluster.replicas(None):
         latest = old("schedule", "--node", replica.name, "--json").json()
         assert_has_all_of({"schedule": latest}, {"schedule": old.recorded(VERSIONS)["schedule"]})
@@ -51,10 +56,18 @@ def test_a_cluster_comes_up_whole(old: Fixture) -> None:
     assert max(files_of(old.root / "storm")["schedule"]["flows"]["north-east"]) == pytest.approx(15)
     old.assert_a_run_follows()
 
+    north = old.study / "areas/north.json"
+    write_json(north, json.loads(north.read_bytes()) | {"reserves": 7})
+    assert old("load").status == 0
+    for area, reserves in {"north": 7, "east": [9] * FORECAST}.items():  # The latter was revised.
+        with Gateway(old.cluster.endpoint(area)) as gateway:
+            assert json.loads(gateway.area().json)["reserves"] == reserves
 
-def test_backups_are_restored_where_every_disk_and_archive_is_lost(old: Fixture) -> None:
-    for file in (old.folder / "archive").rglob("*.gz"):
-        file.unlink()
+
+def test_backups_are_restored_where_every_disk_is_lost(old: Fixture) -> None:
+    if old.build not in ("eb95a54", "5489f1a"):  # Their backups left the archive out.
+        for file in list((old.folder / "archive").rglob("*.gz")):
+            file.unlink()
     for area in (None, *old.cluster.areas):
         old.restore(area, "latest")
     old.up()

@@ -44,8 +44,8 @@ func tiesBefore(grid, placed *pb.Grid) (ties []*pb.Tie) {
 }
 
 // checkFirstSteps checks that each tie which has not tripped can ramp from its starting flow into the limits of period 0.
-// The grid has its outages applied, and the flows may be off by doubtMW.
-func checkFirstSteps(grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow, doubtMW float64) error {
+// The grid has its outages applied, and the flows may be off by rounding.
+func checkFirstSteps(grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow) error {
 	for _, was := range before {
 		k := slices.IndexFunc(grid.Ties, func(tie *pb.Tie) bool { return tie.Name == was.Name })
 		flows := publish.FlowsOn([]*pb.Tie{was}, starting)
@@ -53,7 +53,7 @@ func checkFirstSteps(grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow, doubt
 			continue
 		}
 		tie, mw := grid.Ties[k], flows[0].Mw[0]
-		if stepMW := beyondFirstLimits(tie, mw); beyondFirstLimits(was, mw) <= doubtMW && stepMW > tie.RampMw[0]+doubtMW {
+		if stepMW := beyondFirstLimits(tie, mw); beyondFirstLimits(was, mw) <= coupling.RoundingMW && stepMW > tie.RampMw[0]+coupling.RoundingMW {
 			return fmt.Errorf("%w: %s would have to move by %.2f MW into period 0, and its ramp_mw is %g: "+
 				"raise that in grid.json, or record an outage if the tie has tripped", errBeyondRamp, tie.Name, stepMW, tie.RampMw[0])
 		}
@@ -62,14 +62,14 @@ func checkFirstSteps(grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow, doubt
 }
 
 // judgeFirstSteps refuses only a step that can still be avoided.
-func judgeFirstSteps(run *pb.Run, grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow, past publish.Base, doubtMW float64) error {
-	err := checkFirstSteps(grid, before, starting, doubtMW)
+func judgeFirstSteps(run *pb.Run, grid *pb.Grid, before []*pb.Tie, starting []*pb.Flow, past publish.Base) error {
+	err := checkFirstSteps(grid, before, starting)
 	if err == nil {
 		return nil
 	}
 	// No later slot could avoid the step either, so to refuse would leave the whole horizon without a schedule.
 	hasBegun := run.Slot != nil && !run.Slot.Closes.AsTime().Before(grid.Start.AsTime())
-	if !hasBegun && checkFirstSteps(withCommittedSteps(grid, starting, past), before, starting, doubtMW) != nil {
+	if !hasBegun && checkFirstSteps(withCommittedSteps(grid, starting, past), before, starting) != nil {
 		return err
 	}
 	warn(run, "the run takes a tie for tripped, since its first step can no longer be avoided: %v", err)
@@ -93,12 +93,4 @@ func withCommittedSteps(grid *pb.Grid, starting []*pb.Flow, past publish.Base) *
 
 func beyondFirstLimits(tie *pb.Tie, mw float64) float64 {
 	return max(mw-tie.LimitMw[0], -tie.ReverseLimitMw[0]-mw)
-}
-
-// doubtMW is how far a starting flow may be off: by rounding, or by more if only the ends' records stand in for it.
-func doubtMW(past publish.Base, h publish.Horizon) float64 {
-	if past.LacksFlowsBefore(h, 0) {
-		return publish.ToleranceMW + coupling.RoundingMW
-	}
-	return coupling.RoundingMW
 }

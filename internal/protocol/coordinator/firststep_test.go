@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/method/coupling"
 	"tieline/internal/protocol/publish"
 )
 
@@ -52,7 +51,7 @@ func TestARollTakesANarrowingForATripOnlyIfItExcludesThePeriodBefore(t *testing.
 		if err != nil || grid.TiesBefore != nil {
 			t.Fatalf("%s: got %v, %v", name, grid, err)
 		}
-		err = checkFirstSteps(grid, placed.TiesBefore, base.StartingFlows(grid.Ties, publish.HorizonOf(grid, grid.Start), 0), coupling.RoundingMW)
+		err = checkFirstSteps(grid, placed.TiesBefore, base.StartingFlows(grid.Ties, publish.HorizonOf(grid, grid.Start), 0))
 		if errors.Is(err, errBeyondRamp) != c.refused {
 			t.Errorf("%s: got %v", name, err)
 		}
@@ -82,7 +81,7 @@ func TestAStepThatCanNoLongerBeAvoidedDoesNotStopTheRuns(t *testing.T) {
 		"after one with a smaller step":    {past: rolledAt(200), refused: true},
 	} {
 		run := &pb.Run{Start: grid.Start, Slot: c.slot}
-		err := judgeFirstSteps(run, grid, before, starting, c.past, coupling.RoundingMW)
+		err := judgeFirstSteps(run, grid, before, starting, c.past)
 		if errors.Is(err, errBeyondRamp) != c.refused || len(run.Warnings) > 0 != c.warning {
 			t.Errorf("%s: got %v, and the warnings %q", name, err, run.Warnings)
 		}

@@ -205,7 +205,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	}
 	if err == nil && from == 0 {
 		flows := past.StartingFlows(grid.Ties, r.horizon(), 0)
-		err = judgeFirstSteps(r.Run, grid, r.submittedGrid.TiesBefore, flows, past, doubtMW(l.pastOf(r), r.horizon()))
+		err = judgeFirstSteps(r.Run, grid, r.submittedGrid.TiesBefore, flows, past)
 	}
 	if l.awaitsGrid(r) && (errors.Is(err, errHorizonMoved) && leavesItsPastOpen(r.Run) || errors.Is(err, errBeyondRamp)) {
 		// It may catch up when its grid is read again, and until then this negotiation gives no order.

@@ -16,6 +16,7 @@ import (
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
+	"tieline/internal/platform/migration"
 	"tieline/internal/platform/probe"
 	"tieline/internal/platform/replica"
 	"tieline/internal/protocol/gateway"
@@ -77,7 +78,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 	workerLinks := probe.NewLinks[struct{}](r.Standing(func(p placement.Position) placement.Distance { return p.Workers }))
 	s := &Service{
 		node: node, replica: r,
-		area:       publish.Area{Store: archive.Behind(store.Reconciled(r), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
+		area:       publish.Area{Store: archive.Behind(store.Reconciled(migration.Awaited(r, node)), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
 		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: archive.NewKeeper(r, node, log), log: log},
 	}
 	s.area.MayBeExpelled = coordinator.reception.mayBeExpelled

@@ -23,9 +23,8 @@ def scenarios(
         _check_deletable(access, delete)
         folder_load.delete_scenario(access, delete)
     held = _held(access)
-    lines = [*held.scenarios, *(f"{name} (must be loaded again)" for name in held.outdated)]
-    report = {"scenarios": list(held.scenarios), "outdated": list(held.outdated)}
-    tell("\n".join(lines) or "There are no scenarios.", report, as_json=as_json)
+    report = {"scenarios": list(held.scenarios), "outdated": []}  # Programs may read both.
+    tell("\n".join(held.scenarios) or "There are no scenarios.", report, as_json=as_json)
 
 
 def _held(access: Access) -> ListScenariosResponse:
@@ -36,7 +35,7 @@ def _held(access: Access) -> ListScenariosResponse:
 
 def _check_deletable(access: Access, name: str) -> None:
     held = _held(access)
-    if name not in (*held.scenarios, *held.outdated):
+    if name not in held.scenarios:
         raise BadRequestError(f"--delete: there is no scenario {name!r}")
     if Cluster.is_in(access.folder):
         source = Path(Cluster.open(access.folder).settings.study, "scenarios", name)
