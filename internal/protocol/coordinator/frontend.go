@@ -63,7 +63,7 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 			return nil, err
 		}
 		grid.Outages = current.GetOutages() // A new file must not put a broken tie back in service.
-		grid.ForgottenOutages, grid.MarkedOutages = current.GetForgottenOutages(), current.GetMarkedOutages()
+		grid.ForgottenOutages, grid.MarkedOutages = current.GetForgottenOutages(), nil
 		return grid, d.letLeave(grid, current, union(shape.GetAreas(), latest.Areas()))
 	})
 }

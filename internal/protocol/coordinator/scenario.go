@@ -16,13 +16,8 @@ import (
 	"tieline/internal/protocol/gridpatch"
 )
 
-const (
-	// scenarioPrefix has each scenario's patch on the grid.
-	scenarioPrefix = "scenario/"
-	// copyPrefix has the whole patched grids that earlier releases stored for their scenarios. The grid
-	// may have been revised since, so the patch cannot be worked out from them, and they are never run.
-	copyPrefix = gridKey
-)
+// scenarioPrefix has each scenario's patch on the grid.
+const scenarioPrefix = "scenario/"
 
 // LoadScenario stores a scenario's patch, which must fit the grid in force.
 func (d Frontend) LoadScenario(ctx context.Context, name string, patch *pb.GridPatch) error {
@@ -42,17 +37,17 @@ func (d Frontend) LoadScenario(ctx context.Context, name string, patch *pb.GridP
 	return d.setScenario(ctx, name, cmp.Or(patch, &pb.GridPatch{}), audit.Files("loaded scenario %s", name))
 }
 
-// setScenario stores a patch, or with nil deletes it. The same write deletes an earlier release's copy.
+// setScenario stores a patch, or with nil deletes it.
 func (d Frontend) setScenario(ctx context.Context, name string, patch *pb.GridPatch, note audit.Note) error {
 	for {
 		s := scenario{name: name}
-		if err := store.Read(ctx, d.Ledger.Store, s.queries()...); err != nil || !s.outdated && s.formerStart == nil && proto.Equal(s.patch, patch) {
+		if err := store.Read(ctx, d.Ledger.Store, s.queries()...); err != nil || s.formerStart == nil && proto.Equal(s.patch, patch) {
 			return err
 		}
 		key := scenarioPrefix + name
 		change := store.Change{
-			If:     []store.Condition{{Key: key, Exists: s.patch != nil}, {Key: copyPrefix + name, Exists: s.outdated}},
-			Delete: []store.Span{store.Key(copyPrefix + name), store.Key(formerstart.Key(name))},
+			If:     []store.Condition{{Key: key, Exists: s.patch != nil}},
+			Delete: []store.Span{store.Key(formerstart.Key(name))},
 		}
 		if s.patch != nil {
 			change.If[0].Value = store.Record(key, s.patch).Value
@@ -95,11 +90,10 @@ func (d Frontend) DeleteScenario(ctx context.Context, name string) error {
 
 // Scenarios lists the scenarios.
 func (d Frontend) Scenarios(ctx context.Context) (*pb.ListScenariosResponse, error) {
-	var patches, copies []string
-	err := store.Read(ctx, d.Ledger.Store, store.Names(scenarioPrefix, &patches), store.Names(copyPrefix, &copies))
-	slices.Sort(patches)
-	slices.Sort(copies)
-	return &pb.ListScenariosResponse{Scenarios: patches, Outdated: without(copies, []string{""})}, err // That is grid.json.
+	var names []string
+	err := store.Read(ctx, d.Ledger.Store, store.Names(scenarioPrefix, &names))
+	slices.Sort(names)
+	return &pb.ListScenariosResponse{Scenarios: names}, err
 }
 
 func checkScenarioName(name string) error {
@@ -112,17 +106,14 @@ func checkScenarioName(name string) error {
 // scenario gathers what is stored under a scenario's name, as part of a larger read. The empty name
 // stands for no scenario.
 type scenario struct {
-	name     string
-	patch    *pb.GridPatch
-	outdated bool
+	name  string
+	patch *pb.GridPatch
 	// formerStart is that of the grid on which the patch was loaded, if it has changed since.
 	formerStart []byte
 }
 
 func (s *scenario) queries() []store.Query {
-	return []store.Query{
-		store.One(scenarioPrefix+s.name, &s.patch), store.Has(copyPrefix+s.name, &s.outdated), store.Bytes(formerstart.Key(s.name), &s.formerStart),
-	}
+	return []store.Query{store.One(scenarioPrefix+s.name, &s.patch), store.Bytes(formerstart.Key(s.name), &s.formerStart)}
 }
 
 func (s *scenario) applyTo(grid *pb.Grid) (*pb.Grid, error) {
@@ -132,9 +123,6 @@ func (s *scenario) applyTo(grid *pb.Grid) (*pb.Grid, error) {
 			"load one for the grid's present start, and state that in it", s.name, s.formerStart)
 	case s.name == "" || s.patch != nil:
 		return patched(grid, s.name, s.patch)
-	case s.outdated:
-		return nil, machine.InputErrorf("scenario: an earlier release stored %q as a copy of the grid, which may be out of date: "+
-			"load it again with `tieline load`", s.name)
 	}
 	return nil, unknownScenario(s.name)
 }

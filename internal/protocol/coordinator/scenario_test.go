@@ -38,12 +38,7 @@ func TestTheLifeOfAScenario(t *testing.T) {
 	}
 
 	check(d.LoadGrid(ctx, oneTie("link", 210)))
-	_, err := d.Ledger.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record("grid/gentle", oneTie("link", 210))}})
-	check(err)
-	wantTurnedDown("load it again") // An earlier release stored it.
-	if listed, _ := d.Scenarios(ctx); len(listed.Scenarios) > 0 || !slices.Equal(listed.Outdated, []string{"gentle"}) {
-		t.Errorf("the scenarios are %v", listed)
-	}
+	wantTurnedDown("has not been loaded")
 
 	ramp := &pb.TiePatch{Tie: &pb.Tie{Name: "link", RampMw: []float64{7}}, Fields: []string{"ramp_mw"}}
 	check(d.LoadScenario(ctx, "gentle", &pb.GridPatch{Ties: []*pb.TiePatch{ramp}}))

@@ -99,15 +99,8 @@ func flowOn(tie *pb.Tie, carried []*records.Carried_Tie) float64 {
 // a restore has rebuilt it, that is found in the versions that it continued.
 func (l Ledger) Continuable(ctx context.Context, number uint64) (Base, error) {
 	base, err := l.Base(ctx, number)
-	if err != nil {
+	if err != nil || !base.LacksCarried() {
 		return base, err
-	}
-	return l.withCarried(ctx, base)
-}
-
-func (l Ledger) withCarried(ctx context.Context, base Base) (Base, error) {
-	if !base.LacksCarried() {
-		return base, nil
 	}
 	carried, err := l.findCarried(ctx, base)
 	if err != nil && l.isArchiving(ctx) {
@@ -192,8 +185,6 @@ func (a Area) RolledFromPlan(ctx context.Context, brief *pb.Brief) ([]byte, erro
 	}
 	return plan.GetPlanGzip(), err
 }
-
-const namedVersionKey = "named-version"
 
 func (l Ledger) isArchiving(ctx context.Context) bool {
 	var archived uint64
