@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/clock"
-	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/protocol/publish"
 )

@@ -20,6 +20,7 @@ import (
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
+	"tieline/internal/platform/migration"
 	"tieline/internal/platform/replica"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
@@ -96,7 +97,7 @@ type Service struct {
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, method coordinator.Method, log *slog.Logger) *Service {
 	startCounting()
-	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(r), node), Decided: observe}, coordinator.Limits(node.Limits)
+	ledger, limits := publish.Ledger{Store: archive.Behind(store.Reconciled(migration.Awaited(r, node)), node), Decided: observe}, coordinator.Limits(node.Limits)
 	s := &Service{
 		node: node, replica: r, clock: clock.NewWatch(r.Clocks(), log),
 		frontend:       coordinator.Frontend{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64, TrustedAreas: node.Credentials.Areas},

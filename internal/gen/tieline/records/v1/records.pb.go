@@ -265,9 +265,7 @@ type Basis struct {
 	// The scenario that the version was made under, or empty.
 	Scenario      string     `protobuf:"bytes,10,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	PhysicalFlows []*v1.Flow `protobuf:"bytes,40,rep,name=physical_flows,json=physicalFlows,proto3" json:"physical_flows,omitempty"`
-	// The flows of `carried` on the version's own ties, as protocol 3 reads and writes them.
-	CarriedFlows []*v1.Flow `protobuf:"bytes,41,rep,name=carried_flows,json=carriedFlows,proto3" json:"carried_flows,omitempty"`
-	// Unset if an earlier build made the version, or a restore rebuilt it.
+	// Unset if a restore rebuilt the version, and in most from before format 4.
 	Carried       *Carried `protobuf:"bytes,42,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -334,13 +332,6 @@ func (x *Basis) GetScenario() string {
 func (x *Basis) GetPhysicalFlows() []*v1.Flow {
 	if x != nil {
 		return x.PhysicalFlows
-	}
-	return nil
-}
-
-func (x *Basis) GetCarriedFlows() []*v1.Flow {
-	if x != nil {
-		return x.CarriedFlows
 	}
 	return nil
 }
@@ -1229,7 +1220,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\avoucher\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\avoucher\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xba\x02\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x89\x02\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -1238,8 +1229,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\bscenario\x18\n" +
 	" \x01(\tR\bscenario\x127\n" +
 	"\x0ephysical_flows\x18( \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x125\n" +
-	"\rcarried_flows\x18) \x03(\v2\x10.tieline.v1.FlowR\fcarriedFlows\x125\n" +
-	"\acarried\x18* \x01(\v2\x1b.tieline.records.v1.CarriedR\acarried\"\xd1\x01\n" +
+	"\acarried\x18* \x01(\v2\x1b.tieline.records.v1.CarriedR\acarriedJ\x04\b)\x10*\"\xd1\x01\n" +
 	"\aCarried\x12\x16\n" +
 	"\x06rolled\x18\x01 \x01(\bR\x06rolled\x123\n" +
 	"\x04ties\x18\x02 \x03(\v2\x1f.tieline.records.v1.Carried.TieR\x04ties\x12\x18\n" +
@@ -1366,28 +1356,27 @@ var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	22, // 6: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
 	23, // 7: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
 	24, // 8: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
-	24, // 9: tieline.records.v1.Basis.carried_flows:type_name -> tieline.v1.Flow
-	5,  // 10: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	16, // 11: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	18, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	24, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	4,  // 14: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	25, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	19, // 16: tieline.records.v1.Proposal.secret:type_name -> tieline.v1.Token
-	19, // 17: tieline.records.v1.Proposal.signer:type_name -> tieline.v1.Token
-	26, // 18: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
-	19, // 19: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
-	25, // 20: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	27, // 21: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	21, // 22: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	28, // 23: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	29, // 24: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	30, // 25: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 9: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
+	16, // 10: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	18, // 11: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	24, // 12: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	4,  // 13: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	25, // 14: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	19, // 15: tieline.records.v1.Proposal.secret:type_name -> tieline.v1.Token
+	19, // 16: tieline.records.v1.Proposal.signer:type_name -> tieline.v1.Token
+	26, // 17: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
+	19, // 18: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
+	25, // 19: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	27, // 20: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	21, // 21: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	28, // 22: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	29, // 23: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	30, // 24: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
