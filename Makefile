@@ -125,7 +125,7 @@ faults-flips: install ## Flipped bits alone, with one worker an area for both pu
 faults-restores: install ## The first kind, with a coordinator that loses every disk and is restored
 	rm -rf build/faults-restores
 	go run ./tests/faults run build/faults-restores --storm 1 --faults 30 --versions 30 \
-		--stories restore,restore-after-commit,restore-before-news $(ARGS)
+		--stories restore,restore-after-commit,restore-before-news,restore-twice,restore-on-new-machines $(ARGS)
 
 faults-hostile: install ## The first kind, with replicas that lie and areas that attack
 	rm -rf build/faults-hostile

@@ -1,4 +1,4 @@
-"""A restore in which one honest area alone has the versions, and proves them by their vouchers."""
+"""A restore in which one honest area alone has the versions, and their certificates."""
 
 import json
 import shutil
@@ -12,7 +12,7 @@ from tests.waiting import eventually
 
 
 def test_one_area_can_prove_every_kind_of_version_to_a_restored_coordinator(tmp_path: Path) -> None:
-    """A voucher covers the ties, which an outage, kept periods and a hold each change in a run."""
+    """A certificate covers the ties, which an outage, kept periods and a hold each change."""
     rig = Rig(tmp_path, 1, "--replicas", 1)
     for file in (rig.study / "grid.json", *rig.study.glob("areas/*.json")):
         write_json(file, json.loads(file.read_bytes()) | {"start": "2090-01-01T00:00:00Z"})
@@ -30,7 +30,7 @@ def test_one_area_can_prove_every_kind_of_version_to_a_restored_coordinator(tmp_
         assert rig.run("--allow-hold", "--from-period", 4).json()["held"] == [BASIN]
         schedules = [rig.schedule("--version", version) for version in (2, 3, 4)]
 
-        for _ in range(2):  # The first recovery must leave the witness's vouchers as they were.
+        for _ in range(2):  # The first recovery must leave the witness's certificates as they were.
             nodes.stop(restored[-1])
             for node in restored:
                 shutil.rmtree(node.data_dir.with_suffix(".lost"), ignore_errors=True)

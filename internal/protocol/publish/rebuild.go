@@ -52,7 +52,8 @@ func (r *recovery) rebuild(ctx context.Context, number uint64, known Base) (Base
 	case wait == nil || number <= r.orders.GetGiveUpThrough():
 		return r.void(number, known), nil
 	}
-	return Base{}, fmt.Errorf("%w: %w. To make the version void instead, restore again with --give-up %d", ErrNeedsPerson, wait, number)
+	return Base{}, fmt.Errorf("%w: %w. Otherwise restore again with --give-up %d, which makes void each version up to that one that cannot be rebuilt",
+		ErrNeedsPerson, wait, max(number, r.newest(known).Number))
 }
 
 // believed returns the version with a number that some area can prove, without its ties. Another area may have the number as void.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
@@ -116,8 +118,8 @@ func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Re
 			memory.Earlier = append(memory.Earlier, heading(version))
 		}
 	}
-	count := nextVersions(after, memory.InstalledVersion)
-	if memory.Installed, err = a.holdings(ctx, after, count); err == nil && memory.InstalledVersion > after+count {
+	memory.Installed, err = a.holdings(ctx, after, nextVersions(after, memory.InstalledVersion))
+	if err == nil && memory.InstalledVersion > after+uint64(len(memory.Installed)) {
 		if memory.Last, err = readUnlessArchived(ctx, a.Store, memory.InstalledVersion); memory.Last != nil {
 			memory.Last.Flows, memory.Last.Ties, memory.Last.Salts = nil, nil, nil
 		}
@@ -125,7 +127,8 @@ func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Re
 	return memory, err
 }
 
-// holdings reads some consecutive versions. One without a certificate may have its ties only in its plan.
+// holdings reads some consecutive versions, or as many as fit in a message.
+// One without a certificate may have its ties only in its plan.
 func (a Area) holdings(ctx context.Context, after, count uint64) ([]*pb.Holding, error) {
 	holdings, plans := make([]*pb.Holding, count), make([]*records.Prepared, count)
 	var versions, older []store.Query
@@ -142,8 +145,12 @@ func (a Area) holdings(ctx context.Context, after, count uint64) ([]*pb.Holding,
 	if err == nil {
 		err = store.Read(ctx, a.Store, older...)
 	}
-	for i, plan := range plans {
-		holdings[i].Ties = plan.GetHolding().GetTies()
+	room := versionBytesPerMessage
+	for i, holding := range holdings {
+		holding.Ties = plans[i].GetHolding().GetTies()
+		if room -= proto.Size(holding); room <= 0 {
+			return holdings[:i+1], err
+		}
 	}
 	return holdings, err
 }

@@ -23,6 +23,17 @@ func (t Recollections) anyHas(number uint64) bool {
 	return len(t.that(func(memory *pb.Recollection) bool { return memory.InstalledVersion >= number })) > 0
 }
 
+// reach returns the last number for which the replies are whole.
+func (t Recollections) reach(after uint64) uint64 {
+	reach := after + versionsPerMessage
+	for _, memory := range t {
+		if listed := after + uint64(len(memory.Installed)); listed < memory.InstalledVersion {
+			reach = min(reach, max(listed, after+1))
+		}
+	}
+	return reach
+}
+
 // shown returns the versions that an area has sent with their content or their certificates, oldest first.
 func shown(memory *pb.Recollection) (versions []*pb.Version) {
 	for _, holding := range memory.GetInstalled() {

@@ -54,7 +54,7 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	if err == nil {
 		err = r.checkBackup(ctx, latest, known)
 	}
-	for end := latest + versionsPerMessage; err == nil; latest++ {
+	for end := r.areas.reach(latest); err == nil; latest++ {
 		if latest == end {
 			return errAskAgain
 		}

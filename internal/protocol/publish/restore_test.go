@@ -310,6 +310,29 @@ func TestAVersionIsNotGivenUpForAreasThatLeftAndReturned(t *testing.T) {
 	waiting.wantRecovered(t, p.memories("a", "b", "c", "d"), p)
 }
 
+func TestVersionsThatAreTooLargeForOneMessageTakeSeveral(t *testing.T) {
+	wide := chain("a", "b")
+	wide.Periods = versionBytesPerMessage / 8 / 2
+	p, area := past{}.then(founding, slices.Repeat([]*pb.Grid{wide}, 5)...), Area{Store: storetest.Memory{}}
+	for _, base := range p {
+		if err := area.install(t.Context(), base.partFor("a")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	restored := p[:0].backup(t)
+	ledger, _ := Ledger{Store: restored}.Identified(t.Context())
+	for _, latest := range []uint64{0, 2, 4} {
+		memory, err := area.Recall(t.Context(), latest)
+		if err == nil {
+			err = ledger.Recover(t.Context(), latest, Recollections{"a": memory}, nil, clock.Alone(time.Now), func(context.Context) error { return nil })
+		}
+		if err != nil || len(memory.Installed) > 2 {
+			t.Fatalf("after version %d it recalls %d: %v", latest, len(memory.GetInstalled()), err)
+		}
+	}
+	restored.wantRecovered(t, nil, p)
+}
+
 func TestAnAreaThatHoldsATieBackDoesNotVoidAVersion(t *testing.T) {
 	p := past{}.then(founding, chain("a", "b", "c"))
 	areas := Recollections{"a": p.memory("a"), "b": p.memory("b"), "c": forgetful()}

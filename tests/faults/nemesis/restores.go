@@ -15,6 +15,8 @@ var restoreStories = []story{
 	{"restore", (*Nemesis).restoreAtAnyTime},
 	{"restore-after-commit", (*Nemesis).restoreAfterCommit},
 	{"restore-before-news", (*Nemesis).restoreBeforeNews},
+	{"restore-twice", (*Nemesis).restoreTwice},
+	{"restore-on-new-machines", (*Nemesis).restoreOnNewMachines},
 }
 
 const newsDelay = 200 * time.Millisecond
@@ -24,6 +26,19 @@ func (n *Nemesis) restoreAtAnyTime(random *rand.Rand, _ int) error {
 	return n.withBackup(random, func() error {
 		load.Sleep(n.ctx, load.Between(random, 0, 2*time.Second))
 		return n.restore(random, n.cluster.Members(record.Coordinator))
+	})
+}
+
+// restoreTwice goes back to one backup again, so that the second recovery meets what the first has signed.
+func (n *Nemesis) restoreTwice(random *rand.Rand, _ int) error {
+	restore := func() error { return n.restore(random, n.cluster.Members(record.Coordinator)) }
+	return n.withBackup(random, func() error { return inTurn(restore, n.confirmLate, n.load.AwaitCommit, restore) })
+}
+
+// restoreOnNewMachines leaves the replicas no note of their group, so that only the areas can tell whose the backup is.
+func (n *Nemesis) restoreOnNewMachines(random *rand.Rand, _ int) error {
+	return n.withBackup(random, func() error {
+		return n.restore(random, n.cluster.Members(record.Coordinator), func() error { return n.cluster.ForgetGroup(record.Coordinator) })
 	})
 }
 
@@ -67,11 +82,19 @@ func (n *Nemesis) withBackup(random *rand.Rand, loseAndRestore func() error) err
 	}
 	backup.End = record.Now()
 	n.log.Add(record.Entry{Fault: &backup})
-	for _, step := range []func() error{n.load.AwaitCommit, n.load.AwaitCommit, loseAndRestore} {
+	return inTurn(n.load.AwaitCommit, n.load.AwaitCommit, loseAndRestore, n.confirmLate)
+}
+
+func inTurn(steps ...func() error) error {
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func (n *Nemesis) confirmLate() error {
 	if err := n.load.AwaitServing(record.MustServeLatest, n.cluster.Replicas()...); err != nil {
 		return err
 	}
@@ -80,10 +103,10 @@ func (n *Nemesis) withBackup(random *rand.Rand, loseAndRestore func() error) err
 	return err
 }
 
-func (n *Nemesis) restore(random *rand.Rand, victims []*testbed.Node) error {
+func (n *Nemesis) restore(random *rand.Rand, victims []*testbed.Node, whileDown ...func() error) error {
 	lose := injury{record.Restore, func(b *blow) (func(), error) {
 		b.cluster.Kill(b.victims...)
-		return nil, b.cluster.Restore(record.Coordinator)
+		return nil, errors.Join(inTurn(whileDown...), b.cluster.Restore(record.Coordinator))
 	}}
 	return n.during(random, strike{injury: lose, victims: victims, disables: []string{record.Coordinator}}, n.ctx.Err)
 }

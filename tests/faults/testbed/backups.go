@@ -1,7 +1,9 @@
 package testbed
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 )
@@ -18,6 +20,14 @@ func (c *Cluster) Restore(group string) error {
 		}
 	}
 	return c.withBackup("restore", members[0])
+}
+
+// ForgetGroup removes the notes by which a group's machines know it.
+func (c *Cluster) ForgetGroup(group string) (err error) {
+	for _, node := range c.Members(group) {
+		err = errors.Join(err, os.RemoveAll(node.trust()+".group"))
+	}
+	return err
 }
 
 func (c *Cluster) withBackup(command string, node *Node) error {
