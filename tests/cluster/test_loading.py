@@ -359,6 +359,8 @@ def test_status_fails_while_an_area_would_decline_the_grid(rig: Rig, tmp_path: P
     name = min(ties)
 
     def assert_status(status: int) -> None:
+        said = " ".join(tieline("status", "--dir", dispatcher, "--json").json(status)["obstacles"])
+        assert (f"{NORTH} has not accepted so wide a limit on tie {name}" in said) == bool(status)
         for folder in (own, rig.folder):
             obstacles = tieline("status", "--dir", folder, "--json").json(status)["obstacles"]
             declines = f"{NORTH} would decline a run: tie {name}: limit_mw is 99999"
@@ -374,22 +376,6 @@ def test_status_fails_while_an_area_would_decline_the_grid(rig: Rig, tmp_path: P
         assert_status(4)
     assert rig("load").status == 0
     assert_status(0)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue B41: only an area's own operator can ask what it has accepted",
-)
-def test_a_dispatchers_status_fails_while_an_area_would_decline_the_grid(rig: Rig) -> None:
-    dispatcher = rig.folder / "credentials/coordination"
-    ties = json.loads((rig.study / "grid.json").read_bytes())["ties"]
-    wider = {name: tie | {"limit_mw": 99_999} for name, tie in ties.items()}
-    with edited(rig.study / "grid.json", ties=wider):
-        tieline("load", rig.study, "--dir", dispatcher)
-        status = tieline("status", "--dir", dispatcher).status
-    rig("load")
-    assert status == 4
 
 
 def test_status_fails_while_the_coordinator_has_no_grid(
@@ -553,7 +539,8 @@ def test_status_passes_a_closed_tie_that_only_the_kept_periods_need(tmp_path: Pa
         assert tieline("status", "--dir", own).status == 4
         assert rig("outage", name).status == 0
         assert rig.run("--out", tmp_path / "second").status == 0
-        assert tieline("status", "--dir", own).status == 0
+        for folder in (own, rig.folder / "credentials/coordination"):
+            assert tieline("status", "--dir", folder).status == 0
 
 
 def test_status_fails_for_a_closed_tie_once_the_horizon_must_roll(tmp_path: Path) -> None:
@@ -579,9 +566,6 @@ def test_status_fails_for_a_closed_tie_once_the_horizon_must_roll(tmp_path: Path
         assert tieline("status", "--dir", own).status == 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue B41: status leaves out a closed tie"
-)
 def test_status_sees_a_missing_consent_for_a_closed_tie(tmp_path: Path) -> None:
     rig = Rig(tmp_path, 1, "--replicas", 1)
     study_of(rig.study, PERIODS)
@@ -600,3 +584,5 @@ def test_status_sees_a_missing_consent_for_a_closed_tie(tmp_path: Path) -> None:
         if "share_market_flows" not in run.stdout + run.stderr:
             pytest.fail(f"the run was not declined for want of consent: {run}")
         assert "share_market_flows" in status.stdout
+        dispatchers = tieline("status", "--dir", rig.folder / "credentials/coordination")
+        assert (dispatchers.status, "share_market_flows" in dispatchers.stdout) == (4, True)

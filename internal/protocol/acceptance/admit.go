@@ -148,7 +148,7 @@ func CheckGrid(grid *pb.Grid, area string, accepted *pb.Acceptance, sharesMarket
 	if err != nil {
 		return nil, err
 	}
-	return cmp.Or(checkConsent(publish.TiesOf(area, grid), sharesMarketFlows), check(asked, accepted.Files, nil)), nil
+	return cmp.Or(checkConsent(publish.TiesOf(area, grid), sharesMarketFlows), check(asked, accepted.Files, grid.KeptTies)), nil
 }
 
 // countWhatIf counts the run against the cap, if there is one and it has room.

@@ -11,8 +11,8 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-// NextGrid returns the areas and limits that a run without options would have now, so that an operator can ask its
-// gateway whether it would decline that run. It is nil if there is no grid on which a run could start.
+// NextGrid returns the areas and limits that a run without options would have now, so that a gateway can be
+// asked whether it would decline that run. It is nil if there is no grid on which a run could start.
 func (d Frontend) NextGrid(ctx context.Context) (*pb.Grid, error) {
 	grid, err := d.gridToPlace(ctx)
 	if err != nil || grid == nil {
@@ -46,9 +46,29 @@ func nextGrid(grid *pb.Grid, latest publish.Base, now time.Time) *pb.Grid {
 		clear(tie.ReverseLimitMw[:from])
 	}
 	if grid = withOutages(grid, from, latest); kept > 0 && kept < h.Periods {
-		grid.Ties = slices.DeleteFunc(grid.Ties, func(tie *pb.Tie) bool { return onlyKept(tie, latest) })
+		for _, tie := range grid.Ties {
+			if onlyKept(tie, latest) {
+				grid.KeptTies = append(grid.KeptTies, tie.Name)
+			}
+		}
 	}
 	return grid
+}
+
+// QuestionOn returns an area's part of the next grid.
+func QuestionOn(grid *pb.Grid, area string) *pb.GridQuestion {
+	question := &pb.GridQuestion{Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Ties: publish.TiesOf(area, grid)}
+	for i, tie := range question.Ties {
+		if slices.Contains(grid.KeptTies, tie.Name) {
+			question.KeptTies = append(question.KeptTies, uint32(i))
+		}
+	}
+	return question
+}
+
+// ReasonToDecline puts an area's verdict in the words with which the run would be refused.
+func ReasonToDecline(area string, question *pb.GridQuestion, decline *pb.Decline) string {
+	return declineReason(area, &pb.Brief{Ties: question.Ties}, decline)
 }
 
 // onlyKept reports whether a tie is closed, and is one of a version. A run that keeps that version's past may list

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/publish"
@@ -73,18 +75,35 @@ func (l *Leader) declineTask(r *run, b *branch, objection *acceptance.Objection)
 	})
 }
 
-// ObjectionTo says why the area would decline a run on a grid without a scenario, or returns "".
-func ObjectionTo(ctx context.Context, s store.Store, area string, grid *pb.Grid, accepted *pb.Acceptance) (string, error) {
+// VerdictOn answers the coordinator's question. The objection's text stays in the area.
+func VerdictOn(ctx context.Context, s store.Store, area string, question *pb.GridQuestion) (*pb.GridVerdict, error) {
+	grid := &pb.Grid{Periods: question.Periods, PeriodMinutes: question.PeriodMinutes, Areas: []string{area}, Ties: question.Ties}
+	for _, i := range question.KeptTies {
+		if int(i) < len(grid.Ties) {
+			grid.KeptTies = append(grid.KeptTies, grid.Ties[i].Name)
+		}
+	}
+	accepted, err := acceptance.Read(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	objection, err := ObjectionTo(ctx, s, area, grid, accepted)
+	if errors.As(err, &machine.InputError{}) {
+		return &pb.GridVerdict{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_MALFORMED}}, nil
+	} else if objection == nil {
+		return &pb.GridVerdict{}, err
+	}
+	return &pb.GridVerdict{Decline: objection.Decline}, err
+}
+
+// ObjectionTo says why the area would decline a run on a grid without a scenario, or returns nil.
+func ObjectionTo(ctx context.Context, s store.Store, area string, grid *pb.Grid, accepted *pb.Acceptance) (*acceptance.Objection, error) {
 	var given consent
 	var err error
 	if hasReactance := func(tie *pb.Tie) bool { return tie.Reactance != nil }; slices.ContainsFunc(publish.TiesOf(area, grid), hasReactance) {
 		if given, err = (consent{marketFlows: true}).stillGiven(ctx, s, ""); err != nil {
-			return "", err
+			return nil, err
 		}
 	}
-	objection, err := acceptance.CheckGrid(grid, area, accepted, given.marketFlows)
-	if objection == nil {
-		return "", err
-	}
-	return objection.Text, err
+	return acceptance.CheckGrid(grid, area, accepted, given.marketFlows)
 }

@@ -63,6 +63,8 @@ type session struct {
 	recollections publish.Recollections
 	// grid is the one in force, for the health report. It may be nil.
 	grid *pb.Grid
+	// questions has those about the grid that await verdicts, by their sequence.
+	questions map[uint64]*gridQuestion
 }
 
 type stream struct {
@@ -81,7 +83,7 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	s := &session{
 		ctx: ctx, loop: machine.NewLoop(ctx), epoch: term.Epoch,
 		streams: map[string][]*stream{}, contacts: map[string]contact{}, turnedAway: &b.mismatches,
-		recollections: publish.Recollections{},
+		recollections: publish.Recollections{}, questions: map[uint64]*gridQuestion{},
 	}
 	s.machine, err = coordinator.Start(ctx, coordinator.Term{
 		Epoch: term.Epoch, Host: s.loop, Clock: b.replica.Clocks().Now, Ledger: publish.Ledger{Store: archive.Behind(term, b.node)},
@@ -227,7 +229,7 @@ func (b *border) serve(ctx context.Context, caller identity.Identity, relay stri
 				return
 			}
 			s.loop.Do(func() {
-				if !s.recollect(area, report) {
+				if !s.recollect(area, report) && !s.noteVerdict(area, report) {
 					s.hear(caller, report)
 					s.machine.Receive(area, report)
 				}

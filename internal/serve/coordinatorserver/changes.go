@@ -7,6 +7,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/once"
+	"tieline/internal/platform/identity"
 	"tieline/internal/protocol/folder"
 	"tieline/internal/protocol/publish"
 )
@@ -84,6 +85,9 @@ func (s *Service) ListTieOutages(ctx context.Context, request *pb.ListTieOutages
 		if listed.NextGrid, err = s.frontend.NextGrid(ctx); err == nil {
 			err = s.frontend.AddOutlook(ctx, listed)
 		}
+	}
+	if err == nil && request.WithObjections && identity.FromContext(ctx).Area == "" {
+		listed.Objections, listed.SilentAreas, err = s.border.objections(ctx, listed.NextGrid)
 	}
 	if err == nil {
 		listed.Mark = mark

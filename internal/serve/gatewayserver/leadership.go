@@ -75,7 +75,8 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	defer ls.current.Store(nil)
 	go ls.keeper.Keep(ctx, term)
 	go uplink.heedRefusals(ctx, leader.Area)
-	wait := uplink.attend(ctx, func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) })
+	receive := func(instruction *pb.Instruction) { loop.Do(func() { leader.Receive(instruction) }) }
+	wait := uplink.attend(ctx, questioned(ctx, term, ls.node.Area, uplink.send, receive))
 	present := presence.Register{Host: loop, Store: term, Epoch: term.Epoch}
 	err = loop.Run(func() {
 		leader.Tick()

@@ -86,11 +86,16 @@ class Health:
             self.obstacles.append(f"{area} has accepted no ties: run `tieline load`")
 
     def review_grid(self, coordinator: Endpoint, gateways: Mapping[str, Endpoint]) -> None:
-        """Only an area's own gateway knows whether it has accepted the grid, and has its files."""
+        """The areas are asked through the coordinator, unless we can ask their own gateways."""
         from tieline.cli.outlook import Outlook
 
         with Coordinator(coordinator, _PATIENCE_S) as client:
-            listed = client.tie_outages(with_next_grid=True)
+            asks = not (gateways or self.obstacles)
+            listed = client.tie_outages(with_next_grid=True, with_objections=asks)
+        self.obstacles += listed.objections
+        self.warnings += [
+            f"{a} did not say whether it accepts the grid" for a in listed.silent_areas
+        ]
         if not listed.period_minutes:
             self.obstacles.append("the coordinator has no grid: a dispatcher must load one")
         outlook = Outlook()

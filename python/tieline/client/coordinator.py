@@ -64,8 +64,12 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         request = pb.ListScenariosRequest()
         return self.call(lambda stub: stub.ListScenarios, request, self._patience_s)
 
-    def tie_outages(self, *, with_next_grid: bool = False) -> pb.ListTieOutagesResponse:
-        request = pb.ListTieOutagesRequest(with_next_grid=with_next_grid)
+    def tie_outages(
+        self, *, with_next_grid: bool = False, with_objections: bool = False
+    ) -> pb.ListTieOutagesResponse:
+        request = pb.ListTieOutagesRequest(
+            with_next_grid=with_next_grid, with_objections=with_objections
+        )
         return self.call(lambda stub: stub.ListTieOutages, request, self._patience_s)
 
     def change_tie_outages(

@@ -1145,6 +1145,7 @@ class Instruction(_message.Message):
     ORDER_FIELD_NUMBER: _builtins.int
     DECISIONS_FIELD_NUMBER: _builtins.int
     RECALL_FIELD_NUMBER: _builtins.int
+    GRID_QUESTION_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """A gateway ignores any epoch lower than the highest that it has seen."""
     sequence: _builtins.int
@@ -1159,6 +1160,10 @@ class Instruction(_message.Message):
 
     @_builtins.property
     def recall(self) -> Global___Recall: ...
+    @_builtins.property
+    def grid_question(self) -> Global___GridQuestion:
+        """Its sequence is drawn at random, and orders nothing."""
+
     def __init__(
         self,
         *,
@@ -1168,16 +1173,77 @@ class Instruction(_message.Message):
         order: Global___Order | None = ...,
         decisions: Global___Decisions | None = ...,
         recall: Global___Recall | None = ...,
+        grid_question: Global___GridQuestion | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["agenda", b"agenda", "body", b"body", "decisions", b"decisions", "order", b"order", "recall", b"recall"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["agenda", b"agenda", "body", b"body", "decisions", b"decisions", "grid_question", b"grid_question", "order", b"order", "recall", b"recall"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["agenda", b"agenda", "body", b"body", "decisions", b"decisions", "epoch", b"epoch", "order", b"order", "recall", b"recall", "sequence", b"sequence"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["agenda", b"agenda", "body", b"body", "decisions", b"decisions", "epoch", b"epoch", "grid_question", b"grid_question", "order", b"order", "recall", b"recall", "sequence", b"sequence"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["agenda", "order", "decisions", "recall"]  # noqa: Y015
+    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["agenda", "order", "decisions", "recall", "grid_question"]  # noqa: Y015
     _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_body) -> _WhichOneofReturnType_body | None: ...
 
 Global___Instruction: _TypeAlias = Instruction  # noqa: Y015
+
+@_typing.final
+class GridQuestion(_message.Message):
+    """GridQuestion asks whether the area would decline a run on the grid in force. The gateway replies with a GridVerdict."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    PERIODS_FIELD_NUMBER: _builtins.int
+    PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
+    TIES_FIELD_NUMBER: _builtins.int
+    KEPT_TIES_FIELD_NUMBER: _builtins.int
+    periods: _builtins.int
+    period_minutes: _builtins.float
+    @_builtins.property
+    def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
+        """The area's own, sorted by name."""
+
+    @_builtins.property
+    def kept_ties(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """The positions of those that the run lists only for the periods that it keeps."""
+
+    def __init__(
+        self,
+        *,
+        periods: _builtins.int = ...,
+        period_minutes: _builtins.float = ...,
+        ties: _abc.Iterable[Global___Tie] | None = ...,
+        kept_ties: _abc.Iterable[_builtins.int] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["kept_ties", b"kept_ties", "period_minutes", b"period_minutes", "periods", b"periods", "ties", b"ties"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GridQuestion: _TypeAlias = GridQuestion  # noqa: Y015
+
+@_typing.final
+class GridVerdict(_message.Message):
+    """GridVerdict says no more than the reply to that run's first Order would."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    DECLINE_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def decline(self) -> Global___Decline:
+        """Unset if the area would answer."""
+
+    def __init__(
+        self,
+        *,
+        decline: Global___Decline | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["decline", b"decline"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["decline", b"decline"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___GridVerdict: _TypeAlias = GridVerdict  # noqa: Y015
 
 @_typing.final
 class Agenda(_message.Message):
@@ -1456,6 +1522,7 @@ class Report(_message.Message):
     RECOLLECTION_FIELD_NUMBER: _builtins.int
     DECLINE_FIELD_NUMBER: _builtins.int
     STARTING_FLOWS_FIELD_NUMBER: _builtins.int
+    GRID_VERDICT_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """The epoch of the Instruction that this replies to, and its sequence."""
     sequence: _builtins.int
@@ -1470,6 +1537,8 @@ class Report(_message.Message):
     def decline(self) -> Global___Decline: ...
     @_builtins.property
     def starting_flows(self) -> Global___StartingFlows: ...
+    @_builtins.property
+    def grid_verdict(self) -> Global___GridVerdict: ...
     def __init__(
         self,
         *,
@@ -1481,12 +1550,13 @@ class Report(_message.Message):
         recollection: Global___Recollection | None = ...,
         decline: Global___Decline | None = ...,
         starting_flows: Global___StartingFlows | None = ...,
+        grid_verdict: Global___GridVerdict | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "receipt", b"receipt", "recollection", b"recollection", "starting_flows", b"starting_flows", "vote", b"vote"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "starting_flows", b"starting_flows", "vote", b"vote"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "starting_flows", b"starting_flows", "vote", b"vote"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "starting_flows", b"starting_flows", "vote", b"vote"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline", "starting_flows"]  # noqa: Y015
+    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline", "starting_flows", "grid_verdict"]  # noqa: Y015
     _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_body) -> _WhichOneofReturnType_body | None: ...
 

@@ -1174,16 +1174,20 @@ class ListTieOutagesRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     WITH_NEXT_GRID_FIELD_NUMBER: _builtins.int
+    WITH_OBJECTIONS_FIELD_NUMBER: _builtins.int
     with_next_grid: _builtins.bool
     """Also return `next_grid`."""
+    with_objections: _builtins.bool
+    """With it, also ask each area whether it would decline that run. Only the leader can, and not for an operator."""
     def __init__(
         self,
         *,
         with_next_grid: _builtins.bool = ...,
+        with_objections: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["with_next_grid", b"with_next_grid"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["with_next_grid", b"with_next_grid", "with_objections", b"with_objections"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1204,6 +1208,8 @@ class ListTieOutagesResponse(_message.Message):
     SERIES_ENDS_FIELD_NUMBER: _builtins.int
     UNCOVERED_FIELD_NUMBER: _builtins.int
     UNFIT_SCENARIOS_FIELD_NUMBER: _builtins.int
+    OBJECTIONS_FIELD_NUMBER: _builtins.int
+    SILENT_AREAS_FIELD_NUMBER: _builtins.int
     period_minutes: _builtins.float
     grid_revision: _builtins.int
     periods: _builtins.int
@@ -1235,6 +1241,12 @@ class ListTieOutagesResponse(_message.Message):
     def unfit_scenarios(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """Why each scenario that no longer fits the grid would be refused."""
 
+    @_builtins.property
+    def objections(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """Why each area that would decline that run would do so, and the areas that did not say."""
+
+    @_builtins.property
+    def silent_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
         self,
         *,
@@ -1249,10 +1261,12 @@ class ListTieOutagesResponse(_message.Message):
         series_ends: _abc.Iterable[Global___SeriesEnd] | None = ...,
         uncovered: _builtins.str = ...,
         unfit_scenarios: _abc.Iterable[_builtins.str] | None = ...,
+        objections: _abc.Iterable[_builtins.str] | None = ...,
+        silent_areas: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["next_grid", b"next_grid", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "next_grid", b"next_grid", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "series_ends", b"series_ends", "start", b"start", "ties", b"ties", "uncovered", b"uncovered", "unfit_scenarios", b"unfit_scenarios"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["grid_revision", b"grid_revision", "mark", b"mark", "next_grid", b"next_grid", "objections", b"objections", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "series_ends", b"series_ends", "silent_areas", b"silent_areas", "start", b"start", "ties", b"ties", "uncovered", b"uncovered", "unfit_scenarios", b"unfit_scenarios"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -345,7 +345,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -395,7 +395,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -445,7 +445,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -2456,6 +2456,7 @@ type Instruction struct {
 	//	*Instruction_Order
 	//	*Instruction_Decisions
 	//	*Instruction_Recall
+	//	*Instruction_GridQuestion
 	Body          isInstruction_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2548,6 +2549,15 @@ func (x *Instruction) GetRecall() *Recall {
 	return nil
 }
 
+func (x *Instruction) GetGridQuestion() *GridQuestion {
+	if x != nil {
+		if x, ok := x.Body.(*Instruction_GridQuestion); ok {
+			return x.GridQuestion
+		}
+	}
+	return nil
+}
+
 type isInstruction_Body interface {
 	isInstruction_Body()
 }
@@ -2569,6 +2579,11 @@ type Instruction_Recall struct {
 	Recall *Recall `protobuf:"bytes,6,opt,name=recall,proto3,oneof"`
 }
 
+type Instruction_GridQuestion struct {
+	// Its sequence is drawn at random, and orders nothing.
+	GridQuestion *GridQuestion `protobuf:"bytes,30,opt,name=grid_question,json=gridQuestion,proto3,oneof"`
+}
+
 func (*Instruction_Agenda) isInstruction_Body() {}
 
 func (*Instruction_Order) isInstruction_Body() {}
@@ -2576,6 +2591,125 @@ func (*Instruction_Order) isInstruction_Body() {}
 func (*Instruction_Decisions) isInstruction_Body() {}
 
 func (*Instruction_Recall) isInstruction_Body() {}
+
+func (*Instruction_GridQuestion) isInstruction_Body() {}
+
+// GridQuestion asks whether the area would decline a run on the grid in force. The gateway replies with a GridVerdict.
+type GridQuestion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Periods       uint32                 `protobuf:"varint,1,opt,name=periods,proto3" json:"periods,omitempty"`
+	PeriodMinutes float64                `protobuf:"fixed64,2,opt,name=period_minutes,json=periodMinutes,proto3" json:"period_minutes,omitempty"`
+	// The area's own, sorted by name.
+	Ties []*Tie `protobuf:"bytes,3,rep,name=ties,proto3" json:"ties,omitempty"`
+	// The positions of those that the run lists only for the periods that it keeps.
+	KeptTies      []uint32 `protobuf:"varint,4,rep,packed,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridQuestion) Reset() {
+	*x = GridQuestion{}
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridQuestion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridQuestion) ProtoMessage() {}
+
+func (x *GridQuestion) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridQuestion.ProtoReflect.Descriptor instead.
+func (*GridQuestion) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GridQuestion) GetPeriods() uint32 {
+	if x != nil {
+		return x.Periods
+	}
+	return 0
+}
+
+func (x *GridQuestion) GetPeriodMinutes() float64 {
+	if x != nil {
+		return x.PeriodMinutes
+	}
+	return 0
+}
+
+func (x *GridQuestion) GetTies() []*Tie {
+	if x != nil {
+		return x.Ties
+	}
+	return nil
+}
+
+func (x *GridQuestion) GetKeptTies() []uint32 {
+	if x != nil {
+		return x.KeptTies
+	}
+	return nil
+}
+
+// GridVerdict says no more than the reply to that run's first Order would.
+type GridVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if the area would answer.
+	Decline       *Decline `protobuf:"bytes,1,opt,name=decline,proto3" json:"decline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GridVerdict) Reset() {
+	*x = GridVerdict{}
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GridVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GridVerdict) ProtoMessage() {}
+
+func (x *GridVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GridVerdict.ProtoReflect.Descriptor instead.
+func (*GridVerdict) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GridVerdict) GetDecline() *Decline {
+	if x != nil {
+		return x.Decline
+	}
+	return nil
+}
 
 // Agenda is the leader's heartbeat. The gateway replies with a Receipt.
 type Agenda struct {
@@ -2595,7 +2729,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2741,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2754,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -2687,7 +2821,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2833,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2846,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -2826,7 +2960,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2972,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2985,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HoldQuestion) GetStartingFlows() bool {
@@ -2875,7 +3009,7 @@ type StartingFlows struct {
 
 func (x *StartingFlows) Reset() {
 	*x = StartingFlows{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3021,7 @@ func (x *StartingFlows) String() string {
 func (*StartingFlows) ProtoMessage() {}
 
 func (x *StartingFlows) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3034,7 @@ func (x *StartingFlows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartingFlows.ProtoReflect.Descriptor instead.
 func (*StartingFlows) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StartingFlows) GetFlows() []*Flow {
@@ -2938,7 +3072,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3084,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3097,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -3019,7 +3153,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3165,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3178,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -3075,6 +3209,7 @@ type Report struct {
 	//	*Report_Recollection
 	//	*Report_Decline
 	//	*Report_StartingFlows
+	//	*Report_GridVerdict
 	Body          isReport_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3082,7 +3217,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3229,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3242,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -3185,6 +3320,15 @@ func (x *Report) GetStartingFlows() *StartingFlows {
 	return nil
 }
 
+func (x *Report) GetGridVerdict() *GridVerdict {
+	if x != nil {
+		if x, ok := x.Body.(*Report_GridVerdict); ok {
+			return x.GridVerdict
+		}
+	}
+	return nil
+}
+
 type isReport_Body interface {
 	isReport_Body()
 }
@@ -3213,6 +3357,10 @@ type Report_StartingFlows struct {
 	StartingFlows *StartingFlows `protobuf:"bytes,21,opt,name=starting_flows,json=startingFlows,proto3,oneof"`
 }
 
+type Report_GridVerdict struct {
+	GridVerdict *GridVerdict `protobuf:"bytes,30,opt,name=grid_verdict,json=gridVerdict,proto3,oneof"`
+}
+
 func (*Report_Receipt) isReport_Body() {}
 
 func (*Report_Answer) isReport_Body() {}
@@ -3224,6 +3372,8 @@ func (*Report_Recollection) isReport_Body() {}
 func (*Report_Decline) isReport_Body() {}
 
 func (*Report_StartingFlows) isReport_Body() {}
+
+func (*Report_GridVerdict) isReport_Body() {}
 
 // Decline replies to an Order that the area's operator has not agreed to answer. It depends only on
 // the Brief and on what the operator has accepted, and so says nothing of the area's model.
@@ -3238,7 +3388,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3400,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3413,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -3302,7 +3452,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3464,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3477,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -3389,7 +3539,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3401,7 +3551,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3414,7 +3564,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -3460,7 +3610,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3622,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3635,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -3536,7 +3686,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3698,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3711,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -3635,7 +3785,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3797,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3810,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -3747,7 +3897,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +3909,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +3922,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -3900,7 +4050,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4062,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4075,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -4010,7 +4160,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4172,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4185,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -4105,7 +4255,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4117,7 +4267,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4130,7 +4280,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -4166,7 +4316,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4328,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4341,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -4271,7 +4421,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4433,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4446,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -4338,7 +4488,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4350,7 +4500,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4363,7 +4513,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -4392,7 +4542,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4404,7 +4554,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4417,7 +4567,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -4624,15 +4774,23 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rstart_unix_ms\x18\x05 \x01(\x03R\vstartUnixMs\x12\x1b\n" +
 	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\x12\x12\n" +
 	"\x04held\x18\x14 \x03(\tR\x04held\x12&\n" +
-	"\x0fback_to_version\x18\x15 \x01(\x04R\rbackToVersion\"\x85\x02\n" +
+	"\x0fback_to_version\x18\x15 \x01(\x04R\rbackToVersion\"\xc6\x02\n" +
 	"\vInstruction\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
 	"\x06agenda\x18\x03 \x01(\v2\x12.tieline.v1.AgendaH\x00R\x06agenda\x12)\n" +
 	"\x05order\x18\x04 \x01(\v2\x11.tieline.v1.OrderH\x00R\x05order\x125\n" +
 	"\tdecisions\x18\x05 \x01(\v2\x15.tieline.v1.DecisionsH\x00R\tdecisions\x12,\n" +
-	"\x06recall\x18\x06 \x01(\v2\x12.tieline.v1.RecallH\x00R\x06recallB\x06\n" +
-	"\x04body\"\x8e\x02\n" +
+	"\x06recall\x18\x06 \x01(\v2\x12.tieline.v1.RecallH\x00R\x06recall\x12?\n" +
+	"\rgrid_question\x18\x1e \x01(\v2\x18.tieline.v1.GridQuestionH\x00R\fgridQuestionB\x06\n" +
+	"\x04body\"\x91\x01\n" +
+	"\fGridQuestion\x12\x18\n" +
+	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
+	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12#\n" +
+	"\x04ties\x18\x03 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x1b\n" +
+	"\tkept_ties\x18\x04 \x03(\rR\bkeptTies\"<\n" +
+	"\vGridVerdict\x12-\n" +
+	"\adecline\x18\x01 \x01(\v2\x13.tieline.v1.DeclineR\adecline\"\x8e\x02\n" +
 	"\x06Agenda\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12\x1b\n" +
 	"\topen_runs\x18\x02 \x03(\tR\bopenRuns\x12=\n" +
@@ -4671,7 +4829,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"origin_key\x18\x16 \x03(\x06R\toriginKey\"-\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\xfe\x02\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\xbc\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
@@ -4680,7 +4838,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04vote\x18\x05 \x01(\x0e2\x10.tieline.v1.VoteH\x00R\x04vote\x12>\n" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
 	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adecline\x12B\n" +
-	"\x0estarting_flows\x18\x15 \x01(\v2\x19.tieline.v1.StartingFlowsH\x00R\rstartingFlowsB\x06\n" +
+	"\x0estarting_flows\x18\x15 \x01(\v2\x19.tieline.v1.StartingFlowsH\x00R\rstartingFlows\x12<\n" +
+	"\fgrid_verdict\x18\x1e \x01(\v2\x17.tieline.v1.GridVerdictH\x00R\vgridVerdictB\x06\n" +
 	"\x04body\"\xc5\x02\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
@@ -4831,7 +4990,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -4863,27 +5022,29 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*Answer)(nil),           // 27: tieline.v1.Answer
 	(*PlanKey)(nil),          // 28: tieline.v1.PlanKey
 	(*Instruction)(nil),      // 29: tieline.v1.Instruction
-	(*Agenda)(nil),           // 30: tieline.v1.Agenda
-	(*Order)(nil),            // 31: tieline.v1.Order
-	(*HoldQuestion)(nil),     // 32: tieline.v1.HoldQuestion
-	(*StartingFlows)(nil),    // 33: tieline.v1.StartingFlows
-	(*Prepare)(nil),          // 34: tieline.v1.Prepare
-	(*Token)(nil),            // 35: tieline.v1.Token
-	(*Report)(nil),           // 36: tieline.v1.Report
-	(*Decline)(nil),          // 37: tieline.v1.Decline
-	(*Receipt)(nil),          // 38: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 39: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 40: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 41: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 42: tieline.v1.Decisions
-	(*Version)(nil),          // 43: tieline.v1.Version
-	(*Certificate)(nil),      // 44: tieline.v1.Certificate
-	(*Origin)(nil),           // 45: tieline.v1.Origin
-	(*Recall)(nil),           // 46: tieline.v1.Recall
-	(*Recollection)(nil),     // 47: tieline.v1.Recollection
-	(*Holding)(nil),          // 48: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 49: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 50: tieline.v1.Decisions.Ending
+	(*GridQuestion)(nil),     // 30: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),      // 31: tieline.v1.GridVerdict
+	(*Agenda)(nil),           // 32: tieline.v1.Agenda
+	(*Order)(nil),            // 33: tieline.v1.Order
+	(*HoldQuestion)(nil),     // 34: tieline.v1.HoldQuestion
+	(*StartingFlows)(nil),    // 35: tieline.v1.StartingFlows
+	(*Prepare)(nil),          // 36: tieline.v1.Prepare
+	(*Token)(nil),            // 37: tieline.v1.Token
+	(*Report)(nil),           // 38: tieline.v1.Report
+	(*Decline)(nil),          // 39: tieline.v1.Decline
+	(*Receipt)(nil),          // 40: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 41: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 42: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 43: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 44: tieline.v1.Decisions
+	(*Version)(nil),          // 45: tieline.v1.Version
+	(*Certificate)(nil),      // 46: tieline.v1.Certificate
+	(*Origin)(nil),           // 47: tieline.v1.Origin
+	(*Recall)(nil),           // 48: tieline.v1.Recall
+	(*Recollection)(nil),     // 49: tieline.v1.Recollection
+	(*Holding)(nil),          // 50: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 51: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 52: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -4912,67 +5073,71 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	11, // 23: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
 	11, // 24: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
 	3,  // 25: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	30, // 26: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	31, // 27: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	42, // 28: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	46, // 29: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	49, // 30: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	35, // 31: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	9,  // 32: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	10, // 33: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	34, // 34: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	32, // 35: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	8,  // 36: tieline.v1.StartingFlows.flows:type_name -> tieline.v1.Flow
-	28, // 37: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	8,  // 38: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	35, // 39: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	35, // 40: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
-	38, // 41: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	27, // 42: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 43: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	47, // 44: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	37, // 45: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	33, // 46: tieline.v1.Report.starting_flows:type_name -> tieline.v1.StartingFlows
-	4,  // 47: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 48: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	6,  // 49: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	43, // 50: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	50, // 51: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	35, // 52: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	28, // 53: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	8,  // 54: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	45, // 55: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	35, // 56: tieline.v1.Version.secret:type_name -> tieline.v1.Token
-	35, // 57: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
-	7,  // 58: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	35, // 59: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	44, // 60: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	35, // 61: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	35, // 62: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	35, // 63: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	35, // 64: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	48, // 65: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	48, // 66: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	43, // 67: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	35, // 68: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	43, // 69: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	43, // 70: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	7,  // 71: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	35, // 72: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
-	28, // 73: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	36, // 74: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	36, // 75: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	39, // 76: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	41, // 77: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	29, // 78: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	29, // 79: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	40, // 80: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	42, // 81: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	78, // [78:82] is the sub-list for method output_type
-	74, // [74:78] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	32, // 26: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	33, // 27: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	44, // 28: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	48, // 29: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	30, // 30: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	7,  // 31: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	39, // 32: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	51, // 33: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	37, // 34: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	9,  // 35: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	10, // 36: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	36, // 37: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	34, // 38: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	8,  // 39: tieline.v1.StartingFlows.flows:type_name -> tieline.v1.Flow
+	28, // 40: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	8,  // 41: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	37, // 42: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	37, // 43: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
+	40, // 44: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	27, // 45: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 46: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	49, // 47: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	39, // 48: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	35, // 49: tieline.v1.Report.starting_flows:type_name -> tieline.v1.StartingFlows
+	31, // 50: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	4,  // 51: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 52: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	6,  // 53: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	45, // 54: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	52, // 55: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	37, // 56: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	28, // 57: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	8,  // 58: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	47, // 59: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	37, // 60: tieline.v1.Version.secret:type_name -> tieline.v1.Token
+	37, // 61: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
+	7,  // 62: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	37, // 63: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	46, // 64: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	37, // 65: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	37, // 66: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	37, // 67: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	37, // 68: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	50, // 69: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	50, // 70: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	45, // 71: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	37, // 72: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	45, // 73: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	45, // 74: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	7,  // 75: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	37, // 76: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
+	28, // 77: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	38, // 78: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	38, // 79: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	41, // 80: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	43, // 81: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	29, // 82: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	29, // 83: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	42, // 84: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	44, // 85: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	82, // [82:86] is the sub-list for method output_type
+	78, // [78:82] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -5003,28 +5168,30 @@ func file_tieline_v1_border_proto_init() {
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
+		(*Instruction_GridQuestion)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[24].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[26].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[29].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[31].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
 		(*Report_Recollection)(nil),
 		(*Report_Decline)(nil),
 		(*Report_StartingFlows)(nil),
+		(*Report_GridVerdict)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[31].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2206,9 +2206,11 @@ func (*ChangeTieOutagesResponse) Descriptor() ([]byte, []int) {
 type ListTieOutagesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return `next_grid`.
-	WithNextGrid  bool `protobuf:"varint,1,opt,name=with_next_grid,json=withNextGrid,proto3" json:"with_next_grid,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WithNextGrid bool `protobuf:"varint,1,opt,name=with_next_grid,json=withNextGrid,proto3" json:"with_next_grid,omitempty"`
+	// With it, also ask each area whether it would decline that run. Only the leader can, and not for an operator.
+	WithObjections bool `protobuf:"varint,80,opt,name=with_objections,json=withObjections,proto3" json:"with_objections,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListTieOutagesRequest) Reset() {
@@ -2248,6 +2250,13 @@ func (x *ListTieOutagesRequest) GetWithNextGrid() bool {
 	return false
 }
 
+func (x *ListTieOutagesRequest) GetWithObjections() bool {
+	if x != nil {
+		return x.WithObjections
+	}
+	return false
+}
+
 type ListTieOutagesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outages []*TieOutage           `protobuf:"bytes,1,rep,name=outages,proto3" json:"outages,omitempty"`
@@ -2269,8 +2278,11 @@ type ListTieOutagesResponse struct {
 	Uncovered  string       `protobuf:"bytes,71,opt,name=uncovered,proto3" json:"uncovered,omitempty"`
 	// Why each scenario that no longer fits the grid would be refused.
 	UnfitScenarios []string `protobuf:"bytes,72,rep,name=unfit_scenarios,json=unfitScenarios,proto3" json:"unfit_scenarios,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why each area that would decline that run would do so, and the areas that did not say.
+	Objections    []string `protobuf:"bytes,80,rep,name=objections,proto3" json:"objections,omitempty"`
+	SilentAreas   []string `protobuf:"bytes,81,rep,name=silent_areas,json=silentAreas,proto3" json:"silent_areas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTieOutagesResponse) Reset() {
@@ -2376,6 +2388,20 @@ func (x *ListTieOutagesResponse) GetUncovered() string {
 func (x *ListTieOutagesResponse) GetUnfitScenarios() []string {
 	if x != nil {
 		return x.UnfitScenarios
+	}
+	return nil
+}
+
+func (x *ListTieOutagesResponse) GetObjections() []string {
+	if x != nil {
+		return x.Objections
+	}
+	return nil
+}
+
+func (x *ListTieOutagesResponse) GetSilentAreas() []string {
+	if x != nil {
+		return x.SilentAreas
 	}
 	return nil
 }
@@ -4032,9 +4058,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06marked\x18\x04 \x03(\v2\x15.tieline.v1.TieOutageR\x06marked\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticketB\x10\n" +
 	"\x0e_grid_revision\"\x1a\n" +
-	"\x18ChangeTieOutagesResponse\"=\n" +
+	"\x18ChangeTieOutagesResponse\"f\n" +
 	"\x15ListTieOutagesRequest\x12$\n" +
-	"\x0ewith_next_grid\x18\x01 \x01(\bR\fwithNextGrid\"\xb7\x03\n" +
+	"\x0ewith_next_grid\x18\x01 \x01(\bR\fwithNextGrid\x12'\n" +
+	"\x0fwith_objections\x18P \x01(\bR\x0ewithObjections\"\xfa\x03\n" +
 	"\x16ListTieOutagesResponse\x12/\n" +
 	"\aoutages\x18\x01 \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12\x12\n" +
 	"\x04ties\x18\x02 \x03(\tR\x04ties\x120\n" +
@@ -4047,7 +4074,11 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\vseries_ends\x18F \x03(\v2\x15.tieline.v1.SeriesEndR\n" +
 	"seriesEnds\x12\x1c\n" +
 	"\tuncovered\x18G \x01(\tR\tuncovered\x12'\n" +
-	"\x0funfit_scenarios\x18H \x03(\tR\x0eunfitScenarios\"A\n" +
+	"\x0funfit_scenarios\x18H \x03(\tR\x0eunfitScenarios\x12\x1e\n" +
+	"\n" +
+	"objections\x18P \x03(\tR\n" +
+	"objections\x12!\n" +
+	"\fsilent_areas\x18Q \x03(\tR\vsilentAreas\"A\n" +
 	"\x13ConfirmFilesRequest\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +
 	"\x14ConfirmFilesResponse\"\x98\x03\n" +
