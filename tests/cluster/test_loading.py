@@ -67,6 +67,11 @@ def edited(path: Path, **fields: object) -> Iterator[None]:
         path.write_bytes(original)
 
 
+def start_at(study: Path, start: str) -> None:
+    for path in (study / "grid.json", *study.glob("areas/*.json")):
+        write_json(path, json.loads(path.read_bytes()) | {"start": start})
+
+
 def logs(rig: Rig) -> Any:
     return rig("audit", "--limit", 1, "--json").json()
 
@@ -312,6 +317,7 @@ def test_over_spares_closures_that_begin_after_the_horizon(tmp_path: Path) -> No
 def test_over_spares_closures_after_a_roll(tmp_path: Path) -> None:
     rig = Rig(tmp_path, 1, "--replicas", 1)
     grid, file = (json.loads((rig.study / name).read_bytes()) for name in ("grid.json", AREA))
+    grid["period_minutes"] = 24 * 60 // PERIODS  # Only a whole day repeats when it is rolled.
     write_json(rig.study / "grid.json", grid | {"start": "2100-01-01T00:00Z"})
     names = ([min(grid["ties"])], [min(file["thermal_generators"]), "--area", NORTH])
     last = datetime(2100, 1, 1, tzinfo=UTC) + timedelta(minutes=grid["period_minutes"]) * PERIODS
@@ -506,7 +512,7 @@ def test_status_judges_the_open_periods_and_the_consent_to_market_flows(tmp_path
     shutil.rmtree(rig.study / "scenarios")
     grid = json.loads((rig.study / "grid.json").read_bytes())
     begun = datetime.now(UTC) - timedelta(minutes=2 * grid["period_minutes"])
-    write_json(rig.study / "grid.json", grid | {"start": f"{begun:%Y-%m-%dT%H:00Z}"})
+    start_at(rig.study, f"{begun:%Y-%m-%dT%H:00Z}")
     name, dispatcher = min(grid["ties"]), rig.folder / "credentials/coordination"
 
     def objections(loader: Path, **fields: object) -> str:
@@ -529,7 +535,7 @@ def test_status_passes_a_closed_tie_that_only_the_kept_periods_need(tmp_path: Pa
     shutil.rmtree(rig.study / "scenarios")
     grid = json.loads((rig.study / "grid.json").read_bytes())
     begun = datetime.now(UTC) - timedelta(minutes=2 * grid["period_minutes"])
-    write_json(rig.study / "grid.json", grid | {"start": f"{begun:%Y-%m-%dT%H:00Z}"})
+    start_at(rig.study, f"{begun:%Y-%m-%dT%H:00Z}")
     name, own = min(grid["ties"]), rig.folder / "credentials/areas" / NORTH
     with rig.running():
         assert rig.run("--out", tmp_path / "first").status == 0
@@ -547,6 +553,7 @@ def test_status_fails_for_a_closed_tie_once_the_horizon_must_roll(tmp_path: Path
     rig = Rig(tmp_path, 1, "--replicas", 1)
     shutil.rmtree(rig.study / "scenarios")
     grid = json.loads((rig.study / "grid.json").read_bytes())
+    grid["period_minutes"] = 24 * 60 // PERIODS  # Only a whole day repeats when it is rolled.
     write_json(rig.study / "grid.json", grid | {"start": "2020-01-01T00:00Z"})
     end = datetime(2020, 1, 1, tzinfo=UTC) + timedelta(minutes=PERIODS * grid["period_minutes"])
     name, own = min(grid["ties"]), rig.folder / "credentials/areas" / NORTH
@@ -572,7 +579,7 @@ def test_status_sees_a_missing_consent_for_a_closed_tie(tmp_path: Path) -> None:
     shutil.rmtree(rig.study / "scenarios")
     grid = json.loads((rig.study / "grid.json").read_bytes())
     begun = datetime.now(UTC) - timedelta(minutes=2 * grid["period_minutes"])
-    write_json(rig.study / "grid.json", grid | {"start": f"{begun:%Y-%m-%dT%H:00Z}"})
+    start_at(rig.study, f"{begun:%Y-%m-%dT%H:00Z}")
     name = min(grid["ties"])
     ends = {field: grid["ties"][name][field] for field in ("from", "to")}
     ties = grid["ties"] | {name: ends | {"limit_mw": 0, "kind": "ac", "reactance": 1}}

@@ -57,7 +57,8 @@ func SumOf(message proto.Message) Digest {
 type Part struct {
 	Path            string
 	Source, InForce Digest
-	// Alike says that the two differ at most in how they are written, so that to load the source undoes nothing.
+	// Alike says that the two differ at most in how they are written, so that to load the source undoes
+	// nothing. That settles a part which no folder is recorded to have loaded.
 	Alike bool
 }
 
@@ -80,7 +81,7 @@ func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads
 		return same
 	case bytes.Equal(part.Source, own.GetSource()), isLatest(part, latest):
 		return keep
-	case part.Alike, bytes.Equal(part.InForce, own.GetResult()), own == nil && succeeds(part, latest, request):
+	case part.Alike && latest == nil, bytes.Equal(part.InForce, own.GetResult()), own == nil && succeeds(part, latest, request):
 		return load
 	case covers(request.Keep, part.Path):
 		return keep

@@ -17,12 +17,14 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/platform/identity"
 	"tieline/internal/testonly/toy"
 )
 
 type (
 	coordinatorAPI = api.CoordinatorServiceClient
 	gatewayAPI     = api.GatewayServiceClient
+	folderGroup    = group[api.FolderServiceClient]
 )
 
 // withoutTicket says why each call that is no read and has no ticket needs none.
@@ -77,6 +79,17 @@ func timedGrid(limitMW float64) *pb.Grid {
 	grid.Start, grid.PeriodMinutes = timestamppb.New(time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC)), 24*60/float64(grid.Periods)
 	grid.Ties[0].LimitMw = slices.Repeat([]float64{limitMW}, int(grid.Periods))
 	return grid
+}
+
+// folderChanges returns a group's, with two loads that replace its grid or its accepted ties whatever is in force.
+func folderChanges(c *cluster, group changeable, caller identity.Identity) changeable {
+	client := api.NewFolderServiceClient(stamping{c.authorities.Credentials(caller).HTTPClient(caller.Area)}, "https://"+c.addresses[caller.Area])
+	load := func(limitMW float64) changer {
+		return sending(c, &folderGroup{clients: []api.FolderServiceClient{client}}, api.FolderServiceClient.LoadFolder, &pb.LoadFolderRequest{
+			Folder: fmt.Sprint(limitMW), Loader: "ann", Grid: timedGrid(limitMW), Parts: []string{"grid.json"}, Replace: []string{"."},
+		})
+	}
+	return changeable{service: "FolderService", pairs: [][2]changer{{load(3), load(4)}}, mark: group.mark, changes: group.changes}
 }
 
 func coordinatorChanges(c *cluster) changeable {
@@ -138,7 +151,10 @@ func gatewayChanges(c *cluster) changeable {
 func TestEveryChangeTakesEffectAtMostOnceAndNeverAfterALaterOne(t *testing.T) {
 	c := startCluster(t, toy.Method(2), 1, timedGrid(5))
 	tried, drawn := map[string]bool{}, 0
-	for _, group := range []changeable{coordinatorChanges(c), gatewayChanges(c)} {
+	for _, group := range []changeable{
+		coordinatorChanges(c), folderChanges(c, coordinatorChanges(c), identity.Identity{Role: identity.Dispatcher, Name: "d"}),
+		gatewayChanges(c), folderChanges(c, gatewayChanges(c), identity.Identity{Area: "north", Role: identity.Operator, Name: "o"}),
+	} {
 		ticket := func() *pb.Ticket {
 			drawn++
 			return &pb.Ticket{Mark: group.mark(), Id: fmt.Sprint(drawn)}

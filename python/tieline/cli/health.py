@@ -167,7 +167,7 @@ def of_local(cluster: Cluster) -> Health:
 
 def of_remote(access: Access) -> Health:
     """Our own area in full. Of another, the coordinator sees only the replica that leads."""
-    health, seen = Health(), GetHealthResponse()
+    health, seen, overview = Health(), GetHealthResponse(), None
     try:
         with ControlRoom(access.endpoint(), _PATIENCE_S) as room:
             seen = room.health()
@@ -175,15 +175,14 @@ def of_remote(access: Access) -> Health:
             overview = room.overview() if seen.epoch else None
             if overview and overview.files_unconfirmed:
                 health.obstacles.append(awaits_confirmation(None))
-            if overview and not (overview.latest_version and (access.areas or health.obstacles)):
-                health.review_grid(access.endpoint(), {})
     except UnavailableError as error:
         health.obstacles.append(f"the coordinator cannot be reached: {error}")
     for area in access.areas:
         _add_own_area(health, area, access.endpoint(area), coordinator=bool(seen.epoch))
-    if access.areas and not health.obstacles:
+    if overview and not (health.obstacles and overview.latest_version):
+        areas = [] if health.obstacles else access.areas
         try:
-            health.review_grid(access.endpoint(), {a: access.endpoint(a) for a in access.areas})
+            health.review_grid(access.endpoint(), {area: access.endpoint(area) for area in areas})
         except UnavailableError as error:
             health.warnings.append(
                 f"the grid could not be compared with the accepted ties: {error}"
