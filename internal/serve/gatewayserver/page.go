@@ -44,5 +44,3 @@ func (s *Service) Page() http.Handler {
 		},
 	})
 }
-
-func init() { policy[api.ControlRoomServiceGetChangesProcedure] = operators }

@@ -51,6 +51,7 @@ var (
 		api.GatewayServiceListAuditProcedure:       operators,
 		api.GatewayServiceGetStatusProcedure:       operators,
 		api.ControlRoomServiceCreateLoginProcedure: operators,
+		api.ControlRoomServiceGetChangesProcedure:  operators,
 		api.ControlRoomServiceGetHealthProcedure:   {identity.Operator, identity.Gateway},
 		api.WorkerServiceTakeJobProcedure:          workers,
 		api.WorkerServiceGetInputsProcedure:        workers,
