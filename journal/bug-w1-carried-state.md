@@ -1,6 +1,6 @@
 # W1: The state at the start of a run had several sources
 
-**State:** partly fixed. One kind of run is still refused, when nobody has a record of where a ramp starts. If only earlier gateways have one, it can price until its deadline. A lone or bent record can be false.
+**State:** fixed. What was left after the patches below went with [the migration](migration.md), which replaced the question to the ends and the copies in the background.
 
 **How it showed.** In fourteen ways, none of which needed a fault. After a roll, a version under a scenario, an outage, a hold,
 a restore or an upgrade, the next run could break a ramp or a minimum time, claim a false gap bound, give a false proof, or price

@@ -1,6 +1,6 @@
 # W57: After a roll-back, a tie's outage could not be ended
 
-**State:** fixed, but for a mark that outlives its outage under an earlier release, which `TestAMarkDoesNotOutliveItsOutageUnderAnEarlierRelease` shows.
+**State:** fixed. There are no roll-backs on a used store any more, and [the migration](migration.md) puts each mark into its outage.
 
 **How it showed.** An independent tester of the operator's tools found it. This release recorded a tie's trip, and the nodes were rolled back to 5489f1a. `tieline outage --over` then exited 0 and removed nothing, so every later version kept the tie closed.
 

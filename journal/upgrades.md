@@ -1,5 +1,7 @@
 # Mixed versions, and the upgrade from protocol 1
 
+[One migration](migration.md) has since replaced mixed versions.
+
 ## The problem
 
 The protocol number had been 1 through every change, a call without the header passed, and workers, clients and stores were not checked.
