@@ -32,7 +32,7 @@ The copy is made of hard links. This build only ever opens a database that it ha
 
 The check sees the database without the log's last entries. If those change what is needed, the leader waits with the same message, and the copy is the way back.
 
-Versions are not rewritten, and none is signed afterwards: the first [certificate](commit-certificate.md) names the latest old version as its predecessor.
+Versions are not rewritten, and none is signed afterwards: the first certificate names the latest old version as its predecessor.
 
 ## Open runs are refused
 

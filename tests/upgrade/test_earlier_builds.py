@@ -52,9 +52,9 @@ def test_a_cluster_comes_up_whole(old: Fixture) -> None:
     assert outages["revision"] == old.answers["outages"]["revision"]
 
     shutil.move(old.folder / "archive", old.root / "unmounted")
-    old.run("--from-period", 0, "--what-if", "--scenario", "storm", "--out", old.root / "storm")
-    assert max(files_of(old.root / "storm")["schedule"]["flows"]["north-east"]) == pytest.approx(15)
     old.assert_a_run_follows()
+    storm = old.result(old.run("--from-period", 0, "--scenario", "storm")["version"])
+    assert max(storm["schedule"]["flows"]["north-east"]) == pytest.approx(15)
 
     north = old.study / "areas/north.json"
     write_json(north, json.loads(north.read_bytes()) | {"reserves": 7})

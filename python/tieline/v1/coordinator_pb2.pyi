@@ -82,7 +82,7 @@ class Grid(_message.Message):
 
     @_builtins.property
     def marked_outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]:
-        """Also kept with `outages`, in which `booked` is never set. These are the ones that have that mark."""
+        """Read only by the migration. Format 4 kept here the copies of those `outages` that had `booked` set."""
 
     @_builtins.property
     def ties_before(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Tie]:
@@ -885,7 +885,7 @@ class LoadGridRequest(_message.Message):
     GRID_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
     scenario: _builtins.str
-    """Must be empty. Earlier releases named a scenario here, whose grid must not replace grid.json."""
+    """Must be empty, so that a grid that is meant for a scenario cannot replace grid.json."""
     @_builtins.property
     def grid(self) -> Global___Grid: ...
     @_builtins.property
@@ -1081,9 +1081,7 @@ class ListScenariosResponse(_message.Message):
 
     @_builtins.property
     def outdated(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """Those that an earlier release stored as whole copies of the grid. They cannot be run until they
-        have been loaded again.
-        """
+        """Always empty."""
 
     @_builtins.property
     def revised(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -1091,7 +1089,7 @@ class ListScenariosResponse(_message.Message):
 
     @_builtins.property
     def unattributed(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """At a gateway: those whose patch an earlier build stored without saying whether it was revised."""
+        """Always empty."""
 
     def __init__(
         self,
@@ -1129,9 +1127,7 @@ class ChangeTieOutagesRequest(_message.Message):
     def add(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]: ...
     @_builtins.property
     def marked(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieOutage]:
-        """Copies of outages in `add`, with `booked` set. A coordinator of an earlier release ignores these, whereas a
-        mark in `add` itself would keep that release's command from ending the outage.
-        """
+        """Another way to set `booked`: copies of outages in `add`, with that mark."""
 
     @_builtins.property
     def ticket(self) -> _ticket_pb2.Ticket: ...

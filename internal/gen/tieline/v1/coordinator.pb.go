@@ -346,7 +346,7 @@ type Grid struct {
 	AlignedToDay bool `protobuf:"varint,52,opt,name=aligned_to_day,json=alignedToDay,proto3" json:"aligned_to_day,omitempty"`
 	// Kept with `outages`. It names no tie, and spans all the past outages that have been forgotten.
 	ForgottenOutages *TieOutage `protobuf:"bytes,53,opt,name=forgotten_outages,json=forgottenOutages,proto3" json:"forgotten_outages,omitempty"`
-	// Also kept with `outages`, in which `booked` is never set. These are the ones that have that mark.
+	// Read only by the migration. Format 4 kept here the copies of those `outages` that had `booked` set.
 	MarkedOutages []*TieOutage `protobuf:"bytes,54,rep,name=marked_outages,json=markedOutages,proto3" json:"marked_outages,omitempty"`
 	// Only in a run's own copy of the grid: the names of the ties with a ramp whose limits change as the
 	// horizon begins, and their limits in the one period before it.
@@ -1591,7 +1591,7 @@ func (x *Slot) GetReason() string {
 
 type LoadGridRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Must be empty. Earlier releases named a scenario here, whose grid must not replace grid.json.
+	// Must be empty, so that a grid that is meant for a scenario cannot replace grid.json.
 	Scenario      string  `protobuf:"bytes,1,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	Grid          *Grid   `protobuf:"bytes,2,opt,name=grid,proto3" json:"grid,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -2009,12 +2009,11 @@ type ListScenariosResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted. At a gateway: the scenarios for which the area has a patch.
 	Scenarios []string `protobuf:"bytes,1,rep,name=scenarios,proto3" json:"scenarios,omitempty"`
-	// Those that an earlier release stored as whole copies of the grid. They cannot be run until they
-	// have been loaded again.
+	// Always empty.
 	Outdated []string `protobuf:"bytes,2,rep,name=outdated,proto3" json:"outdated,omitempty"`
 	// At a gateway: those whose patch was loaded as `revised`.
 	Revised []string `protobuf:"bytes,61,rep,name=revised,proto3" json:"revised,omitempty"`
-	// At a gateway: those whose patch an earlier build stored without saying whether it was revised.
+	// Always empty.
 	Unattributed []string `protobuf:"bytes,62,rep,name=unattributed,proto3" json:"unattributed,omitempty"`
 	// For the Ticket of a change.
 	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
@@ -2094,8 +2093,7 @@ type ChangeTieOutagesRequest struct {
 	Add    []*TieOutage `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
 	// If set, a call that would change anything fails unless the grid still has this revision.
 	GridRevision *uint64 `protobuf:"varint,3,opt,name=grid_revision,json=gridRevision,proto3,oneof" json:"grid_revision,omitempty"`
-	// Copies of outages in `add`, with `booked` set. A coordinator of an earlier release ignores these, whereas a
-	// mark in `add` itself would keep that release's command from ending the outage.
+	// Another way to set `booked`: copies of outages in `add`, with that mark.
 	Marked        []*TieOutage `protobuf:"bytes,4,rep,name=marked,proto3" json:"marked,omitempty"`
 	Ticket        *Ticket      `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
