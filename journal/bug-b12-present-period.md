@@ -1,6 +1,6 @@
 # B12: The timetable rolled the horizon before midnight
 
-**State:** partly fixed. One kind of restore [waits for the archive](#after-a-restore).
+**State:** fixed. A version no longer has a mark of alignment, so [a restore](commit-certificate.md) needs no archive for it. What follows is the history before that.
 
 A slot's horizon began at the midnight before its first open period, or before its gate. For the last slots of a day without a gate,
 and for a gate at or just after midnight, that midnight was still ahead. The latest version then lacked the present period.

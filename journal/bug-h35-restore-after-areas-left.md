@@ -1,6 +1,6 @@
 # H35: A restore waited for ever for areas that had been expelled
 
-**State:** open. The fix that is described below was [undone](#the-fix-is-undone), because it could lose a version.
+**State:** fixed by [the commit certificate](commit-certificate.md). What follows is the history before that.
 
 **How it showed.** An independent tester of the operator's tools found it, with real processes. Two neighbours left by the runbook's steps, and the coordinator was then restored from a backup that was older than their last version.
 It answered nothing, and logged that `the areas' recollections contradict each other`, although all were honest. So it did when one end of a tie was restored and the other was expelled, as the runbook advises for an area that is gone.

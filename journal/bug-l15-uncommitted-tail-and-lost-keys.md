@@ -1,6 +1,6 @@
 # L15: A restore could commit a decision that never was, and forget a key
 
-**State:** partly fixed. A backup that ends in an uncommitted decision for [version 1](#the-first-version) is refused on a new machine.
+**State:** fixed, for the first version by [the commit certificate](commit-certificate.md). What follows is the history before that.
 
 **How it showed.** In the simulator, a backup had a decision that never reached a majority, and the run was then cancelled. The restored coordinator served it as a version that no area had, or had with other flows.
 Separately, the key of a version newer than the backup published a second time.

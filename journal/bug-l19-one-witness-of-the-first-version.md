@@ -1,6 +1,6 @@
 # L19: A restore from before version 1 waited if only one area remembered it
 
-**State:** partly fixed. One witness is now enough for a version that this release commits. Two waits are left: for a version without a voucher, and for a tie whose ends both have new stores.
+**State:** fixed, but for a tie whose ends have both lost their stores and backups, by [the commit certificate](commit-certificate.md). What follows is the history before that.
 
 **How it showed.** In a system of two areas, one gateway was given an empty store, and the coordinator was restored from before version 1 before that store had caught up. It waited with `only northmarch knows of version 1`.
 

@@ -1,6 +1,6 @@
 # L30: A restore made versions void whose flows every area still had
 
-**State:** fixed for versions whose voucher the coordinator can check.
+**State:** fixed by [the commit certificate](commit-certificate.md). What follows is the history before that.
 
 **How it showed.** An independent tester of the operator's tools found it, with real processes. Two neighbouring gateways were restored, one after the other, and each got version 2 back. Then the coordinator was restored.
 It made version 2 void and repeated version 1, with 100 MW on ties that had since been limited to 40.

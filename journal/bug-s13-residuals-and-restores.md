@@ -1,6 +1,6 @@
 # S13: what a residual reveals, and one area's word after a restore
 
-**State:** partly fixed. The first part has no fix within the fifth promise. The second is fixed, but one area can still invent a version after one that has no voucher.
+**State:** the first part is inherent. The second is fixed by [the commit certificate](commit-certificate.md). What follows is the history before that.
 
 **(a) At multipliers of zero, a residual is most of an area's cost.** We considered having the gateway withhold a residual at multipliers far from the area's last ones, or above
 some share of its cost. That would hide nothing. A multiplier is the slope of the area's cost, and the promise lets multipliers and tie values leave, so a coordinator gets the same

@@ -1,6 +1,6 @@
 # S20: the digest in a plan's key confirms a guess of another tie's flows
 
-**State:** open. A fix was made and undone, because it lost data. A second attempt would have lost data too.
+**State:** fixed by [the commit certificate](commit-certificate.md). What follows is the history before that.
 
 **How it shows.** In a chain of three areas, an outer one guesses that the far tie is full, hashes that with its own flows, and gets the digest in its `Prepare`. So it reads a tie that is not its own,
 against [S10](bug-s10-other-areas-ties.md). That works only if it can guess every other tie's flow in every period to the last bit, as when all are full or closed. Two equal digests also show that nobody's flows have changed.

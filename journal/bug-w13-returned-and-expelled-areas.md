@@ -1,6 +1,6 @@
 # W13: A returned or expelled area served an old version as the latest
 
-**State:** partly fixed. An area that is expelled while it is cut off cannot know, which has no fix that keeps the other promises.
+**State:** fixed, but for an area that is expelled while it is cut off. That is inherent, and the guarantees say so.
 
 **How it showed.** (b) An area left, the coordinator was backed up, and the area returned with a new store. After a restore, a version committed without it. An expelled area went on showing its last version.
 

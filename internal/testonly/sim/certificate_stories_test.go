@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -65,6 +66,26 @@ func TestSchedulesWithEveryGroupRestoredInTurn(t *testing.T) {
 			s.after(turn, nil, pick(&s.scheduler, append(areas, func() {})...))
 			s.aftermath = s.now + turn
 		})
+	})
+}
+
+// A reader sees a version of which some areas, or none, will have heard when the coordinator is lost.
+func TestSchedulesWithARestoreJustAfterADecision(t *testing.T) {
+	simulateAll(t, *schedules/40, simulate, func(s *schedule) {
+		restore := sync.OnceFunc(s.backUp(s.coordinator))
+		s.alsoOnStep = func(at step) {
+			if at.leader.group != s.coordinator || !afterDecision(at) || amnesia(s.coordinator) || s.aftermath != 0 {
+				return
+			}
+			for _, g := range s.areas {
+				if s.chance(0.7) {
+					s.cutOff(g, time.Second, time.Second)
+				}
+			}
+			s.sometime(0, func() { _, _ = s.read(s.coordinator) })
+			s.after(200*ms, nil, restore)
+			s.aftermath = s.now + 200*ms
+		}
 	})
 }
 

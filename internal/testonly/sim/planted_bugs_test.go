@@ -68,6 +68,14 @@ var plantedBugs = []struct {
 		"a.Inquire = a.inquireOfMajority", "_ = a.inquireOfMajority", wholeVersions,
 	},
 	{
+		"a certificate leaves out a tie", "protocol/publish/certificate.go",
+		"for _, flow := range proposal.Flows {", "for _, flow := range proposal.Flows[min(1, len(proposal.Flows)):] {", "a restore would give",
+	},
+	{
+		"a restore uses a number that is in doubt", "protocol/publish/restore.go",
+		"if r.areas.inDoubt(latest, r.membersAfter(known)) ||", "if", "BROKEN",
+	},
+	{
 		"a gateway lets out offers without consent", "protocol/gateway/consent.go",
 		"answer.OfferedMw, answer.ResidualChange = nil, nil", "answer.ResidualChange = nil", private,
 	},
@@ -93,6 +101,8 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 				test = "^TestSchedulesWithSideBranches$"
 			} else if strings.Contains(bug.name, "liar") {
 				test = "^TestSchedulesWithALyingReplica$"
+			} else if strings.Contains(bug.name, "restore") {
+				test = "^TestSchedulesWithARestoreJustAfterADecision$"
 			} else if strings.Contains(bug.name, "offers") {
 				test = "^TestSchedulesWithOffersAndTransits$"
 			} else if strings.Contains(bug.name, "clock") {

@@ -1,0 +1,68 @@
+# One certificate for each commit
+
+## The problem
+
+A restored coordinator pieced a version together from four proofs, each added for one bug: a digest of the flows, a seal,
+a signature of the origin and a voucher. It also guessed ties' descriptions from second-hand copies. Seven known issues had
+survived several patches each: [L15](bug-l15-uncommitted-tail-and-lost-keys.md), [L19](bug-l19-one-witness-of-the-first-version.md),
+[L30](bug-l30-ties-of-a-lost-plan.md), [H35](bug-h35-restore-after-areas-left.md), [B12](bug-b12-present-period.md),
+[S13](bug-s13-residuals-and-restores.md) and [S20](bug-s20-digest-of-flows.md). Two fixes had been undone because they could lose a version.
+
+The cause was the same in all. No one record said what a version consists of, so the recovery had to ask whether the areas'
+accounts were *plausible*, and an honest account of an odd history looks like a lie. Old binaries also had to be able to finish any restore.
+
+## The design
+
+The coordinator signs one certificate with each decision. Every area stores it with its own ties, flows and salts. The recovery no
+longer compares accounts: it keeps what verifies, and asks only whether every tie's hash has been matched.
+
+| Question | Choice | What lost, and why |
+|---|---|---|
+| Where does the key come from? | From the random identity that the first leader already wrote. Every backup of 8262d353 therefore has it. | A key drawn by the migration: no old backup would have it. A key in the party's folder: nodes never see that folder. |
+| What does an area store? | Its own ties, and a salted hash of every tie. | The whole version, encrypted. It rescues only a tie whose two ends and coordinator are all lost, and one stolen key would show every flow. |
+| Where do salts come from? | From a secret of the leader's term, for each proposal and tie. The ends give them back in a restore. | From the service's secret. A backup without it could then check nothing. |
+| What stops a follower, which has the key, from certifying a run that has not committed? | The plan's key has the hash of the certificate, with a nonce that only the leader knows until all have voted. | Dropping the seal without a replacement. We saw this only when we read the simulator's lying replica. |
+| Does the migration sign the latest old version? | No. The first certificate signs its hash, so old records and archived files stay as they are. | Signing it would have every area rewrite an installed version, to prove one version. |
+| Who can prove a void number or a repeat? | They are signed too. A repeat names its version, so several numbers can be skipped, as standing votes will need. | Unsigned, one area could make the coordinator skip numbers and repeat an old schedule. |
+| When is a version with a missing tie given up? | When each area that lacks its part has been restored, or is missing from a later certificate. Otherwise a person says so with `--give-up`. | Counting an area that is not in the trust file as gone. That lost versions in four different ways (H35). A later certificate is the signed evidence that the trust file was not. |
+| What does a backup without the key believe? | Two areas that agree, if no intact member denies the version; or one whose version the next certificate signs; or a person's `--believe`. The door closes at the first version that the backup's own key verifies. | One area's word (S13). Having the nodes' TLS keys endorse the signing key: authorities rotate, and a trial has the same ones. |
+| Is a backup without versions, of another founding, accepted? | Only with `--refounded`, which a replica sets itself if it last ran in that founding. | Accepting it, as before. A trial's grid would then be one confirmation away from use. |
+
+The service keeps its name when a backup without the key is restored, and signs with a new key from then on. A backup from between the
+upgrade and that restore cannot check the new key, and needs `--believe`. Closing that would take the old key's endorsement, which is the very thing that was lost.
+
+## What each part gains
+
+| Part | Closes | Shown by |
+|---|---|---|
+| The service's name in every group | L15, and L4 on a new machine | `TestTheGroupsOwnFirstDecisionIsWithdrawnOnlyIfItNeverCommitted`, `TestATrialsBackupIsRefusedThoughEitherSideHasNoVersion` |
+| The signature | S13's forgery, and L19's lone witness | `TestTheOnlyWitnessCannotForgeAVersion`, `TestAllTheAreasTogetherCannotInventAVersion`, `TestOneEndOfEachTieIsEnough` |
+| Ties under the hashes, stored with the version | L30 | `TestAVersionIsRecoveredThoughBothEndsOfATieHaveLostTheirPlans`, `TestSchedulesWithEveryGroupRestoredInTurn` |
+| The areas under the signature | H35 | `TestARestoreGoesOnWithoutTwoNeighboursThatHaveLeft`, `TestAVersionIsNotGivenUpForAreasThatLeftAndReturned` |
+| The salts | S20 | `TestAnAreaCannotConfirmAGuessOfAnotherTiesFlows` |
+
+B12 needed nothing: series without a start now always begin at midnight, so a version has no alignment to lose.
+
+Every simulated schedule now ends with a recovery from a backup without versions, which must give back each version, tie and area exactly.
+So holds, joins, departures and rolls are all checked against their certificates.
+
+## What it costs
+
+A certificate has 7,843 bytes for 120 areas and 300 ties, whatever the number of periods. Every area stores one with each version, and a second copy of its own ties.
+It shows every area the number of ties, the names of the areas and the scenario's name. A commit takes no further read or write. A gateway makes one more inquiry when it first meets a service.
+
+The recovery's code did not shrink much by itself, because it must still read versions without certificates. But that is now one file, `uncertified.go`, which a backup of protocol 5 enters only on a person's word.
+
+## What stays, and why
+
+- **A signature does not show that a version is the latest.** The recovery still waits for every admitted area, and skips a number in doubt. A dishonest area can hide its vote, or hold the restore up until it is expelled.
+- **A tie whose ends have both lost their stores** has no copy left that the coordinator can reach. It cannot know what is on a disk that is switched off, so it waits for a person.
+- **An area that is expelled while it is cut off** (W13) sees what any area sees that is cut off, and those promise to answer. A lease would take that from all of them.
+- **A residual at multipliers of zero** is most of an area's cost (S13). Multipliers alone, or exports alone, add up to the same number.
+- A tie of a version without a certificate, whose ends both lost its description under an earlier release, is described as in the version before. Its flows are proven, but its limits may be stale. To make the version void was worse.
+
+## Wrong guesses
+
+- We first meant to give the salts only with the decision. But when one area alone has heard it, the other ties exist only in prepared plans, so the salts go with the `Prepare`.
+- A test of what-ifs' share of the workers failed after this change, and we suspected slower news. Over 64 other seeds it failed 20 times before the change and 17 times after, with the same mean time of 280 s against a deadline of 300 s.
+  The first inquiry had only shifted the simulator's random numbers. Stories now begin with the groups already acquainted, which leaves their timing as it was. That test is still marginal.
