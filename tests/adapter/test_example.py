@@ -81,6 +81,12 @@ def test_the_lake_is_carried_when_the_horizon_rolls(rig: Rig) -> None:
     start, demand_mw = "2030-01-01T00:00Z", [90, 80, 100, 140, 160, 150, 130, 100, 61, 62, 63, 64]
     patch_file(rig.study / "grid.json", {"start": start})
     patch_file(rig.study / "areas" / "valley.json", {"start": start, "demand_mw": demand_mw})
+    town = {
+        "start": start,
+        "time_periods": 16,
+        "demand": [260, 240, 300, 460, 560, 540, 440, 320] * 2,
+    }
+    patch_file(rig.study / "areas" / "town.json", town)
     rig.up()
     _, before = run(rig)
     out, after = run(rig, "--start", "2030-01-01T04:00Z")
