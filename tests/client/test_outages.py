@@ -334,18 +334,23 @@ def test_a_trip_stays_recorded_when_it_is_given_the_end_of_a_stated_outage() -> 
     assert file["recorded_outages"] == {"g": [{"from": 20, "until": 30, MARK: False}]}
 
 
+def _tomorrow_at(hour: int) -> Periods:
+    midnight = datetime.now(UTC).replace(hour=0, minute=0, second=0, microsecond=0)
+    return Periods(midnight + timedelta(days=1, hours=hour), 60, 24)
+
+
 @pytest.mark.parametrize("key", ["outages", "recorded_outages"])
 def test_a_change_leaves_the_other_undated_outages_to_repeat(key: str) -> None:
     file: dict[str, Any] = {key: {"g": [{"from": 2, "until": 4}, {"from": 6, "until": 7}]}}
-    periods = _tomorrow()
-    for change in Change(10, 12), Change(10, over=True), Change(6, over=True):
+    periods = _tomorrow_at(1)  # The file's periods count from midnight, and a command's from here.
+    for change in Change(10, 12), Change(10, over=True), Change(5, over=True):
         _change_in_file(file, "g", change, periods)
     assert file == {key: {"g": [{"from": 2, "until": 4}]}}
 
 
 def test_an_undated_outage_gets_its_date_when_it_is_recorded_again() -> None:
     file: dict[str, Any] = {"recorded_outages": {"g": [{"from": 2, "until": 4}]}}
-    _change_in_file(file, "g", Change(2, 4), periods := _tomorrow())
+    _change_in_file(file, "g", Change(2, 4), periods := _tomorrow_at(0))
     assert in_force(file) == {"g": [{"from": periods.moment(2), "until": periods.moment(4)}]}
 
 

@@ -24,10 +24,7 @@ var errBeyondRamp = errors.New("a tie cannot ramp into its limits")
 func tiesBefore(grid, placed *pb.Grid) (ties []*pb.Tie) {
 	earlier := publish.HorizonOf(placed, placed.Start)
 	earlier.Start = earlier.Start.Add(-earlier.Period)
-	wasOut := func(o *pb.TieOutage) bool {
-		first, end := periodsOf(o, earlier)
-		return first == 0 && end > 0
-	}
+	wasOut := func(o *pb.TieOutage) bool { return touches(o, grid, earlier, 0) }
 	if span := grid.ForgottenOutages; span != nil && wasOut(span) {
 		return nil
 	}

@@ -199,8 +199,8 @@ func withOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 	for _, tie := range grid.Ties {
 		out := make([]bool, h.Periods)
 		for _, outage := range grid.Outages {
-			for period, end := periodsOf(outage, h); outage.Tie == tie.Name && period < end; period++ {
-				out[period] = true
+			for period := 0; outage.Tie == tie.Name && period < h.Periods; period++ {
+				out[period] = out[period] || touches(outage, grid, h, period)
 			}
 		}
 		for period := range out {
@@ -218,6 +218,17 @@ func withOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 
 func hasRamp(tie *pb.Tie) bool { return len(tie.RampMw) > 0 }
 
+// touches reports whether an outage closes its tie in a period of a horizon. If the study has gained times since it was
+// recorded, its periods count from midnight, as those of a file without a start do.
+func touches(o *pb.TieOutage, grid *pb.Grid, h publish.Horizon, period int) bool {
+	first, end := periodsOf(o, h)
+	found := true
+	if h.Timed() && o.From == nil && o.UntilPeriod != 0 {
+		period, found = locate(&pb.Grid{PeriodMinutes: grid.PeriodMinutes, Day: grid.Day}, h.Periods, h.Start, period)
+	}
+	return found && first <= period && period < end
+}
+
 // periodsOf returns the first period of a horizon that an outage touches, and the one after the last.
 func periodsOf(o *pb.TieOutage, h publish.Horizon) (first, end int) {
 	first, end = int(o.FromPeriod), cmp.Or(int(o.UntilPeriod), h.Periods)
@@ -228,8 +239,7 @@ func periodsOf(o *pb.TieOutage, h publish.Horizon) (first, end int) {
 			end = h.PeriodAt(o.Until.AsTime())
 		}
 	case h.Timed() && o.UntilPeriod == 0:
-		// The study has gained times since. Its periods are laid on every horizon, as those of a file
-		// without a start are, but an outage with no end must not begin anew in each.
+		// The study has gained times since. An outage with no end must not begin anew in each horizon.
 		first = 0
 	}
 	return max(first, 0), min(end, h.Periods)

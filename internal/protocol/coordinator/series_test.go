@@ -75,3 +75,13 @@ func TestTheTieOfAnAreaThatTheGridLacksIsNotHeldBeyondItsVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestATiesOutageWithoutADateKeepsItsHours(t *testing.T) {
+	for begins, want := range map[float64]string{0: "-xx---", 4: "xx----", 8: "x----x", 20: "--xx--"} {
+		grid := rampedGrid(hour(begins), &pb.TieOutage{FromPeriod: 1, UntilPeriod: 3})
+		grid.PeriodMinutes = 240
+		if got := strings.ToLower(marks(withOutages(grid, 0, publish.Base{Version: &pb.Version{}}).Ties[0])); got != want {
+			t.Errorf("from hour %g the tie is %s", begins, got)
+		}
+	}
+}

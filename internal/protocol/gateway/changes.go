@@ -97,8 +97,8 @@ func unitOutages(file []byte, h publish.Horizon) (listed []*pb.GetChangesRespons
 		delete(all, forgotten)
 		for _, unit := range slices.Sorted(maps.Keys(all)) {
 			for _, o := range all[unit] {
-				if from, until := o.periods(h, timeOf(start)); from < until {
-					listed = append(listed, &pb.GetChangesResponse_UnitOutage{Unit: unit, FromPeriod: uint32(from), UntilPeriod: uint32(until)})
+				for _, span := range o.spans(h, timeOf(start)) {
+					listed = append(listed, &pb.GetChangesResponse_UnitOutage{Unit: unit, FromPeriod: uint32(span[0]), UntilPeriod: uint32(span[1])})
 				}
 			}
 		}
@@ -106,9 +106,22 @@ func unitOutages(file []byte, h publish.Horizon) (listed []*pb.GetChangesRespons
 	return listed
 }
 
+// spans returns the periods of a horizon in which an outage lies. Periods with no date count from midnight, and recur
+// with the file's series.
+func (o outage) spans(h publish.Horizon, fileStart time.Time) (spans [][2]int) {
+	const day = 24 * time.Hour
+	midnight, days := h.Start.Truncate(day), (time.Duration(h.Periods)*h.Period+day-1)/day
+	for _, begins := range []time.Time{midnight, midnight.Add(days * day)} {
+		from, until := o.periods(h, cmp.Or(timeOf(o["counted_from"]), fileStart, begins))
+		if from < until && (len(spans) == 0 || spans[0][1] < until) {
+			spans = append(spans, [2]int{from, until})
+		}
+	}
+	return spans
+}
+
 // periods returns the first period of a horizon that an outage touches, and the one after the last.
-func (o outage) periods(h publish.Horizon, fileStart time.Time) (from, until int) {
-	origin := cmp.Or(timeOf(o["counted_from"]), fileStart, h.Start.Truncate(24*time.Hour)) // Periods with no date count from midnight.
+func (o outage) periods(h publish.Horizon, origin time.Time) (from, until int) {
 	place := func(moment any, touches time.Duration) int {
 		period, numbered := moment.(float64)
 		switch {

@@ -7,9 +7,9 @@ from typing import Any
 from tieline.client import Gateway
 from tieline.study import AreaFile, GridFile, InputError, OwnFile, Study, model_file
 from tieline.study.area_file import parse_area_sources
-from tieline.study.documents import Source, validated
+from tieline.study.documents import Source, list_lengths, validated
 from tieline.study.own_file import Start
-from tieline.study.patch_start import check_same_start, is_dated_by_its_file, list_lengths
+from tieline.study.patch_start import check_same_start, is_dated_by_its_file
 from tieline.study.placing import place
 from tieline.study.times import DAY_MS, MS, time_text, unix_ms
 from tieline.v1.border_pb2 import Brief

@@ -347,9 +347,10 @@ def _first_periods(coordinator: Endpoint | None, change: Change) -> Periods:
 def _by_time(outage: Outage, file: Document, latest: Periods) -> Outage:
     """Writes an outage as `Change` would, so that the two can be compared."""
     counted_from = outage.get("counted_from") or file.get("start")
-    periods = replace(latest, start=read_time(counted_from)) if counted_from else latest
     if not latest.start:
         return outage
+    midnight = latest.start.astimezone(UTC).replace(hour=0, minute=0, second=0, microsecond=0)
+    periods = replace(latest, start=read_time(counted_from) if counted_from else midnight)
     return {
         key: periods.moment(read_time(moment) if isinstance(moment, str) else moment)
         for key in ("from", "until")

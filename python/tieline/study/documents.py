@@ -3,7 +3,7 @@
 import codecs
 import json
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -11,7 +11,7 @@ from typing import Any, Self, TypeVar
 from pydantic import BaseModel, ValidationError
 
 from tieline.common.files import replacing
-from tieline.common.known_fields import dotted, mistaken_removals
+from tieline.common.known_fields import COMMENT_PREFIX, dotted, mistaken_removals
 from tieline.study.errors import FieldError, InputError
 
 Parsed = TypeVar("Parsed")
@@ -100,6 +100,18 @@ def parse(
             if (alone.field, alone.reason) == (patched.field, patched.reason):
                 raise alone from None
         raise
+
+
+def list_lengths(value: object) -> Iterator[int]:
+    """The length of each list of numbers in a document. A PyPSA series may have gaps."""
+    if isinstance(value, dict):
+        for key, item in value.items():
+            yield from () if key.startswith(COMMENT_PREFIX) else list_lengths(item)
+    elif isinstance(value, list) and all(isinstance(item, int | float | None) for item in value):
+        yield len(value)
+    elif isinstance(value, list):
+        for item in value:
+            yield from list_lengths(item)
 
 
 def check_removals(model: type[BaseModel] | None, source: Source, patch: Source) -> None:

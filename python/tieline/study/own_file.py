@@ -5,7 +5,7 @@ import time
 from collections.abc import Mapping
 from contextlib import suppress
 from copy import deepcopy
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from pkgutil import resolve_name
 from typing import Any
@@ -21,6 +21,7 @@ from tieline.common.solver_interface import Area, Engine
 from tieline.common.time_limit import interrupted_if_hung, watched_while_loading
 from tieline.external.engine import ProgramEngine
 from tieline.external.program import SOLVER, ExternalProgram
+from tieline.study.documents import list_lengths
 from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Time
 from tieline.study.timeline import Timeline, since_midnight_ms
@@ -156,6 +157,8 @@ class OwnFile:
             raise FieldError(str(error)) from None
         except (TypeError, IndexError, AttributeError) as error:
             raise FieldError(f"cannot be read by {self.solver}: {error}") from None
+        if isinstance(area, _DailyArea):
+            area.check_asked()
         if not getattr(solver, "typical_price", 0) > 0:
             raise FieldError(f"{self.solver} must set typical_price above 0", "solver")
         if not 0 < solver.time_limit_s < math.inf:
@@ -169,14 +172,9 @@ class OwnFile:
         it, and a PyPSA budget is for the file's own periods.
         """
         horizon = timeline.horizon
-        index, found = (row[horizon.from_period :] for row in timeline.locate())
         ends = self.solver in ("model-file", SOLVER) or self.document.get("global_constraints")
-        if ends and not (found.all() and index[0] <= index[-1]):
-            reason = (
-                f"is missing, so the file's {timeline.periods} periods begin at midnight UTC, and "
-                "end before the run does: give the file a start, and periods that cover the run"
-            )
-            raise FieldError(reason, "start")
+        if ends:
+            _check_within(timeline)
         after_ms = since_midnight_ms(horizon) + horizon.from_period * horizon.period_ms
         return after_ms % timeline.repeats_ms // horizon.period_ms
 
@@ -185,13 +183,31 @@ class OwnFile:
         return Start.model_validate(self.document).start
 
 
+def _check_within(timeline: Timeline) -> None:
+    """The open periods must lie in the file, one after another."""
+    index, found = (row[timeline.horizon.from_period :] for row in timeline.locate())
+    if not (found.all() and index[0] <= index[-1]):
+        reason = (
+            f"is missing, so the file's {timeline.periods} periods begin at midnight UTC, and "
+            "end before the run does: give the file a start, and periods that cover the run"
+        )
+        raise FieldError(reason, "start")
+
+
 @dataclass(frozen=True, kw_only=True)
 class _DailyArea(Area):
     """For a file without a start, on a horizon that begins after midnight."""
 
     timeline: Timeline
+    asked: list[ArrayLike] = field(default_factory=list)
+
+    def check_asked(self) -> None:
+        """An engine that cuts the file's lists by itself would run off their end."""
+        if not any(map(np.ndim, self.asked)) and self.timeline.periods in list_lengths(self.file):
+            _check_within(self.timeline)
 
     def series(self, value: ArrayLike) -> Floats:
+        self.asked.append(value)
         values, periods = np.asarray(value, dtype=float), self.timeline.periods
         if values.ndim == 0:
             return super().series(value)

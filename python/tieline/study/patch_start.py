@@ -1,10 +1,8 @@
 """A patch's series are for the day of its file, and must not move on with that file."""
 
-from collections.abc import Iterator
 from typing import Any
 
-from tieline.common.known_fields import COMMENT_PREFIX
-from tieline.study.documents import Source, parse, validated
+from tieline.study.documents import Source, list_lengths, parse, validated
 from tieline.study.errors import InputError
 from tieline.study.own_file import Start
 from tieline.study.times import time_text
@@ -38,18 +36,6 @@ def is_dated_by_its_file(patch: dict[str, Any]) -> bool:
     return (
         any(list_lengths(patch)) or "packed_model" in patch or _counts_periods(patch.get("outages"))
     )
-
-
-def list_lengths(value: object) -> Iterator[int]:
-    """The length of each list of numbers in a document. A PyPSA series may have gaps."""
-    if isinstance(value, dict):
-        for key, item in value.items():
-            yield from () if key.startswith(COMMENT_PREFIX) else list_lengths(item)
-    elif isinstance(value, list) and all(isinstance(item, int | float | None) for item in value):
-        yield len(value)
-    elif isinstance(value, list):
-        for item in value:
-            yield from list_lengths(item)
 
 
 def _counts_periods(outages: object) -> bool:

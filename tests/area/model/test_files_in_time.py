@@ -5,6 +5,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pytest
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan, UnitPlan
@@ -155,6 +156,24 @@ def test_so_does_an_own_solvers(
     else:
         with pytest.raises(FieldError, match="midnight UTC"):
             file.open(brief, {})
+
+
+def test_an_engine_that_cuts_its_own_lists_is_not_sent_past_their_end(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    class Cutter:
+        typical_price = time_limit_s = 1
+
+        def __init__(self, area: Area) -> None:
+            self.demand_mw = np.atleast_1d(area.file["mw"])[area.from_period :][: area.periods]
+
+    monkeypatch.setattr(own_file, "find_solver", lambda _: Cutter)
+    file = own_file.OwnFile({"solver": "any:Class", "mw": DEMAND_MW})
+    with pytest.raises(FieldError, match="end before the run does"):
+        file.open(brief_of(6, 18, 0), {})
+    engine: Any = file.open(brief_of(6, 18, 1), {})
+    assert engine.demand_mw.tolist() == [10, 20, 30]
+    own_file.OwnFile({"solver": "any:Class", "mw": 5}).open(brief_of(6, 18, 0), {})
 
 
 def grid_of(folder: Path, limit_mw: object, **frame: object) -> Study:
