@@ -35,9 +35,13 @@ class Harbour(Engine):
             return None
         if not lp.getSolution().value_valid:
             raise OutOfTimeError
+        bound, timed_out = lp.getInfo().mip_dual_bound, lp.getModelStatus().name == "kTimeLimit"
+        lp.addConstrs(on == lp.vals(on).round())  # The end prices need an exact dispatch.
+        lp.setContinuous(on)
+        lp.setOptionValue("time_limit", np.inf)
+        lp.run()
         plan = {"on": lp.vals(on).round(), "mw": lp.vals(mw)}
         exports_mw = {tie: lp.vals(x) for tie, x in exports.items()}
-        bound, timed_out = lp.getInfo().mip_dual_bound, lp.getModelStatus().name == "kTimeLimit"
         return Result(exports_mw, plan, None, bound if bound > -np.inf else None, timed_out)
 
     def violations(self, dispatch: Dispatch) -> Iterator[str]:

@@ -98,6 +98,20 @@ class NegatesPrices(Mistaken):
         return replace(result, prices={"cable": np.full(len(self.demand_mw), -50)})
 
 
+class SkipsNarrowSteps(Mistaken):
+    """As a search that stops at a gap may, it leaves the narrowest steps as it found them."""
+
+    def misread(self, bid: Bid) -> Bid:
+        above, below = ([s for s in steps if s.mw > 1e-3] for steps in (bid.above, bid.below))
+        return Bid(bid.base_mw, above, below)
+
+
+class RoundsItsExports(Mistaken):
+    def misreport(self, result: Result) -> Result:
+        exports_mw = {tie: np.round(mw, 3) for tie, mw in result.exports_mw.items()}
+        return replace(result, exports_mw=exports_mw)
+
+
 class NearlyWhole(Mistaken):
     """This one is sound: any solver leaves its integers a little off now and then."""
 

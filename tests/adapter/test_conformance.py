@@ -67,6 +67,7 @@ def test_a_broken_solver_is_told_what_is_wrong(
         ("CostInCents", "cost", r"differ most on cable in period \d, by [\d.]+ MW"),
         ("FalseBound", "bound", r"is false: a plan of its own is 500.00 below"),
         ("NegatesPrices", "bus prices", r"on cable in period \d is 100.00 away"),
+        ("SkipsNarrowSteps", "end prices", r"costs [\d.,]+ less than its prices imply"),
         ("AcceptsAnything", "check", r"cable in period \d is 1 MW higher"),
         ("StartsTheDayAgain", "past", r"supply misses demand by [\d.]+ MW in open period \d"),
     ],
@@ -89,6 +90,13 @@ def test_a_sound_solver_passes_in_any_currency(tmp_path: Path, scale: float) -> 
 def test_an_engines_decisions_may_be_off_by_a_solvers_tolerance(tmp_path: Path) -> None:
     study = engines_study(tmp_path, solver="tests.adapter.engine_gallery:NearlyWhole")
     assert faults(load_study(study, only=["harbour"]), "harbour") == {}
+
+
+def test_an_engine_that_rounds_its_exports_is_warned_that_it_has_no_prices(tmp_path: Path) -> None:
+    study = engines_study(tmp_path, solver="tests.adapter.engine_gallery:RoundsItsExports")
+    examination = examine(AreaInputs.from_study(load_study(study, only=["harbour"]), "harbour"))
+    assert all(finding.passed for finding in examination.findings())
+    assert "its end prices will be unknown" in next(examination.warnings())
 
 
 def test_the_command_needs_no_other_areas_file(

@@ -1,14 +1,14 @@
 """The cheapest schedule of all areas together, as one mixed-integer program."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from scipy.optimize import Bounds, LinearConstraint, milp
 
 from tests.chains.history import SCHEDULE, Period
-from tests.chains.problem import OpenTie, OpenUnit, Problem
+from tests.chains.problem import TOLERANCE_MW, OpenTie, OpenUnit, Problem
 from tests.chains.system import HOT_PERIODS, RESERVE_PRICE, SHEDDING_PRICE
 
 Terms = list[tuple[float, int]]  # coefficients and variables
@@ -103,6 +103,42 @@ def cheapest(
         )
         for t in range(count)
     ]
+
+
+def wrong_prices(
+    problem: Problem, area: str, planned: Sequence[Period], prices: Mapping[str, Sequence[float]]
+) -> list[tuple[str, int]]:
+    """The ties and periods on which an area, with its commitment fixed, would trade over 1 MW away
+    from its plan at its end prices, even if it lost 1% on each further MW."""
+    program, count, own = _Program(), len(planned), problem.system.areas[area]
+    units = {
+        name: _add_unit(program, each, count, TOLERANCE_MW)
+        for name, each in problem.units.items()
+        if each.unit.area == area
+    }
+    further = {}
+    for t, (period, plan) in enumerate(zip(problem.periods, planned, strict=True)):
+        mw, supply = own.demand_mw[period], [(1.0, steps[t].mw) for steps in units.values()]
+        for name, steps in units.items():
+            on = name in plan.running
+            program.require([(1, steps[t].on)], low=on, high=on)
+        for name, series in prices.items():
+            price, loss = series[t], 0.01 * max(abs(series[t]), 1)
+            mw += plan.flow_mw(name, area) * (1 if problem.ties[name].tie.ends[0] == area else -1)
+            sold, bought = (
+                program.variable(0, 1, loss - price),
+                program.variable(0, 1, loss + price),
+            )
+            supply += [(-1, program.variable(-1, 1, -price)), (-1, sold), (1, bought)]
+            further[name, t] = sold, bought
+        shed = program.variable(0, own.prices_shortage * own.demand_mw[period], SHEDDING_PRICE)
+        short = program.variable(0, own.prices_shortage * own.reserve_mw, RESERVE_PRICE)
+        program.require([*supply, (1, shed)], low=mw, high=mw)
+        reserve = [(1.0, steps[t].reserve) for steps in units.values()]
+        program.require([*reserve, (1, short)], low=own.reserve_mw)
+    x = program.solve()
+    assert x, f"{area} has no dispatch near its plan"
+    return [at for at, pair in further.items() if max(x[n] for n in pair) > 5 * TOLERANCE_MW]
 
 
 def _add_tie(program: _Program, each: OpenTie, count: int, slack_mw: float) -> list[int]:

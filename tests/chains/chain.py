@@ -1,5 +1,6 @@
 """Runs on a real cluster, each judged against the history of the committed versions."""
 
+import json
 import shutil
 from collections import Counter
 from dataclasses import dataclass
@@ -7,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from tests.chains import limits
-from tests.chains.central import cheapest
+from tests.chains.central import cheapest, wrong_prices
 from tests.chains.cluster import LocalCluster
 from tests.chains.history import History, Period, read_periods
 from tests.chains.problem import TOLERANCE_MW, Problem, problem_of
@@ -95,6 +96,7 @@ class Chain:
         signs = {name: tie.sign for name, tie in system.ties.items()} | request.base.signs | present
         periods = read_periods(out, signs)
         self._judge(request, problem, periods, best, report)
+        self._judge_prices(request, problem, periods[request.first :], out)
         if not request.what_if:
             assert report["version"] == self.latest.version + 1, report
             stated = {name: unit.initial for name, unit in system.units.items()}
@@ -156,6 +158,26 @@ class Chain:
             f"the bound is false: it is {report['gap_bound']:.1f}, and {saving:.1f} can be saved"
         )
         self.counts["bounds"] += 1
+
+    def _judge_prices(
+        self, request: Request, problem: Problem, planned: list[Period], result: Path
+    ) -> None:
+        end_prices = json.loads((result / "schedule.json").read_bytes())["end_prices"]
+        for area in problem.system.areas:
+            prices = {
+                name: end_prices[name][end][request.first :]
+                for name, each in problem.ties.items()
+                for end, at in zip(("from", "to"), each.tie.ends[:: each.tie.sign], strict=True)
+                if at == area
+            }
+            if any(None in series for series in prices.values()):
+                # It has those of the version before, which a restore may have rebuilt without any.
+                assert area == request.held, f"{area} has unknown prices: {prices}"
+                self.counts["held areas without prices"] += 1
+                continue
+            wrong = wrong_prices(problem, area, planned, prices)
+            assert not wrong, f"{area} has wrong prices at {wrong}: {prices}"
+            self.counts["areas with right prices"] += 1
 
     def _options(self, request: Request) -> list[object]:
         options: list[object] = ["--improve-for", f"{request.improve_for_s}s"]

@@ -13,6 +13,7 @@ from tieline.area.validator.physical import overloads
 from tieline.generate import Networks, Settings, generate
 from tieline.reference.audit import audit
 from tieline.reference.central import relax_central, solve_central
+from tieline.reference.prices import wrong_prices
 from tieline.study import Study, load_study
 from tieline.study.documents import write_json
 
@@ -57,7 +58,7 @@ def checked(study: Study, setting: Setting) -> tuple[Rehearsal, float]:
     run = rehearse(study, replace(setting, without=("further-attempts", "Fix.PolishRounds=0")))
     assert run.result, run.reason
     base = setting.base.result if setting.base else None
-    verdict = audit(study, run.result, setting.from_period, base)
+    verdict = audit(study, run.result, setting.from_period, base, also=wrong_prices)
     assert verdict.violations == ()
     assert verdict.physical_error_mw is not None
     assert verdict.cost is not None

@@ -85,7 +85,7 @@ def test_unchanged_data_leave_flows_and_plans_as_they_were(control: Control, sta
     if start == SETTINGS.periods - 1:
         again = control.run(again, start=start)  # It earns only one.
         assert again.result == control.day_ahead.result
-    assert again.rounds == 1
+    assert [line.task for line in again.history if line.task != "appraise"] == ["keep"]
 
 
 def test_an_intraday_version_is_kept_by_a_run_from_an_earlier_period(control: Control) -> None:

@@ -1,4 +1,4 @@
-"""Checks published end prices from their definition, with the plain model and no dual value.
+"""Checks published end prices from their definition, with no dual value.
 
 An area may trade up to 1 MW on each tie at its end prices, and further at prices that are worse by
 the tolerance. If its prices are marginal costs within that MW, it has no reason to go further.
@@ -9,10 +9,14 @@ from dataclasses import replace
 
 import numpy as np
 
+from tieline.area.engines.own.appraisal import without_limits
+from tieline.area.engines.own.model import OwnModel
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator import Violation
+from tieline.common.arrays import Floats
+from tieline.common.solver_interface import Solver
 from tieline.solvers.money import typical_price
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import TieEnd
@@ -30,31 +34,63 @@ def wrong_prices(inputs: AreaInputs, plan: Plan, result: Result) -> Iterator[Vio
     brief, first = inputs.brief, inputs.brief.from_period
     ends = {tie.name: "from" if tie.from_area == inputs.name else "to" for tie in brief.ties}
     rows = [(result.end_prices or {}).get(tie, {}).get(end, ()) for tie, end in ends.items()]
-    if inputs.own or not rows or any(len(row) != brief.periods for row in rows):
+    if not rows or any(len(row) != brief.periods for row in rows):
         return
     per_mwh = np.array(rows, float)[:, first:]
-    if np.isnan(per_mwh).any():
+    # An engine that only takes bids cannot be told to keep its commitment.
+    if np.isnan(per_mwh).any() or (inputs.own and not isinstance(inputs.own_solver(), Solver)):
         return
-    problem, prices = build_problem(inputs), per_mwh * brief.period_ms / 3_600_000
     exports_mw = np.array([plan.flows_mw[tie][first:] for tie in ends])
     exports_mw *= [[1 if end == "from" else -1] for end in ends.values()]
-    most_mw, typical = REACH_MW + _BEYOND_MW, typical_price(problem.units) or 1.0
+    trade = _trade_by_own_solver if inputs.own else _trade_by_plain_model
+    moved_mw = trade(inputs, plan, exports_mw, per_mwh * brief.period_ms / 3_600_000) - exports_mw
+    for row, period in np.argwhere(np.abs(moved_mw) > REACH_MW + _NOISE_MW).tolist():
+        side = "above" if moved_mw[row, period] > 0 else "below"
+        message = f"{per_mwh[row, period]:,.6g} is {side} the marginal cost of {inputs.name}"
+        yield Violation("price", f"end_prices/{brief.ties[row].name}", first + period, message)
+
+
+def _tolerances(prices: Floats, typical: float) -> Floats:
+    return TOLERANCE * np.maximum(np.abs(prices), _LEAST_PRICE_SHARE * typical)
+
+
+def _trade_by_plain_model(
+    inputs: AreaInputs, plan: Plan, exports_mw: Floats, prices: Floats
+) -> Floats:
+    problem, most_mw = build_problem(inputs), REACH_MW + _BEYOND_MW
     ties = tuple(
         TieEnd(tie.name, tie.bus, mw - most_mw, mw + most_mw, None, None)
         for tie, mw in zip(problem.ties, exports_mw, strict=True)
     )
-    tolerances = TOLERANCE * np.maximum(np.abs(prices), _LEAST_PRICE_SHARE * typical)
+    typical = typical_price(problem.units) or 1.0
     dearest = max(np.abs(prices).max(), typical, *(relief.price for relief in problem.reliefs))
     terms = replace(
         prices_only(-prices, _SHORTFALL_IN_PRICES * dearest),
         targets_mw=exports_mw,
         step_edges_mw=exports_mw[..., None] + [-most_mw, -REACH_MW, 0, REACH_MW, most_mw],
-        step_slopes=tolerances[..., None] * [-1, 0, 0, 1],
+        step_slopes=_tolerances(prices, typical)[..., None] * [-1, 0, 0, 1],
     )
-    on = np.array([plan.thermal[unit.name].on[first:] for unit in problem.units], np.int8)
+    on = np.array([plan.thermal[unit.name].on[-problem.periods :] for unit in problem.units])
     solver = PlainRelaxation(replace(problem, ties=ties, market_flows=None))
-    moved_mw = solver.solve(terms, on.reshape(-1, problem.periods)).exports_mw - exports_mw
-    for row, period in np.argwhere(np.abs(moved_mw) > REACH_MW + _NOISE_MW).tolist():
-        side = "above" if moved_mw[row, period] > 0 else "below"
-        message = f"{per_mwh[row, period]:,.6g} is {side} the marginal cost of {inputs.name}"
-        yield Violation("price", f"end_prices/{brief.ties[row].name}", first + period, message)
+    return solver.solve(terms, on.astype(np.int8).reshape(-1, problem.periods)).exports_mw
+
+
+def _trade_by_own_solver(
+    inputs: AreaInputs, plan: Plan, exports_mw: Floats, prices: Floats
+) -> Floats:
+    model = OwnModel(inputs)
+    terms = prices_only(np.zeros(model.terms.shape), 0)
+    charges = [without_limits(charge) for charge in model.curves(terms)]
+    losses = _tolerances(prices, model.solver.typical_price)
+    for n, (mw, price, loss) in enumerate(
+        zip(exports_mw.flat, prices.flat, losses.flat, strict=True)
+    ):
+        blocks = [
+            (-REACH_MW, REACH_MW, -price),
+            (0, _BEYOND_MW, loss - price),
+            (-_BEYOND_MW, 0, -loss - price),
+        ]
+        charges[n] = charges[n]._replace(target_mw=mw, blocks=[*blocks, *charges[n].blocks[3:]])
+    on = np.array([plan.series[name][-model.periods :] for name in model.solver.decisions])
+    answer = model.solve(terms, on.astype(np.int8).reshape(-1, model.periods), curves=charges)
+    return answer.exports_mw[: len(exports_mw)]

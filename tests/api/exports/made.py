@@ -29,5 +29,7 @@ def schedule(**changes: Any) -> Schedule:
         },
         flows_mw={"link, 1": [100.12345, -0.0, -250.5, 1e-9], "cable": [1, 2, 3, 4]},
         prices_per_mwh={"link, 1": [30, 31, -5, 33]},
+        end_prices_per_mwh={"link, 1": {"from": [30, 30, -5, 3], "to": [30, 32, -5, 63]}},
+        agreed={"link, 1": [True, False, True, False]},
     )
     return replace(made, **changes)

@@ -17,6 +17,11 @@ def test_pandas_reads_the_csv_back_exactly() -> None:
     assert flows.to_dict() == schedule().flows.to_dict()
     assert flows.index[0] == START
     assert rows[rows.tie == "cable"].price.isna().all()
+    link, ends = rows[rows.tie == "link, 1"], schedule().end_prices["link, 1"]
+    assert list(link.from_price) == list(ends["from"]) == [30, 30, -5, 3]
+    assert list(link.to_price) == list(ends["to"]) == [30, 32, -5, 63]
+    assert list(link.price_agreed) == list(schedule().prices_agreed["link, 1"]) == [1, 0, 1, 0]
+    assert schedule().of_area(FAR).end_prices.empty
 
 
 def test_net_exports_follow_the_direction_of_each_tie() -> None:

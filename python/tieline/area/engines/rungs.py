@@ -8,6 +8,7 @@ import numpy as np
 
 from tieline.area.engines.appraisal import REACH_MW
 from tieline.area.engines.planner import Bids, WholePlan
+from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
 
 _ONE_RUNG_MW = 4e-4
@@ -83,3 +84,12 @@ def shown_prices(
             np.abs(most - proposed) + np.abs(least - proposed) <= _size(proposed, typical) / 100
         )
     return np.where(known, np.where(is_proposal, proposed, middle), np.nan)
+
+
+def same_commitment(plan: Plan, other: Plan) -> bool:
+    """An engine need not name its decisions, so any series that is all 0 or 1 counts as one."""
+    pairs = [(1.0 * unit.on, 1.0 * other.thermal[name].on) for name, unit in plan.thermal.items()]
+    for name in plan.series.keys() & other.series.keys():
+        pair = plan.series[name].round(4), other.series[name].round(4)
+        pairs += [pair] if np.isin(pair, (0, 1)).all() else []
+    return all(np.array_equal(*pair) for pair in pairs)

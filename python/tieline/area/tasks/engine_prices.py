@@ -11,7 +11,7 @@ import numpy as np
 from tieline.area.engines.appraisal import REACH_MW, Appraiser, unless_it_fails
 from tieline.area.engines.bidding import limits_mw
 from tieline.area.engines.planner import Bids, Planner, WholePlan
-from tieline.area.engines.rungs import bids_near, shown_prices, with_rungs
+from tieline.area.engines.rungs import bids_near, same_commitment, shown_prices, with_rungs
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
@@ -75,7 +75,7 @@ class EnginePrices:
         if (
             broken - {"tie_limit", "tie_ramp"}
             or not is_near
-            or not _same_commitment(plan, found.plan)
+            or not same_commitment(plan, found.plan)
         ):
             return None
         return self.of_new_plan(task, bids, found)
@@ -94,12 +94,3 @@ class EnginePrices:
     @cached_property
     def _appraiser(self) -> Appraiser:
         return Appraiser(build_problem(self._inputs), "default")
-
-
-def _same_commitment(plan: Plan, other: Plan) -> bool:
-    """An engine need not name its decisions, so any series that is all 0 or 1 counts as one."""
-    pairs = [(1.0 * unit.on, 1.0 * other.thermal[name].on) for name, unit in plan.thermal.items()]
-    for name in plan.series.keys() & other.series.keys():
-        pair = plan.series[name].round(4), other.series[name].round(4)
-        pairs += [pair] if np.isin(pair, (0, 1)).all() else []
-    return all(np.array_equal(*pair) for pair in pairs)

@@ -25,7 +25,7 @@ def searched_prices(model: OwnModel, on: Bools, exports_mw: Floats, proposed: Fl
     """[tie, period]. All come from the last request, with NaN where that left too wide a range."""
     terms, shape = prices_only(np.zeros(model.terms.shape), 0), proposed.shape
     charges, typical = model.curves(terms), model.solver.typical_price
-    others = [_without_limits(charge) for charge in charges[proposed.size :]]
+    others = [without_limits(charge) for charge in charges[proposed.size :]]
     # A solver may keep its model, so each charge keeps its number of steps.
     charges, proposed = charges[: proposed.size], proposed.ravel()
     unit, starts_mw = _UNIT * (typical + np.abs(proposed)), exports_mw.ravel() - REACH_MW
@@ -72,7 +72,7 @@ def _range(ladder: Floats, share: float) -> tuple[float, float]:
     return levels[int(np.ceil(taken - 0.05))], levels[int(np.floor(taken + 0.05)) + 1]
 
 
-def _without_limits(charge: Charge) -> Charge:
+def without_limits(charge: Charge) -> Charge:
     """The ramps, the range of the net export and the market flows are no part of its costs."""
     empty = [(0.0, 0.0, 0.0)] * (len(charge.blocks) - 1)
     return charge._replace(blocks=[(-_UNLIMITED_MW, _UNLIMITED_MW, 0.0), *empty])

@@ -1,4 +1,4 @@
-"""The checks of an engine that only takes bids. Its calls are slow, so there are just a dozen."""
+"""The checks of an engine that only takes bids. Its calls are slow, so there are few."""
 
 import time
 from collections.abc import Iterator
@@ -10,11 +10,13 @@ from functools import cache
 import numpy as np
 from numpy.typing import ArrayLike
 
+from tieline.area.engines.appraisal import REACH_MW
 from tieline.area.engines.bidding import Bidding
 from tieline.area.engines.own.examination import BUYING, NEAR_MW, SELLING, Checks, Examination
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.own.planner import OwnPlanner
 from tieline.area.engines.planner import Bids, WholePlan
+from tieline.area.engines.rungs import bids_near, same_commitment, shown_prices, with_rungs
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
@@ -69,7 +71,16 @@ class BidConformance(Examination):
         high_mw = np.reshape([tie.maximum_mw for tie in self._ties], self._shape)
         self._low_mw, self._high_mw = np.clip([low_mw, high_mw], -_WIDEST_MW, _WIDEST_MW)
         self._calls: list[_Call] = []
+        self._shows_prices = True
         self._at = cache(lambda price: self._ask(self._flat(price)))
+
+    def warnings(self) -> Iterator[str]:
+        if not self._shows_prices:
+            yield (
+                "It gives no prices, and its exports do not show them, so its end prices will be "
+                "unknown. It must not round its exports, since steps may be as narrow as 10 W."
+            )
+        yield from super().warnings()
 
     def seconds(self) -> dict[str, float | None]:
         taken = [call.seconds for call in self._calls]
@@ -96,6 +107,10 @@ class BidConformance(Examination):
             "cost": ("returns the cheapest plan that it knows", self._cost),
             "bound": ("gives a true bound, or none", self._bound),
             "bus prices": ("gives prices that fit its exports, or none", self._bus_prices),
+            "end prices": (
+                "dispatches its commitment exactly, so that its prices are true",
+                self._end_prices,
+            ),
         }
 
     def _exports_at(self, price: float) -> Floats:
@@ -178,11 +193,55 @@ class BidConformance(Examination):
                     "which it left partly untaken. A price is the cost of a MW for one period."
                 )
 
-    def _flat(self, price: float, low_mw: ArrayLike = -np.inf, high_mw: ArrayLike = np.inf) -> Bids:
+    def _end_prices(self) -> Iterator[str]:
+        """No plan with the same commitment may cost less than the end prices say that it does."""
+        if not self._inputs.own:  # Tieline itself prices the plans for a pglib-uc file
+            return
+        first, typical = self._at(1.0), self._price
+        limits_mw = np.array([self._low_mw, self._high_mw])
+        # Its own costs are often just the typical price, which would prove nothing.
+        proposed = np.broadcast_to(np.resize([1.7, 0.6], self._shape[1]) * typical, self._shape)
+        earlier = np.full(self._shape, np.nan) if first.prices is None else None
+        bids = bids_near(first.exports_mw, limits_mw, proposed, typical)
+        found = self._ask(bids := with_rungs(bids, proposed, typical, earlier))
+        cost, prices = self._calls[-1].verdict.cost, found.prices
+        if prices is None:
+            has_network = self._planner.has_network
+            prices = shown_prices(bids, found, proposed, typical, has_network=has_network)
+        self._shows_prices = not prices.size or not np.isnan(prices).all()
+        known, prices = ~np.isnan(prices), np.nan_to_num(prices)
+        for side in (1, -1) if known.any() else ():
+            offered = prices + side * np.maximum(np.abs(prices), typical)
+            near_mw = found.exports_mw + np.multiply.outer([-REACH_MW, REACH_MW], known)
+            other = self._ask(self._flat(offered / typical, *near_mw, base_mw=found.exports_mw))
+            if cost is None or not same_commitment(found.plan, other.plan):
+                continue
+            moved_mw, verdict = other.exports_mw - found.exports_mw, self._calls[-1].verdict
+            excess = cost + np.vdot(prices, moved_mw) - (verdict.cost or cost)
+            allowed = _PRICE_SHARE * np.vdot(np.maximum(np.abs(prices), typical), np.abs(moved_mw))
+            if (
+                verdict.valid
+                and excess > allowed + _NOISE_SHARE * abs(cost) + _NOISE_SHARE * typical
+            ):
+                yield (
+                    "A plan with the same commitment and nearly the same exports costs "
+                    f"{excess:,.2f} less than its prices imply. After its search, it must solve "
+                    "the dispatch of the chosen commitment exactly, as a linear programme with "
+                    "every step of the bids, however narrow."
+                )
+
+    def _flat(
+        self,
+        price: ArrayLike,
+        low_mw: ArrayLike = -np.inf,
+        high_mw: ArrayLike = np.inf,
+        base_mw: ArrayLike = 0,
+    ) -> Bids:
         """Every MW earns `price` typical prices, within the ties' limits or narrower ones."""
         edges_mw = [np.clip(mw, self._low_mw, self._high_mw) for mw in (low_mw, high_mw)]
-        prices = np.full((*self._shape, 1), price * self._price)
-        return Bids(np.stack(edges_mw, axis=-1), prices, np.zeros(self._shape).clip(*edges_mw))
+        prices = np.full(self._shape, self._price) * np.asarray(price)
+        base_mw = np.full(self._shape, base_mw, float).clip(*edges_mw)
+        return Bids(np.stack(edges_mw, axis=-1), prices[..., None], base_mw)
 
     def _firm(self, targets_mw: Floats, side: int) -> Bids:
         """The targets lie one narrow step to this side of the base."""
