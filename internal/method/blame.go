@@ -62,7 +62,7 @@ func highestPrice(task *pb.Task) float64 {
 	for _, multipliers := range [][]float64{
 		task.GetPrice().GetTerms().GetMultipliers(), task.GetFix().GetTerms().GetMultipliers(), task.GetSettle().GetTerms().GetMultipliers(),
 		task.GetPlan().GetTerms().GetMultipliers(), task.GetKeep().GetTerms().GetMultipliers(), task.GetKeep().GetMultipliers(),
-		task.GetBound().GetMultipliers(), task.GetBound().GetTerms().GetMultipliers(), task.GetConfirm().GetMultipliers(), task.GetOffer().GetMultipliers(),
+		task.GetBound().GetMultipliers(), task.GetConfirm().GetMultipliers(), task.GetOffer().GetMultipliers(),
 	} {
 		highest = max(highest, largestOf(multipliers))
 	}

@@ -108,7 +108,7 @@ class SkipsNarrowSteps(Mistaken):
 
 class RoundsItsExports(Mistaken):
     def misreport(self, result: Result) -> Result:
-        exports_mw = {tie: np.round(mw, 3) for tie, mw in result.exports_mw.items()}
+        exports_mw = {tie: np.asarray(mw).round(3) for tie, mw in result.exports_mw.items()}
         return replace(result, exports_mw=exports_mw)
 
 

@@ -9,6 +9,7 @@ from tieline.area.engines.own.conformance import examine
 from tieline.area.model.inputs import AreaInputs
 from tieline.generate import Networks, Settings
 from tieline.reference.audit import audit
+from tieline.reference.prices import wrong_prices
 from tieline.study import load_study, read_result
 
 from tests.cluster.rig import NORTH, Rig
@@ -32,6 +33,9 @@ def test_a_day_of_runs_matches_pypsas_central_solve(tmp_path: Path) -> None:
         assert run.valid
         assert run.honest
         assert run.cost <= 1.02 * run.central.cost
+    for run, scenario in ((day_ahead, None), (what_if, WHAT_IF)):
+        assert "null" not in json.dumps(run.result.end_prices)
+        assert audit(load_study(study.folder, scenario), run.result, also=wrong_prices).valid
     before, after = (
         json.loads(run.result.plan_json[NORTH])["series"]["storage_units/battery/state_of_charge"]
         for run in (day_ahead, intraday)
@@ -57,5 +61,6 @@ def test_it_takes_part_with_reactances_on_its_ties(tmp_path: Path) -> None:
     with rig.running():
         rig.run("--out", out := rig.new_result()).json()
     verdict = audit(study, read_result(out))
+    rig.assert_right_prices(out)
     assert verdict.violations == ()
     assert verdict.physical_error_mw is not None

@@ -65,7 +65,16 @@ def test_a_day_of_runs(rig: Rig, engine: Path) -> None:
         assert run["gap_bound"] is None  # the quarry's engine proves nothing
         wanted = [option for option in options if option != "--what-if"]
         wanted += ["--engine", f"quarry={engine}", *(["--base", base] if base else [])]
-        assert tieline("check", rig.study, out, "--json", *wanted).json()["valid"]
+        end_prices = rig.assert_right_prices(out, *wanted)
+        for area, unit, cost in (("harbour", "gas", 50), ("quarry", "diesel", 70)):
+            plant = json.loads((rig.study / f"areas/{area}.json").read_bytes())[unit]
+            plan = json.loads((out / f"dispatch/{area}.json").read_bytes())
+            ties = json.loads((rig.study / "grid.json").read_bytes())["ties"]
+            tie = next(iter(plan["flows"]))
+            prices = end_prices[tie]["from" if ties[tie]["from"] == area else "to"]
+            for mw, price in zip(plan["series"]["mw"], prices, strict=True):
+                assert mw == 0 or mw <= plant["min_mw"] + 1 or price >= 0.98 * cost
+                assert mw == 0 or mw >= plant["max_mw"] - 1 or price <= 1.02 * cost
         return out
 
     day_ahead = checked()

@@ -128,6 +128,13 @@ class Rig:
     def assert_valid(self, result: Path, scenario: str | None = None) -> None:
         assert audit(load_study(self.study, scenario), read_result(result)).violations == ()
 
+    def assert_right_prices(self, result: Path, *options: object) -> Any:
+        """Returns the end prices, of which none is unknown."""
+        assert tieline("check", self.study, result, "--prices", "--json", *options).json()["valid"]
+        end_prices = json.loads((result / "schedule.json").read_bytes())["end_prices"]
+        assert all(None not in prices for ends in end_prices.values() for prices in ends.values())
+        return end_prices
+
     def nodes(self) -> dict[str, dict[str, Any]]:
         listed = json.loads((self.folder / "cluster.json").read_bytes())["nodes"]
         return {node["name"]: node for node in listed}

@@ -22,11 +22,16 @@ def test_a_run_goes_on_around_an_area_without_a_worker(tmp_path: Path) -> None:
         report = rig.run("--allow-hold", "--scenario", "mild", "--out", new).json()
         assert (report["version"], report["held"], report["gap_bound"]) == (2, [NORTH], None)
         assert f"{NORTH} was held" in report["gap_note"]
-        rig.assert_valid(new, "mild")
+        rig.assert_right_prices(new, "--scenario", "mild")
 
         plan, held = f"dispatch/{NORTH}.json", {"version": 2, "held": [NORTH]}
         assert read(new, plan) == read(old, plan) | {"version": 2}
-        assert read(new, "schedule.json") == read(old, "schedule.json") | held
+        was, now = (read(result, "schedule.json") for result in (old, new))
+        prices = {key: now[key] for key in ("end_prices", "prices_agreed")}
+        assert now == was | held | prices
+        for name, tie in read(rig.study, "grid.json")["ties"].items():
+            end = "from" if tie["from"] == NORTH else "to"
+            assert now["end_prices"][name][end] == was["end_prices"][name][end]
         assert rig.schedule("--node", f"{NORTH}-gateway-0") == read(new, "schedule.json")
         assert f"{NORTH} is held" in str(rig("status", "--json").json(4)["warnings"])
 

@@ -175,6 +175,20 @@ def test_an_area_is_sent_terms_for_its_own_ties_only(recording: Recording) -> No
             others = *series, "shifts"
             tables = [values for f, values in fields if f.is_repeated and f.name not in others]
             assert {len(values) for values in tables} <= {size}
+            assert len(task.proposed_prices) in (0, size)
+
+
+def test_an_area_states_end_prices_for_its_own_ties_only(recording: Recording) -> None:
+    answers = [m.answer for _, m in recording.messages() if isinstance(m, Report)]
+    stated = [answer for answer in answers if answer.end_prices]
+    assert any(answer.exports_mw for answer in stated)
+    assert any(not answer.exports_mw for answer in stated)
+    for answer in stated:
+        if answer.exports_mw:
+            assert len(answer.end_prices) == len(answer.exports_mw)
+        else:  # An appraisal has nothing else, not even the flows at which it found them.
+            fields = {field.name for field, _ in answer.ListFields()}
+            assert fields <= {"status", "state", "end_prices", "plans_only"}
 
 
 def test_only_the_areas_that_consent_make_offers(recording: Recording) -> None:

@@ -1,11 +1,11 @@
 package coordinator
 
 import (
-	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method"
+	"tieline/internal/protocol/publish"
 )
 
 // borderPrices gives an agreement's prices for a MWh, over the whole horizon. The periods before
@@ -18,7 +18,7 @@ func borderPrices(grid *pb.Grid, agreed map[string]method.TiePrices, base []*pb.
 		}
 		was, first := priceOf(tie.Name, base), int(grid.Periods)-len(own.Agreed)
 		join := func(past, perPeriod []float64) []float64 {
-			perMWh := keptPast(past, first)
+			perMWh := publish.KeptPast(past, first)
 			for _, price := range perPeriod {
 				perMWh = append(perMWh, price*60/grid.PeriodMinutes)
 			}
@@ -29,7 +29,7 @@ func borderPrices(grid *pb.Grid, agreed map[string]method.TiePrices, base []*pb.
 			PerMwh: was.GetPerMwh(), SpreadPerMwh: was.GetSpreadPerMwh(), Agreed: slices.Concat(make([]bool, first), own.Agreed),
 		}
 		copy(price.Agreed[:first], was.GetAgreed())
-		deriveMiddles(price, first)
+		publish.DeriveMiddles(price, first)
 		prices = append(prices, price)
 	}
 	return prices
@@ -43,22 +43,12 @@ func keepHeldEnds(prices, base []*pb.Price, grid *pb.Grid, held []string, first 
 			continue
 		}
 		if slices.Contains(held, tie.FromArea) {
-			price.FromPerMwh = keptPast(was.GetFromPerMwh(), int(grid.Periods))
+			price.FromPerMwh = publish.KeptPast(was.GetFromPerMwh(), int(grid.Periods))
 		}
 		if slices.Contains(held, tie.ToArea) {
-			price.ToPerMwh = keptPast(was.GetToPerMwh(), int(grid.Periods))
+			price.ToPerMwh = publish.KeptPast(was.GetToPerMwh(), int(grid.Periods))
 		}
-		deriveMiddles(price, first)
-	}
-}
-
-// deriveMiddles sets the middles and the spreads from a period on. Earlier ones stay, since they may be from a
-// version that has no end prices.
-func deriveMiddles(price *pb.Price, first int) {
-	price.PerMwh, price.SpreadPerMwh = keptPast(price.PerMwh, first), keptPast(price.SpreadPerMwh, first)
-	for t := first; t < len(price.FromPerMwh); t++ {
-		from, to := price.FromPerMwh[t], price.ToPerMwh[t]
-		price.PerMwh, price.SpreadPerMwh = append(price.PerMwh, (from+to)/2), append(price.SpreadPerMwh, to-from)
+		publish.DeriveMiddles(price, first)
 	}
 }
 
@@ -76,14 +66,7 @@ func physicalFlows(grid *pb.Grid, agreed, base []*pb.Flow) (flows []*pb.Flow) {
 		if i := slices.IndexFunc(base, func(was *pb.Flow) bool { return was.Tie == flow.Tie }); i >= 0 {
 			pastMW = base[i].Mw
 		}
-		flows = append(flows, &pb.Flow{Tie: flow.Tie, Mw: append(keptPast(pastMW, int(grid.Periods)-len(flow.Mw)), flow.Mw...)})
+		flows = append(flows, &pb.Flow{Tie: flow.Tie, Mw: append(publish.KeptPast(pastMW, int(grid.Periods)-len(flow.Mw)), flow.Mw...)})
 	}
 	return flows
-}
-
-// keptPast returns the first periods of a series, with NaN for any that it lacks.
-func keptPast(series []float64, periods int) []float64 {
-	past := slices.Repeat([]float64{math.NaN()}, periods)
-	copy(past, series)
-	return past
 }

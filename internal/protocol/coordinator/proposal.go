@@ -41,6 +41,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		}
 		stateGap(r.proposal, agreement)
 		l.stateHolding(r, r.proposal)
+		r.proposal.Flows = publish.PricedFlows(r.proposal.Flows, r.proposal.Basis.Prices)
 		l.Ledger.Secret.Draft(r.proposal, l.Ledger.Service, l.latest.Version, l.Secret)
 		r.prepared = map[string]bool{}
 		clear(r.orders)

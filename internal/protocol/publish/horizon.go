@@ -96,7 +96,7 @@ func (b Base) rolled(whole []*pb.Flow, h Horizon) (flows []*pb.Flow) {
 // PricesIn is FlowsIn for the version's border prices.
 func (b Base) PricesIn(h Horizon) (prices []*pb.Price) {
 	if shift, leadsIn := b.Shift(h); leadsIn {
-		for _, price := range b.Basis.GetPrices() {
+		for _, price := range pricesOf(b.Version.GetFlows(), b.Basis) {
 			rolled := func(series []float64) []float64 { return series[min(shift, len(series)):] }
 			prices = append(prices, &pb.Price{
 				Tie: price.Tie, PerMwh: rolled(price.PerMwh), SpreadPerMwh: rolled(price.SpreadPerMwh),

@@ -140,7 +140,7 @@ func (l Ledger) RunDetail(ctx context.Context, id string) (*pb.GetDetailResponse
 
 func detail(run *pb.Run, flows []*pb.Flow, basis *records.Basis) *pb.GetDetailResponse {
 	run.Flows = nil
-	return &pb.GetDetailResponse{Run: run, Grid: basis.GetGrid(), Flows: flows, Prices: basis.GetPrices(), PhysicalFlows: basis.GetPhysicalFlows()}
+	return &pb.GetDetailResponse{Run: run, Grid: basis.GetGrid(), Flows: flows, Prices: pricesOf(flows, basis), PhysicalFlows: basis.GetPhysicalFlows()}
 }
 
 // pruneDetails forgets the grids and prices of old what-ifs.

@@ -1,9 +1,7 @@
 """`schedule`."""
 
 import json
-import logging
 import sys
-import time
 from contextlib import suppress
 from typing import Annotated
 
@@ -21,13 +19,9 @@ from tieline.client import (
     results,
 )
 from tieline.client.improving import gap_note_of
-from tieline.v1.control_room_pb2 import Price
-
-log = logging.getLogger(__name__)
 
 # A reader is promised an answer within 10 s, and Python may be slow to start on a busy machine.
 PATIENCE_S = 7.0
-_LEAST_PATIENCE_S = 1.5  # for the prices, and all that an area spends on a coordinator out of reach
 
 
 def schedule(
@@ -50,24 +44,17 @@ def schedule(
         # An area's own gateway can answer even while the area is cut off.
         area = access.own_area() if access.is_one_area() else None
         endpoint = access.endpoint(area)
-    due = time.monotonic() + PATIENCE_S
     with group_client(area, endpoint, PATIENCE_S) as source:
         found = source.schedule(version or 0)
-    in_json, prices = as_json or not sys.stdout.isatty(), []
-    if (out or in_json) and not area:
-        with ControlRoom(endpoint, max(due - time.monotonic(), _LEAST_PATIENCE_S)) as room:
-            prices = results.prices_of(room, found.version)
-    elif (out or in_json) and not node:
-        prices = _own_prices(access, found.version)
     if out:
         areas = [area] if area else results.areas_in(access, found.version)
-        results.save_version(access, found, areas, out, prices=prices)
-    if in_json:
+        results.save_version(access, found, areas, out)
+    if as_json or not sys.stdout.isatty():
         start = {"start": found.start.ToJsonString()} if found.HasField("start") else {}
         flows = results.flows_by_tie(found.flows)
         held = {"held": list(found.held)} if found.held else {}
-        priced = results.price_fields(found, prices) if found.version else {}
-        print(json.dumps({"version": found.version, **start, **held, "flows": flows, **priced}))
+        prices = results.price_fields(found)
+        print(json.dumps({"version": found.version, **start, **held, "flows": flows, **prices}))
     else:
         from tieline.cli import screen
 
@@ -75,16 +62,6 @@ def schedule(
         gap_note = None if area else _gap_note(endpoint, found.version)
         for note in filter(None, [held_note(found.held), gap_note]):
             print(note)
-
-
-def _own_prices(access: Access, version: int) -> list[Price]:
-    """An area's flows stand without them, as they must while it is cut off."""
-    try:
-        with ControlRoom(access.endpoint(), _LEAST_PATIENCE_S) as room:
-            return results.prices_of(room, version)
-    except (BadRequestError, UnavailableError) as error:
-        log.warning("the prices are unknown, because only the coordinator has them: %s", error)
-        return []
 
 
 def _gap_note(coordinator: Endpoint, version: int) -> str | None:

@@ -4,7 +4,6 @@ import logging
 import math
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, TypeVar
@@ -15,7 +14,6 @@ from tieline.client.control_room import ControlRoom
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.v1.border_pb2 import Flow
-from tieline.v1.control_room_pb2 import Price
 from tieline.v1.coordinator_pb2 import Run, Schedule
 
 log = logging.getLogger(__name__)
@@ -42,24 +40,19 @@ def flows_by_tie(flows: Iterable[Flow]) -> dict[str, list[float]]:
     return {flow.tie: list(flow.mw) for flow in flows}
 
 
-def price_fields(schedule: Schedule, prices: Iterable[Price]) -> dict[str, Any]:
-    """The prices of schedule.json. Those that were not stored or not read are unknown."""
-    by_tie, end_prices, agreed = {price.tie: price for price in prices}, {}, {}
+def price_fields(schedule: Schedule) -> dict[str, Any]:
+    """The prices of schedule.json. Any that were not stored are unknown."""
+    if schedule.absent or not (schedule.version or schedule.flows):
+        return {}
+    end_prices, agreed = {}, {}
     for flow in schedule.flows:
-        price, unknown = by_tie.get(flow.tie, Price()), [math.nan] * len(flow.mw)
+        prices, unknown = flow.prices, [math.nan] * len(flow.mw)
         end_prices[flow.tie] = {
-            end: [None if math.isnan(value) else value for value in series or unknown]
-            for end, series in (("from", price.from_per_mwh), ("to", price.to_per_mwh))
+            end: [None if math.isnan(price) else price for price in series or unknown]
+            for end, series in (("from", prices.from_per_mwh), ("to", prices.to_per_mwh))
         }
-        agreed[flow.tie] = list(price.agreed) or [False] * len(flow.mw)
+        agreed[flow.tie] = list(prices.agreed) or [False] * len(flow.mw)
     return {"end_prices": end_prices, "prices_agreed": agreed}
-
-
-def prices_of(room: ControlRoom, version: int, what_if: str = "") -> list[Price]:
-    """Only the coordinator keeps them. A void version has none, and nor has an old what-if."""
-    with suppress(BadRequestError):
-        return list(room.detail(version, what_if).prices) if version or what_if else []
-    return []
 
 
 def start_of(horizon: Run | Schedule) -> datetime | None:
@@ -79,24 +72,16 @@ def save_run(access: Access, run: Run, out: Path) -> None:
     """Writes the result folder of a committed or evaluated run."""
     start = run.start if start_of(run) else None
     schedule = Schedule(version=run.version, flows=run.flows, start=start, held=run.held)
-    with ControlRoom(access.endpoint()) as room:
-        prices = prices_of(room, run.version, "" if run.version else run.id)
     if run.version:
-        areas = areas_in(access, run.version)
-        save_version(access, schedule, areas, out, run.request.from_period, prices)
+        save_version(access, schedule, areas_in(access, run.version), out, run.request.from_period)
     else:
         took_part = [area for area in access.gateways if area in run.progress.solves]
         plans = ask_gateways(access, took_part, lambda g, _: g.what_if_plan(run.id))
-        _write(out, None, schedule, prices, plans, run.request.from_period)
+        _write(out, None, schedule, plans, run.request.from_period)
 
 
 def save_version(
-    access: Access,
-    schedule: Schedule,
-    areas: list[str],
-    out: Path,
-    from_period: int = 0,
-    prices: Iterable[Price] = (),
+    access: Access, schedule: Schedule, areas: list[str], out: Path, from_period: int = 0
 ) -> None:
     """Writes a result folder with these areas' plans. Version 0 has none.
 
@@ -114,12 +99,7 @@ def save_version(
     asked = areas if schedule.version else []
     plans = ask_gateways(access, asked, plan_if_any)
     _write(
-        out,
-        schedule.version,
-        schedule,
-        prices,
-        {area: p for area, p in plans.items() if p},
-        from_period,
+        out, schedule.version, schedule, {area: p for area, p in plans.items() if p}, from_period
     )
 
 
@@ -153,17 +133,12 @@ def warn_of_own_shortages(access: Access, run: Run) -> None:
 
 
 def _write(
-    out: Path,
-    version: int | None,
-    schedule: Schedule,
-    prices: Iterable[Price],
-    plans: dict[str, bytes],
-    from_period: int,
+    out: Path, version: int | None, schedule: Schedule, plans: dict[str, bytes], from_period: int
 ) -> None:
     from tieline.study import Result, write_result  # slow to import
 
     flows_mw = flows_by_tie(schedule.flows)
-    held, priced = tuple(schedule.held), {} if version == 0 else price_fields(schedule, prices)
-    write_result(out, Result(version, flows_mw, plans, start_of(schedule), held, **priced))
+    held, prices = tuple(schedule.held), price_fields(schedule)
+    write_result(out, Result(version, flows_mw, plans, start_of(schedule), held, **prices))
     for area, plan_json in plans.items():
         shortages.warn(area, shortages.of_document(plan_json, from_period))

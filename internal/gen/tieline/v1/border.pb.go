@@ -197,7 +197,7 @@ func (x FixTask_Rounding) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FixTask_Rounding.Descriptor instead.
 func (FixTask_Rounding) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{9, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Answer_Status int32
@@ -267,7 +267,7 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Decline_Cause int32
@@ -345,7 +345,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -395,7 +395,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -445,7 +445,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -562,9 +562,11 @@ func (x *Tie) GetReactance() float64 {
 
 // Flow is one tie's flow in every period of the horizon, with the sign of its Tie.
 type Flow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tie           string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
-	Mw            []float64              `protobuf:"fixed64,2,rep,packed,name=mw,proto3" json:"mw,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tie   string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
+	Mw    []float64              `protobuf:"fixed64,2,rep,packed,name=mw,proto3" json:"mw,omitempty"`
+	// Only in a version or a proposal for one, and unset if that was stored without them.
+	Prices        *EndPrices `protobuf:"bytes,3,opt,name=prices,proto3" json:"prices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +615,74 @@ func (x *Flow) GetMw() []float64 {
 	return nil
 }
 
+func (x *Flow) GetPrices() *EndPrices {
+	if x != nil {
+		return x.Prices
+	}
+	return nil
+}
+
+// EndPrices are those that a tie's two areas have stated, for a MWh in every period. control_room.proto explains them.
+type EndPrices struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromPerMwh    []float64              `protobuf:"fixed64,1,rep,packed,name=from_per_mwh,json=fromPerMwh,proto3" json:"from_per_mwh,omitempty"`
+	ToPerMwh      []float64              `protobuf:"fixed64,2,rep,packed,name=to_per_mwh,json=toPerMwh,proto3" json:"to_per_mwh,omitempty"`
+	Agreed        []bool                 `protobuf:"varint,3,rep,packed,name=agreed,proto3" json:"agreed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndPrices) Reset() {
+	*x = EndPrices{}
+	mi := &file_tieline_v1_border_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndPrices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndPrices) ProtoMessage() {}
+
+func (x *EndPrices) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_border_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndPrices.ProtoReflect.Descriptor instead.
+func (*EndPrices) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EndPrices) GetFromPerMwh() []float64 {
+	if x != nil {
+		return x.FromPerMwh
+	}
+	return nil
+}
+
+func (x *EndPrices) GetToPerMwh() []float64 {
+	if x != nil {
+		return x.ToPerMwh
+	}
+	return nil
+}
+
+func (x *EndPrices) GetAgreed() []bool {
+	if x != nil {
+		return x.Agreed
+	}
+	return nil
+}
+
 // Brief is what an area must know to take part in a run.
 type Brief struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -650,7 +720,7 @@ type Brief struct {
 
 func (x *Brief) Reset() {
 	*x = Brief{}
-	mi := &file_tieline_v1_border_proto_msgTypes[2]
+	mi := &file_tieline_v1_border_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +732,7 @@ func (x *Brief) String() string {
 func (*Brief) ProtoMessage() {}
 
 func (x *Brief) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[2]
+	mi := &file_tieline_v1_border_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +745,7 @@ func (x *Brief) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Brief.ProtoReflect.Descriptor instead.
 func (*Brief) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{2}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Brief) GetRun() string {
@@ -835,7 +905,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_tieline_v1_border_proto_msgTypes[3]
+	mi := &file_tieline_v1_border_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +917,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[3]
+	mi := &file_tieline_v1_border_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +930,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{3}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Task) GetFromState() uint64 {
@@ -1129,7 +1199,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tieline_v1_border_proto_msgTypes[4]
+	mi := &file_tieline_v1_border_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1211,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[4]
+	mi := &file_tieline_v1_border_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1224,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Terms) GetTargetsMw() []float64 {
@@ -1196,7 +1266,7 @@ type QuoteTask struct {
 
 func (x *QuoteTask) Reset() {
 	*x = QuoteTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[5]
+	mi := &file_tieline_v1_border_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1278,7 @@ func (x *QuoteTask) String() string {
 func (*QuoteTask) ProtoMessage() {}
 
 func (x *QuoteTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[5]
+	mi := &file_tieline_v1_border_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1291,7 @@ func (x *QuoteTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteTask.ProtoReflect.Descriptor instead.
 func (*QuoteTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuoteTask) GetTargetsMw() []float64 {
@@ -1241,7 +1311,7 @@ type PriceTask struct {
 
 func (x *PriceTask) Reset() {
 	*x = PriceTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[6]
+	mi := &file_tieline_v1_border_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1323,7 @@ func (x *PriceTask) String() string {
 func (*PriceTask) ProtoMessage() {}
 
 func (x *PriceTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[6]
+	mi := &file_tieline_v1_border_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1336,7 @@ func (x *PriceTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PriceTask.ProtoReflect.Descriptor instead.
 func (*PriceTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PriceTask) GetTerms() *Terms {
@@ -1279,18 +1349,15 @@ func (x *PriceTask) GetTerms() *Terms {
 // BoundTask has the area prove a lower bound on its cost + sum(multipliers * exports), and report the
 // optimality residual of its latest answer. Later residuals are measured against this bound.
 type BoundTask struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Multipliers []float64              `protobuf:"fixed64,1,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
-	// Given if a limit or a ramp holds one of the area's ties. An area whose multipliers have so far included
-	// that tie's rent then answers with its own `multipliers` near these terms, without the rent.
-	Terms         *Terms `protobuf:"bytes,2,opt,name=terms,proto3" json:"terms,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Multipliers   []float64              `protobuf:"fixed64,1,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BoundTask) Reset() {
 	*x = BoundTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[7]
+	mi := &file_tieline_v1_border_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1369,7 @@ func (x *BoundTask) String() string {
 func (*BoundTask) ProtoMessage() {}
 
 func (x *BoundTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[7]
+	mi := &file_tieline_v1_border_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,19 +1382,12 @@ func (x *BoundTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoundTask.ProtoReflect.Descriptor instead.
 func (*BoundTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BoundTask) GetMultipliers() []float64 {
 	if x != nil {
 		return x.Multipliers
-	}
-	return nil
-}
-
-func (x *BoundTask) GetTerms() *Terms {
-	if x != nil {
-		return x.Terms
 	}
 	return nil
 }
@@ -1344,7 +1404,7 @@ type CertifyTask struct {
 
 func (x *CertifyTask) Reset() {
 	*x = CertifyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[8]
+	mi := &file_tieline_v1_border_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1416,7 @@ func (x *CertifyTask) String() string {
 func (*CertifyTask) ProtoMessage() {}
 
 func (x *CertifyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[8]
+	mi := &file_tieline_v1_border_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1429,7 @@ func (x *CertifyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyTask.ProtoReflect.Descriptor instead.
 func (*CertifyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CertifyTask) GetDirection() []float64 {
@@ -1412,7 +1472,7 @@ type FixTask struct {
 
 func (x *FixTask) Reset() {
 	*x = FixTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[9]
+	mi := &file_tieline_v1_border_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1484,7 @@ func (x *FixTask) String() string {
 func (*FixTask) ProtoMessage() {}
 
 func (x *FixTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[9]
+	mi := &file_tieline_v1_border_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1497,7 @@ func (x *FixTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixTask.ProtoReflect.Descriptor instead.
 func (*FixTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FixTask) GetTerms() *Terms {
@@ -1522,7 +1582,7 @@ type OfferTask struct {
 
 func (x *OfferTask) Reset() {
 	*x = OfferTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1594,7 @@ func (x *OfferTask) String() string {
 func (*OfferTask) ProtoMessage() {}
 
 func (x *OfferTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[10]
+	mi := &file_tieline_v1_border_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1607,7 @@ func (x *OfferTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferTask.ProtoReflect.Descriptor instead.
 func (*OfferTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OfferTask) GetMultipliers() []float64 {
@@ -1591,7 +1651,7 @@ type NetBids struct {
 
 func (x *NetBids) Reset() {
 	*x = NetBids{}
-	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1663,7 @@ func (x *NetBids) String() string {
 func (*NetBids) ProtoMessage() {}
 
 func (x *NetBids) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[11]
+	mi := &file_tieline_v1_border_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1676,7 @@ func (x *NetBids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetBids.ProtoReflect.Descriptor instead.
 func (*NetBids) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NetBids) GetEdgesMw() []float64 {
@@ -1643,7 +1703,7 @@ type SettleTask struct {
 
 func (x *SettleTask) Reset() {
 	*x = SettleTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1715,7 @@ func (x *SettleTask) String() string {
 func (*SettleTask) ProtoMessage() {}
 
 func (x *SettleTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[12]
+	mi := &file_tieline_v1_border_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1728,7 @@ func (x *SettleTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleTask.ProtoReflect.Descriptor instead.
 func (*SettleTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SettleTask) GetTerms() *Terms {
@@ -1707,7 +1767,7 @@ type ConfirmTask struct {
 
 func (x *ConfirmTask) Reset() {
 	*x = ConfirmTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1779,7 @@ func (x *ConfirmTask) String() string {
 func (*ConfirmTask) ProtoMessage() {}
 
 func (x *ConfirmTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[13]
+	mi := &file_tieline_v1_border_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1792,7 @@ func (x *ConfirmTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTask.ProtoReflect.Descriptor instead.
 func (*ConfirmTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConfirmTask) GetTargetsMw() []float64 {
@@ -1816,16 +1876,14 @@ type KeepTask struct {
 	// If given, the area also answers these as it would a PriceTask, in relaxed_exports_mw and multipliers.
 	// It may then also reject a valid plan that has become needlessly dear. Where its plan no longer
 	// stands, the residual is that answer's.
-	Terms *Terms `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
-	// Time is short. An area that needs further solves to find its price on a held tie answers `no_prices` instead.
-	Hurried       bool `protobuf:"varint,4,opt,name=hurried,proto3" json:"hurried,omitempty"`
+	Terms         *Terms `protobuf:"bytes,3,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeepTask) Reset() {
 	*x = KeepTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1895,7 @@ func (x *KeepTask) String() string {
 func (*KeepTask) ProtoMessage() {}
 
 func (x *KeepTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[14]
+	mi := &file_tieline_v1_border_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1908,7 @@ func (x *KeepTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepTask.ProtoReflect.Descriptor instead.
 func (*KeepTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeepTask) GetTargetsMw() []float64 {
@@ -1874,13 +1932,6 @@ func (x *KeepTask) GetTerms() *Terms {
 	return nil
 }
 
-func (x *KeepTask) GetHurried() bool {
-	if x != nil {
-		return x.Hurried
-	}
-	return false
-}
-
 // PlanTask is the one task of a slow area: a whole mixed-integer solve, whose plan the validator checks.
 // The solve begins with the convex relaxation, and the answer reports that too.
 type PlanTask struct {
@@ -1899,7 +1950,7 @@ type PlanTask struct {
 
 func (x *PlanTask) Reset() {
 	*x = PlanTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1962,7 @@ func (x *PlanTask) String() string {
 func (*PlanTask) ProtoMessage() {}
 
 func (x *PlanTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[15]
+	mi := &file_tieline_v1_border_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1975,7 @@ func (x *PlanTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTask.ProtoReflect.Descriptor instead.
 func (*PlanTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PlanTask) GetTerms() *Terms {
@@ -1967,7 +2018,7 @@ type TransitTask struct {
 
 func (x *TransitTask) Reset() {
 	*x = TransitTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2030,7 @@ func (x *TransitTask) String() string {
 func (*TransitTask) ProtoMessage() {}
 
 func (x *TransitTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[16]
+	mi := &file_tieline_v1_border_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2043,7 @@ func (x *TransitTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransitTask.ProtoReflect.Descriptor instead.
 func (*TransitTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransitTask) GetTargetsMw() []float64 {
@@ -2012,7 +2063,7 @@ type AppraiseTask struct {
 
 func (x *AppraiseTask) Reset() {
 	*x = AppraiseTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2075,7 @@ func (x *AppraiseTask) String() string {
 func (*AppraiseTask) ProtoMessage() {}
 
 func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[17]
+	mi := &file_tieline_v1_border_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2088,7 @@ func (x *AppraiseTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppraiseTask.ProtoReflect.Descriptor instead.
 func (*AppraiseTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
 }
 
 // SurveyTask asks a meshed area for Answer.thevenin. It takes no solver call.
@@ -2049,7 +2100,7 @@ type SurveyTask struct {
 
 func (x *SurveyTask) Reset() {
 	*x = SurveyTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2112,7 @@ func (x *SurveyTask) String() string {
 func (*SurveyTask) ProtoMessage() {}
 
 func (x *SurveyTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[18]
+	mi := &file_tieline_v1_border_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2125,7 @@ func (x *SurveyTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyTask.ProtoReflect.Descriptor instead.
 func (*SurveyTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
 }
 
 // CheckTask has a meshed area's validator check its lines at the flows that its confirmed plan would really
@@ -2091,7 +2142,7 @@ type CheckTask struct {
 
 func (x *CheckTask) Reset() {
 	*x = CheckTask{}
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2154,7 @@ func (x *CheckTask) String() string {
 func (*CheckTask) ProtoMessage() {}
 
 func (x *CheckTask) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[19]
+	mi := &file_tieline_v1_border_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2167,7 @@ func (x *CheckTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTask.ProtoReflect.Descriptor instead.
 func (*CheckTask) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckTask) GetExportsMw() []float64 {
@@ -2162,9 +2213,6 @@ type Answer struct {
 	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The answer took no optimisation, so it says nothing of the area's pace.
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
-	// For a BoundTask, a KeepTask or a ConfirmTask: the area's solver reports no prices. On a tie that a limit or a ramp
-	// holds, its price is then unknown, unless a BoundTask's answer has `multipliers`.
-	NoPrices bool `protobuf:"varint,24,opt,name=no_prices,json=noPrices,proto3" json:"no_prices,omitempty"`
 	// For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
 	// less the means of its rows and columns. It is empty if they are all one bus.
 	Thevenin []float64 `protobuf:"fixed64,30,rep,packed,name=thevenin,proto3" json:"thevenin,omitempty"`
@@ -2183,7 +2231,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2243,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[20]
+	mi := &file_tieline_v1_border_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2256,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Answer) GetStatus() Answer_Status {
@@ -2302,13 +2350,6 @@ func (x *Answer) GetNoSolverCall() bool {
 	return false
 }
 
-func (x *Answer) GetNoPrices() bool {
-	if x != nil {
-		return x.NoPrices
-	}
-	return false
-}
-
 func (x *Answer) GetThevenin() []float64 {
 	if x != nil {
 		return x.Thevenin
@@ -2359,7 +2400,7 @@ type PlanKey struct {
 
 func (x *PlanKey) Reset() {
 	*x = PlanKey{}
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2412,7 @@ func (x *PlanKey) String() string {
 func (*PlanKey) ProtoMessage() {}
 
 func (x *PlanKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[21]
+	mi := &file_tieline_v1_border_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2425,7 @@ func (x *PlanKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanKey.ProtoReflect.Descriptor instead.
 func (*PlanKey) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlanKey) GetRun() string {
@@ -2464,7 +2505,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2517,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[22]
+	mi := &file_tieline_v1_border_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2530,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -2609,7 +2650,7 @@ type GridQuestion struct {
 
 func (x *GridQuestion) Reset() {
 	*x = GridQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2662,7 @@ func (x *GridQuestion) String() string {
 func (*GridQuestion) ProtoMessage() {}
 
 func (x *GridQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[23]
+	mi := &file_tieline_v1_border_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2675,7 @@ func (x *GridQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridQuestion.ProtoReflect.Descriptor instead.
 func (*GridQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GridQuestion) GetPeriods() uint32 {
@@ -2676,7 +2717,7 @@ type GridVerdict struct {
 
 func (x *GridVerdict) Reset() {
 	*x = GridVerdict{}
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2729,7 @@ func (x *GridVerdict) String() string {
 func (*GridVerdict) ProtoMessage() {}
 
 func (x *GridVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[24]
+	mi := &file_tieline_v1_border_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2742,7 @@ func (x *GridVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridVerdict.ProtoReflect.Descriptor instead.
 func (*GridVerdict) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GridVerdict) GetDecline() *Decline {
@@ -2729,7 +2770,7 @@ type Agenda struct {
 
 func (x *Agenda) Reset() {
 	*x = Agenda{}
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2782,7 @@ func (x *Agenda) String() string {
 func (*Agenda) ProtoMessage() {}
 
 func (x *Agenda) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[25]
+	mi := &file_tieline_v1_border_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2795,7 @@ func (x *Agenda) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda.ProtoReflect.Descriptor instead.
 func (*Agenda) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Agenda) GetLatestVersion() uint64 {
@@ -2821,7 +2862,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2874,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[26]
+	mi := &file_tieline_v1_border_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2887,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Order) GetBrief() *Brief {
@@ -2960,7 +3001,7 @@ type HoldQuestion struct {
 
 func (x *HoldQuestion) Reset() {
 	*x = HoldQuestion{}
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3013,7 @@ func (x *HoldQuestion) String() string {
 func (*HoldQuestion) ProtoMessage() {}
 
 func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[27]
+	mi := &file_tieline_v1_border_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3026,7 @@ func (x *HoldQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldQuestion.ProtoReflect.Descriptor instead.
 func (*HoldQuestion) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HoldQuestion) GetStartingFlows() bool {
@@ -3009,7 +3050,7 @@ type StartingFlows struct {
 
 func (x *StartingFlows) Reset() {
 	*x = StartingFlows{}
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3062,7 @@ func (x *StartingFlows) String() string {
 func (*StartingFlows) ProtoMessage() {}
 
 func (x *StartingFlows) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[28]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3075,7 @@ func (x *StartingFlows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartingFlows.ProtoReflect.Descriptor instead.
 func (*StartingFlows) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StartingFlows) GetFlows() []*Flow {
@@ -3072,7 +3113,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3125,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3138,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -3153,7 +3194,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3206,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3219,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -3217,7 +3258,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3270,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3283,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -3388,7 +3429,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3441,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3454,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -3452,7 +3493,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3505,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3518,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -3539,7 +3580,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3592,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3605,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -3610,7 +3651,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3663,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3676,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -3686,7 +3727,7 @@ type Inquiry struct {
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3739,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3752,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -3785,7 +3826,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3838,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3851,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -3897,7 +3938,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +3950,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +3963,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -4050,7 +4091,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +4103,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4116,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -4160,7 +4201,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4172,7 +4213,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4185,7 +4226,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -4255,7 +4296,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4308,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4321,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -4316,7 +4357,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4369,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4341,7 +4382,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -4421,7 +4462,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4474,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4487,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -4488,7 +4529,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4500,7 +4541,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4513,7 +4554,7 @@ func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agenda_OpenOrder.ProtoReflect.Descriptor instead.
 func (*Agenda_OpenOrder) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{25, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *Agenda_OpenOrder) GetRun() string {
@@ -4542,7 +4583,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4554,7 +4595,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4567,7 +4608,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -4607,10 +4648,17 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tKIND_HVDC\x10\x02B\r\n" +
 	"\v_flow_t0_mwB\f\n" +
 	"\n" +
-	"_reactance\"(\n" +
+	"_reactance\"W\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
-	"\x02mw\x18\x02 \x03(\x01R\x02mw\"\x8c\x04\n" +
+	"\x02mw\x18\x02 \x03(\x01R\x02mw\x12-\n" +
+	"\x06prices\x18\x03 \x01(\v2\x15.tieline.v1.EndPricesR\x06prices\"c\n" +
+	"\tEndPrices\x12 \n" +
+	"\ffrom_per_mwh\x18\x01 \x03(\x01R\n" +
+	"fromPerMwh\x12\x1c\n" +
+	"\n" +
+	"to_per_mwh\x18\x02 \x03(\x01R\btoPerMwh\x12\x16\n" +
+	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\x8c\x04\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -4662,10 +4710,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"4\n" +
 	"\tPriceTask\x12'\n" +
-	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"V\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"3\n" +
 	"\tBoundTask\x12 \n" +
-	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\x12'\n" +
-	"\x05terms\x18\x02 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"J\n" +
+	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliersJ\x04\b\x02\x10\x03\"J\n" +
 	"\vCertifyTask\x12\x1c\n" +
 	"\tdirection\x18\x01 \x03(\x01R\tdirection\x12\x1d\n" +
 	"\n" +
@@ -4707,13 +4754,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05exact\x18\a \x01(\bR\x05exact\x12\x1b\n" +
 	"\tfrom_base\x18( \x01(\bR\bfromBase\x12+\n" +
 	"\x11bound_multipliers\x18) \x03(\x01R\x10boundMultipliers\x12%\n" +
-	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\"\x8e\x01\n" +
+	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\"z\n" +
 	"\bKeepTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
 	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\x12'\n" +
-	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x18\n" +
-	"\ahurried\x18\x04 \x01(\bR\ahurried\"\x8c\x01\n" +
+	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05termsJ\x04\b\x04\x10\x05\"\x8c\x01\n" +
 	"\bPlanTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
 	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\x12\x1c\n" +
@@ -4730,7 +4776,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xc1\x06\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xaa\x06\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -4747,8 +4793,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"plans_only\x18\x14 \x01(\bR\tplansOnly\x12#\n" +
 	"\rtypical_price\x18\x15 \x01(\x01R\ftypicalPrice\x12\x1a\n" +
 	"\bunproven\x18\x16 \x01(\bR\bunproven\x12$\n" +
-	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\x12\x1b\n" +
-	"\tno_prices\x18\x18 \x01(\bR\bnoPrices\x12\x1a\n" +
+	"\x0eno_solver_call\x18\x17 \x01(\bR\fnoSolverCall\x12\x1a\n" +
 	"\bthevenin\x18\x1e \x03(\x01R\bthevenin\x12\x1d\n" +
 	"\n" +
 	"offered_mw\x182 \x03(\x01R\tofferedMw\x12,\n" +
@@ -4765,7 +4810,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11STATUS_INFEASIBLE\x10\x06\x12\x15\n" +
 	"\x11STATUS_PLANS_ONLY\x10\aB\x12\n" +
 	"\x10_residual_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
-	"\"\xe9\x01\n" +
+	"J\x04\b\x18\x10\x19\"\xe9\x01\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -4990,7 +5035,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -5001,138 +5046,139 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(Inquiry_Archived)(0),    // 6: tieline.v1.Inquiry.Archived
 	(*Tie)(nil),              // 7: tieline.v1.Tie
 	(*Flow)(nil),             // 8: tieline.v1.Flow
-	(*Brief)(nil),            // 9: tieline.v1.Brief
-	(*Task)(nil),             // 10: tieline.v1.Task
-	(*Terms)(nil),            // 11: tieline.v1.Terms
-	(*QuoteTask)(nil),        // 12: tieline.v1.QuoteTask
-	(*PriceTask)(nil),        // 13: tieline.v1.PriceTask
-	(*BoundTask)(nil),        // 14: tieline.v1.BoundTask
-	(*CertifyTask)(nil),      // 15: tieline.v1.CertifyTask
-	(*FixTask)(nil),          // 16: tieline.v1.FixTask
-	(*OfferTask)(nil),        // 17: tieline.v1.OfferTask
-	(*NetBids)(nil),          // 18: tieline.v1.NetBids
-	(*SettleTask)(nil),       // 19: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),      // 20: tieline.v1.ConfirmTask
-	(*KeepTask)(nil),         // 21: tieline.v1.KeepTask
-	(*PlanTask)(nil),         // 22: tieline.v1.PlanTask
-	(*TransitTask)(nil),      // 23: tieline.v1.TransitTask
-	(*AppraiseTask)(nil),     // 24: tieline.v1.AppraiseTask
-	(*SurveyTask)(nil),       // 25: tieline.v1.SurveyTask
-	(*CheckTask)(nil),        // 26: tieline.v1.CheckTask
-	(*Answer)(nil),           // 27: tieline.v1.Answer
-	(*PlanKey)(nil),          // 28: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 29: tieline.v1.Instruction
-	(*GridQuestion)(nil),     // 30: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),      // 31: tieline.v1.GridVerdict
-	(*Agenda)(nil),           // 32: tieline.v1.Agenda
-	(*Order)(nil),            // 33: tieline.v1.Order
-	(*HoldQuestion)(nil),     // 34: tieline.v1.HoldQuestion
-	(*StartingFlows)(nil),    // 35: tieline.v1.StartingFlows
-	(*Prepare)(nil),          // 36: tieline.v1.Prepare
-	(*Token)(nil),            // 37: tieline.v1.Token
-	(*Report)(nil),           // 38: tieline.v1.Report
-	(*Decline)(nil),          // 39: tieline.v1.Decline
-	(*Receipt)(nil),          // 40: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 41: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 42: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 43: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 44: tieline.v1.Decisions
-	(*Version)(nil),          // 45: tieline.v1.Version
-	(*Certificate)(nil),      // 46: tieline.v1.Certificate
-	(*Origin)(nil),           // 47: tieline.v1.Origin
-	(*Recall)(nil),           // 48: tieline.v1.Recall
-	(*Recollection)(nil),     // 49: tieline.v1.Recollection
-	(*Holding)(nil),          // 50: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 51: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 52: tieline.v1.Decisions.Ending
+	(*EndPrices)(nil),        // 9: tieline.v1.EndPrices
+	(*Brief)(nil),            // 10: tieline.v1.Brief
+	(*Task)(nil),             // 11: tieline.v1.Task
+	(*Terms)(nil),            // 12: tieline.v1.Terms
+	(*QuoteTask)(nil),        // 13: tieline.v1.QuoteTask
+	(*PriceTask)(nil),        // 14: tieline.v1.PriceTask
+	(*BoundTask)(nil),        // 15: tieline.v1.BoundTask
+	(*CertifyTask)(nil),      // 16: tieline.v1.CertifyTask
+	(*FixTask)(nil),          // 17: tieline.v1.FixTask
+	(*OfferTask)(nil),        // 18: tieline.v1.OfferTask
+	(*NetBids)(nil),          // 19: tieline.v1.NetBids
+	(*SettleTask)(nil),       // 20: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),      // 21: tieline.v1.ConfirmTask
+	(*KeepTask)(nil),         // 22: tieline.v1.KeepTask
+	(*PlanTask)(nil),         // 23: tieline.v1.PlanTask
+	(*TransitTask)(nil),      // 24: tieline.v1.TransitTask
+	(*AppraiseTask)(nil),     // 25: tieline.v1.AppraiseTask
+	(*SurveyTask)(nil),       // 26: tieline.v1.SurveyTask
+	(*CheckTask)(nil),        // 27: tieline.v1.CheckTask
+	(*Answer)(nil),           // 28: tieline.v1.Answer
+	(*PlanKey)(nil),          // 29: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 30: tieline.v1.Instruction
+	(*GridQuestion)(nil),     // 31: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),      // 32: tieline.v1.GridVerdict
+	(*Agenda)(nil),           // 33: tieline.v1.Agenda
+	(*Order)(nil),            // 34: tieline.v1.Order
+	(*HoldQuestion)(nil),     // 35: tieline.v1.HoldQuestion
+	(*StartingFlows)(nil),    // 36: tieline.v1.StartingFlows
+	(*Prepare)(nil),          // 37: tieline.v1.Prepare
+	(*Token)(nil),            // 38: tieline.v1.Token
+	(*Report)(nil),           // 39: tieline.v1.Report
+	(*Decline)(nil),          // 40: tieline.v1.Decline
+	(*Receipt)(nil),          // 41: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 42: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 43: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 44: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 45: tieline.v1.Decisions
+	(*Version)(nil),          // 46: tieline.v1.Version
+	(*Certificate)(nil),      // 47: tieline.v1.Certificate
+	(*Origin)(nil),           // 48: tieline.v1.Origin
+	(*Recall)(nil),           // 49: tieline.v1.Recall
+	(*Recollection)(nil),     // 50: tieline.v1.Recollection
+	(*Holding)(nil),          // 51: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 52: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 53: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	7,  // 1: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	8,  // 2: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	12, // 3: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	13, // 4: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	14, // 5: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	15, // 6: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	16, // 7: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	19, // 8: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	20, // 9: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	21, // 10: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	22, // 11: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	23, // 12: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	25, // 13: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	26, // 14: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	17, // 15: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	24, // 16: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	11, // 17: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	11, // 18: tieline.v1.BoundTask.terms:type_name -> tieline.v1.Terms
-	11, // 19: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	9,  // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
+	7,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	8,  // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	13, // 4: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	14, // 5: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	15, // 6: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	16, // 7: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	17, // 8: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	20, // 9: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	21, // 10: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	22, // 11: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	23, // 12: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	24, // 13: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
+	26, // 14: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	27, // 15: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	18, // 16: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	25, // 17: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	12, // 18: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	12, // 19: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
 	2,  // 20: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	18, // 21: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	11, // 22: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	11, // 23: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	11, // 24: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	19, // 21: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	12, // 22: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	12, // 23: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	12, // 24: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
 	3,  // 25: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	32, // 26: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	33, // 27: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	44, // 28: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	48, // 29: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	30, // 30: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	33, // 26: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	34, // 27: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	45, // 28: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	49, // 29: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	31, // 30: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
 	7,  // 31: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	39, // 32: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	51, // 33: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	37, // 34: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	9,  // 35: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	10, // 36: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	36, // 37: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	34, // 38: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	40, // 32: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	52, // 33: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	38, // 34: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	10, // 35: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	11, // 36: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	37, // 37: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	35, // 38: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
 	8,  // 39: tieline.v1.StartingFlows.flows:type_name -> tieline.v1.Flow
-	28, // 40: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	29, // 40: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
 	8,  // 41: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	37, // 42: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	37, // 43: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
-	40, // 44: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	27, // 45: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	38, // 42: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	38, // 43: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
+	41, // 44: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	28, // 45: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
 	0,  // 46: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	49, // 47: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	39, // 48: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	35, // 49: tieline.v1.Report.starting_flows:type_name -> tieline.v1.StartingFlows
-	31, // 50: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	50, // 47: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	40, // 48: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	36, // 49: tieline.v1.Report.starting_flows:type_name -> tieline.v1.StartingFlows
+	32, // 50: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
 	4,  // 51: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
 	5,  // 52: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
 	6,  // 53: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	45, // 54: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	52, // 55: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	37, // 56: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	28, // 57: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	46, // 54: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	53, // 55: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	38, // 56: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	29, // 57: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
 	8,  // 58: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	47, // 59: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	37, // 60: tieline.v1.Version.secret:type_name -> tieline.v1.Token
-	37, // 61: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
+	48, // 59: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	38, // 60: tieline.v1.Version.secret:type_name -> tieline.v1.Token
+	38, // 61: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
 	7,  // 62: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	37, // 63: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	46, // 64: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	37, // 65: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	37, // 66: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	37, // 67: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	37, // 68: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	50, // 69: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	50, // 70: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	45, // 71: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	37, // 72: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	45, // 73: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	45, // 74: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	38, // 63: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	47, // 64: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	38, // 65: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	38, // 66: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	38, // 67: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	38, // 68: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	51, // 69: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	51, // 70: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	46, // 71: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	38, // 72: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	46, // 73: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	46, // 74: tieline.v1.Holding.version:type_name -> tieline.v1.Version
 	7,  // 75: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	37, // 76: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
-	28, // 77: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	38, // 78: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	38, // 79: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	41, // 80: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	43, // 81: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	29, // 82: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	29, // 83: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	42, // 84: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	44, // 85: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	38, // 76: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
+	29, // 77: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	39, // 78: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	39, // 79: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	42, // 80: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	44, // 81: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	30, // 82: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	30, // 83: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	43, // 84: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	45, // 85: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
 	82, // [82:86] is the sub-list for method output_type
 	78, // [78:82] is the sub-list for method input_type
 	78, // [78:78] is the sub-list for extension type_name
@@ -5146,7 +5192,7 @@ func file_tieline_v1_border_proto_init() {
 		return
 	}
 	file_tieline_v1_border_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[3].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[4].OneofWrappers = []any{
 		(*Task_Quote)(nil),
 		(*Task_Price)(nil),
 		(*Task_Bound)(nil),
@@ -5162,20 +5208,20 @@ func file_tieline_v1_border_proto_init() {
 		(*Task_Offer)(nil),
 		(*Task_Appraise)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[20].OneofWrappers = []any{}
-	file_tieline_v1_border_proto_msgTypes[22].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[21].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[23].OneofWrappers = []any{
 		(*Instruction_Agenda)(nil),
 		(*Instruction_Order)(nil),
 		(*Instruction_Decisions)(nil),
 		(*Instruction_Recall)(nil),
 		(*Instruction_GridQuestion)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[26].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[27].OneofWrappers = []any{
 		(*Order_Task)(nil),
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[31].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[32].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
@@ -5184,14 +5230,14 @@ func file_tieline_v1_border_proto_init() {
 		(*Report_StartingFlows)(nil),
 		(*Report_GridVerdict)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[33].OneofWrappers = []any{}
+	file_tieline_v1_border_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -212,8 +212,8 @@ class BidConformance(Examination):
         known, prices = ~np.isnan(prices), np.nan_to_num(prices)
         for side in (1, -1) if known.any() else ():
             offered = prices + side * np.maximum(np.abs(prices), typical)
-            near_mw = found.exports_mw + np.multiply.outer([-REACH_MW, REACH_MW], known)
-            other = self._ask(self._flat(offered / typical, *near_mw, base_mw=found.exports_mw))
+            low_mw, high_mw = found.exports_mw + np.multiply.outer([-REACH_MW, REACH_MW], known)
+            other = self._ask(self._flat(offered / typical, low_mw, high_mw, found.exports_mw))
             if cost is None or not same_commitment(found.plan, other.plan):
                 continue
             moved_mw, verdict = other.exports_mw - found.exports_mw, self._calls[-1].verdict
