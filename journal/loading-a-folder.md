@@ -42,6 +42,9 @@ Each scenario used to send its whole patched grid to be accepted: 0.7 MB at 150 
 64 MiB of a call. The gateway now gets the area's own ties once and applies each patch itself. It stores a scenario's limits
 only if they differ from the grid's. Otherwise a colleague's scenario would go on accepting limits that the grid had withdrawn.
 
+On three cores shared by 61 replicas, 60 areas with 150 ties, 192 periods and 120 scenarios took 3.5 s to read, 56 s to load
+for the first time, and 3.5 s to load again unchanged (one run).
+
 ## What it costs
 
 - A local `load` after a dispatcher's, or after a `revise` and an edit of the same file, now needs `--replace`.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"tieline/internal/host/once"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/folder"
+	"tieline/internal/protocol/gridpatch"
 )
 
 // LoadFolder says what loading a dispatcher's folder would do, or loads one of its parts.
@@ -94,9 +96,7 @@ func (d Frontend) considerScenario(
 		return nil, err
 	}
 	part := folder.Part{Path: folder.Scenario(name), Source: folder.SumOf(source), InForce: folder.SumOf(inForce)}
-	part.Alike = source != nil && inForce != nil && slices.EqualFunc(source.Ties, inForce.Ties, func(a, b *pb.TiePatch) bool {
-		return proto.Equal(a.Tie, b.Tie) && slices.Equal(a.Fields, b.Fields) && a.Remove == b.Remove
-	})
+	part.Alike = !bytes.Equal(part.Source, part.InForce) && sameEffect(grid, source, inForce)
 	due, err := load.Consider(part)
 	if err != nil || !due {
 		return nil, err
@@ -108,6 +108,16 @@ func (d Frontend) considerScenario(
 		_, err = patched(grid, name, source)
 	}
 	return &partChange{part.Source, func(d Frontend) error { return d.LoadScenario(ctx, name, source) }}, err
+}
+
+// sameEffect reports whether there are two patches, and they make the same of a grid.
+func sameEffect(grid *pb.Grid, a, b *pb.GridPatch) bool {
+	if grid == nil || a == nil || b == nil {
+		return false
+	}
+	withA, errA := gridpatch.Apply(grid, a)
+	withB, errB := gridpatch.Apply(grid, b)
+	return errA == nil && errB == nil && proto.Equal(gistOf(withA), gistOf(withB))
 }
 
 // asLoaded returns a grid without what the coordinator adds to grid.json.
