@@ -13,6 +13,7 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 )
 
 // ErrNeedsPerson means that a restore cannot go on without losing a version, or believing one that it cannot verify.
@@ -24,36 +25,55 @@ func (r *recovery) rebuild(ctx context.Context, number uint64, known Base) (Base
 	if err != nil {
 		return Base{}, err
 	}
+	var base Base
+	var whole bool
 	var wait error
 	switch {
 	case claim == nil:
 		wait = r.whyUnproven(number, known)
 	case !byVote(claim):
-		original := known
-		if claim.Repeats != known.Version.Number {
-			original, err = r.Base(ctx, claim.Repeats)
-		}
-		if err != nil || proto.Equal(original.Version.Key, claim.Key) {
-			claim.Flows = original.Version.Flows
-			return Base{Version: claim, Basis: original.Basis}, err
-		}
-	case claim.Certificate != nil && known.Version.Number+1 == number && byVote(known.Version) && !proto.Equal(claim.Certificate.Previous, link(known.Version)):
-		return Base{}, fmt.Errorf("%w: the areas' version %d does not follow its version %d", errOtherHistory, number, number-1)
+		base, whole, err = r.repeated(ctx, claim)
+	case !follows(claim, known.Version):
+		err = fmt.Errorf("%w: the areas' version %d does not follow its version %d", errOtherHistory, number, number-1)
 	default:
-		base, whole := r.assemble(claim, known)
-		if whole {
-			return base, nil
+		if base, whole = r.assemble(claim, known); !whole {
+			wait = r.whyIncomplete(base, known)
 		}
-		wait = r.whyIncomplete(base, known)
 	}
 	switch {
+	case err != nil || whole:
+		return base, err
 	case void != nil: // An earlier restore has given it up.
-		return Base{Version: void, Basis: &records.Basis{}}, nil
+		return Base{Version: void, Basis: &records.Basis{}}, r.keepRun(ctx, base)
 	case wait == nil || number <= r.orders.GetGiveUpThrough():
-		return r.void(number, known), nil
+		return r.void(number, known), r.keepRun(ctx, base)
 	}
 	return Base{}, fmt.Errorf("%w: %w. Otherwise restore again with --give-up %d, which makes void each version up to that one that cannot be rebuilt",
 		ErrNeedsPerson, wait, max(number, r.newest(known).Number))
+}
+
+// follows checks the link between two versions that runs have committed. Two recoveries may each have signed the same repeat.
+func follows(version, known *pb.Version) bool {
+	return version.Certificate == nil || version.Number != known.Number+1 || !byVote(known) || proto.Equal(version.Certificate.Previous, link(known))
+}
+
+// repeated completes a repeat from the version that it names, unless that is void.
+func (r *recovery) repeated(ctx context.Context, repeat *pb.Version) (_ Base, whole bool, err error) {
+	original, err := r.Base(ctx, repeat.Repeats)
+	if err != nil || !proto.Equal(original.Version.Key, repeat.Key) {
+		return Base{}, false, err
+	}
+	repeat.Flows = original.Version.Flows
+	return Base{Version: repeat, Basis: original.Basis}, true, nil
+}
+
+// keepRun records the run of a version that is being given up, if it is known, so that its key does not publish again.
+func (r *recovery) keepRun(ctx context.Context, lost Base) (err error) {
+	if lost.Version != nil {
+		lost.Version.Flows = nil
+		_, err = r.Store.Write(ctx, store.Change{If: []store.Condition{store.Absent(runPrefix + lost.Version.Key.Run)}, Put: rebuiltRun(lost)})
+	}
+	return err
 }
 
 // believed returns the version with a number that some area can prove, without its ties. Another area may have the number as void.

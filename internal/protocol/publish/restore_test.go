@@ -302,6 +302,19 @@ func TestARestoreGoesOnWithoutTheEndsOfATieThatHaveLeft(t *testing.T) {
 	}
 }
 
+func TestTheKeyOfAVersionThatIsGivenUpDoesNotPublishAgain(t *testing.T) {
+	p := past{}.then(founding, four)
+	p[0].Version.Origin = keyed("the day-ahead run")
+	founding.sign(p[0].Version, p[0].Version.Certificate)
+	p = p.then(founding, two)
+	restored := p[:0].backup(t)
+	restored.wantRecovered(t, p.memories("a", "b"), p, 1)
+	run, err := Ledger{Store: restored}.Submitted(t.Context(), &pb.SubmitRunRequest{Key: "the day-ahead run"})
+	if err != nil || run.Version != 1 || len(run.Flows) > 0 {
+		t.Errorf("the key gives %v: %v", run, err)
+	}
+}
+
 // The trust file is older than their return, which is more than one message away.
 func TestAVersionIsNotGivenUpForAreasThatLeftAndReturned(t *testing.T) {
 	p := past{}.then(founding, four, four).then(founding, slices.Repeat([]*pb.Grid{two}, versionsPerMessage)...).then(founding, four)
