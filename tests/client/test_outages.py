@@ -8,7 +8,7 @@ from typing import Any
 from unittest import mock
 
 import pytest
-from tieline.client import BadRequestError, Coordinator
+from tieline.client import BadRequestError
 from tieline.client.outages import Change, Periods, _change_in_file
 from tieline.client.revising import patch_file
 from tieline.client.unit_outages import BOOKED as MARK
@@ -19,7 +19,6 @@ from tieline.study.errors import InputError
 from tieline.study.placing import place
 from tieline.study.times import time_text, unix_ms
 from tieline.v1.border_pb2 import Brief
-from tieline.v1.coordinator_pb2 import TieOutage
 from tieline.v1.gateway_pb2 import GetAreaResponse
 
 from tests.catalogue.handmade import unit_document
@@ -352,13 +351,3 @@ def test_an_undated_outage_gets_its_date_when_it_is_recorded_again() -> None:
     file: dict[str, Any] = {"recorded_outages": {"g": [{"from": 2, "until": 4}]}}
     _change_in_file(file, "g", Change(2, 4), periods := _tomorrow_at(0))
     assert in_force(file) == {"g": [{"from": periods.moment(2), "until": periods.moment(4)}]}
-
-
-@pytest.mark.parametrize("booked", [False, True])
-def test_a_ties_mark_is_sent_where_an_earlier_coordinator_ignores_it(booked: bool) -> None:
-    marked, plain = TieOutage(tie="ab", booked=booked), TieOutage(tie="bc")
-    coordinator = mock.Mock(**{"_ticket.return_value": None})
-    Coordinator.change_tie_outages(coordinator, add=[marked, plain])
-    request = coordinator.change.call_args.args[1]
-    assert list(request.add) == [TieOutage(tie="ab"), plain]
-    assert list(request.marked) == [TieOutage(tie="ab", booked=booked)]

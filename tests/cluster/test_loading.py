@@ -318,6 +318,7 @@ def test_over_spares_closures_after_a_roll(tmp_path: Path) -> None:
     rig = Rig(tmp_path, 1, "--replicas", 1)
     grid, file = (json.loads((rig.study / name).read_bytes()) for name in ("grid.json", AREA))
     grid["period_minutes"] = 24 * 60 // PERIODS  # Only a whole day repeats when it is rolled.
+    grid["period_minutes"] = 180  # Files without a start can roll only if they are a whole day.
     write_json(rig.study / "grid.json", grid | {"start": "2100-01-01T00:00Z"})
     names = ([min(grid["ties"])], [min(file["thermal_generators"]), "--area", NORTH])
     last = datetime(2100, 1, 1, tzinfo=UTC) + timedelta(minutes=grid["period_minutes"]) * PERIODS
@@ -554,6 +555,7 @@ def test_status_fails_for_a_closed_tie_once_the_horizon_must_roll(tmp_path: Path
     shutil.rmtree(rig.study / "scenarios")
     grid = json.loads((rig.study / "grid.json").read_bytes())
     grid["period_minutes"] = 24 * 60 // PERIODS  # Only a whole day repeats when it is rolled.
+    grid["period_minutes"] = 180  # Files without a start can roll only if they are a whole day.
     write_json(rig.study / "grid.json", grid | {"start": "2020-01-01T00:00Z"})
     end = datetime(2020, 1, 1, tzinfo=UTC) + timedelta(minutes=PERIODS * grid["period_minutes"])
     name, own = min(grid["ties"]), rig.folder / "credentials/areas" / NORTH

@@ -47,11 +47,6 @@ func (h Horizon) PeriodAt(t time.Time) int {
 	return int(after / h.Period)
 }
 
-// LeavesMidnight reports whether the horizon is one day long, and begins at another time.
-func (h Horizon) LeavesMidnight(day time.Duration) bool {
-	return time.Duration(h.Periods)*h.Period == day && h.Start.UnixNano()%int64(day) != 0
-}
-
 // StartOf returns when the flows with a key begin, or nil if they have no time.
 func StartOf(key *pb.PlanKey) *timestamppb.Timestamp {
 	if key.GetStartUnixMs() == 0 {

@@ -15,7 +15,7 @@ from tieline.study.times import DAY_MS, MS, time_text, unix_ms
 from tieline.v1.border_pb2 import Brief
 from tieline.v1.coordinator_pb2 import ListTieOutagesResponse, TieSeries
 
-_NAMED = 4  # of the series that run out together
+_NAMED = 16  # of the series that run out together; `series_ends` has them all
 # A patch without these keys cannot spoil a cost curve or a line.
 _CHECKED_KEYS = {"thermal_generators", "network"}
 

@@ -39,7 +39,6 @@ class Grid(_message.Message):
     OUTAGES_FIELD_NUMBER: _builtins.int
     LEAVING_AREAS_FIELD_NUMBER: _builtins.int
     FORMER_AREAS_FIELD_NUMBER: _builtins.int
-    ALIGNED_TO_DAY_FIELD_NUMBER: _builtins.int
     FORGOTTEN_OUTAGES_FIELD_NUMBER: _builtins.int
     MARKED_OUTAGES_FIELD_NUMBER: _builtins.int
     TIES_BEFORE_FIELD_NUMBER: _builtins.int
@@ -48,8 +47,6 @@ class Grid(_message.Message):
     KEPT_TIES_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
-    aligned_to_day: _builtins.bool
-    """Only in a run's own copy of the grid: see Brief."""
     @_builtins.property
     def areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -114,7 +111,6 @@ class Grid(_message.Message):
         outages: _abc.Iterable[Global___TieOutage] | None = ...,
         leaving_areas: _abc.Iterable[_builtins.str] | None = ...,
         former_areas: _abc.Iterable[_builtins.str] | None = ...,
-        aligned_to_day: _builtins.bool = ...,
         forgotten_outages: Global___TieOutage | None = ...,
         marked_outages: _abc.Iterable[Global___TieOutage] | None = ...,
         ties_before: _abc.Iterable[_border_pb2.Tie] | None = ...,
@@ -124,7 +120,7 @@ class Grid(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "forgotten_outages", b"forgotten_outages", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "kept_ties", b"kept_ties", "leaving_areas", b"leaving_areas", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "kept_ties", b"kept_ties", "leaving_areas", b"leaving_areas", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -243,8 +239,8 @@ class GridPatch(_message.Message):
 
     @_builtins.property
     def start(self) -> _timestamp_pb2.Timestamp:
-        """The `start` of the grid for which its lists were written. It is that of the grid in force, if it is unset
-        when the patch is loaded. The scenario is refused while the grid has another.
+        """The scenario is refused while the grid has another `start`. Without this, a patch that has lists is for the
+        `start` that the grid had when the patch was loaded.
         """
 
     def __init__(

@@ -342,8 +342,6 @@ type Grid struct {
 	// Nor are these: the areas that may be taken out of the grid, and those that have been.
 	LeavingAreas []string `protobuf:"bytes,50,rep,name=leaving_areas,json=leavingAreas,proto3" json:"leaving_areas,omitempty"`
 	FormerAreas  []string `protobuf:"bytes,51,rep,name=former_areas,json=formerAreas,proto3" json:"former_areas,omitempty"`
-	// Only in a run's own copy of the grid: see Brief.
-	AlignedToDay bool `protobuf:"varint,52,opt,name=aligned_to_day,json=alignedToDay,proto3" json:"aligned_to_day,omitempty"`
 	// Kept with `outages`. It names no tie, and spans all the past outages that have been forgotten.
 	ForgottenOutages *TieOutage `protobuf:"bytes,53,opt,name=forgotten_outages,json=forgottenOutages,proto3" json:"forgotten_outages,omitempty"`
 	// Read only by the migration. Format 4 kept here the copies of those `outages` that had `booked` set.
@@ -452,13 +450,6 @@ func (x *Grid) GetFormerAreas() []string {
 		return x.FormerAreas
 	}
 	return nil
-}
-
-func (x *Grid) GetAlignedToDay() bool {
-	if x != nil {
-		return x.AlignedToDay
-	}
-	return false
 }
 
 func (x *Grid) GetForgottenOutages() *TieOutage {
@@ -714,8 +705,8 @@ type GridPatch struct {
 	Ties  []*TiePatch            `protobuf:"bytes,1,rep,name=ties,proto3" json:"ties,omitempty"`
 	// The series that the patch gives as lists.
 	ListedSeries []*TieSeries `protobuf:"bytes,70,rep,name=listed_series,json=listedSeries,proto3" json:"listed_series,omitempty"`
-	// The `start` of the grid for which its lists were written. It is that of the grid in force, if it is unset
-	// when the patch is loaded. The scenario is refused while the grid has another.
+	// The scenario is refused while the grid has another `start`. Without this, a patch that has lists is for the
+	// `start` that the grid had when the patch was loaded.
 	Start         *timestamppb.Timestamp `protobuf:"bytes,71,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3851,7 +3842,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xc1\x05\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xa1\x05\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -3862,15 +3853,14 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\aoutages\x18\n" +
 	" \x03(\v2\x15.tieline.v1.TieOutageR\aoutages\x12#\n" +
 	"\rleaving_areas\x182 \x03(\tR\fleavingAreas\x12!\n" +
-	"\fformer_areas\x183 \x03(\tR\vformerAreas\x12$\n" +
-	"\x0ealigned_to_day\x184 \x01(\bR\falignedToDay\x12B\n" +
+	"\fformer_areas\x183 \x03(\tR\vformerAreas\x12B\n" +
 	"\x11forgotten_outages\x185 \x01(\v2\x15.tieline.v1.TieOutageR\x10forgottenOutages\x12<\n" +
 	"\x0emarked_outages\x186 \x03(\v2\x15.tieline.v1.TieOutageR\rmarkedOutages\x120\n" +
 	"\vties_before\x187 \x03(\v2\x0f.tieline.v1.TieR\n" +
 	"tiesBefore\x12:\n" +
 	"\rlisted_series\x18F \x03(\v2\x15.tieline.v1.TieSeriesR\flistedSeries\x12+\n" +
 	"\x03day\x18G \x01(\v2\x19.google.protobuf.DurationR\x03day\x12\x1b\n" +
-	"\tkept_ties\x18P \x03(\tR\bkeptTies\"3\n" +
+	"\tkept_ties\x18P \x03(\tR\bkeptTiesJ\x04\b4\x105\"3\n" +
 	"\tTieSeries\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\"\x84\x01\n" +
