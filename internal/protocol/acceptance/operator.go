@@ -93,13 +93,26 @@ func limitsIn(grid *pb.Grid, area, scenario string) (*pb.TieLimits, error) {
 	}
 	limits := &pb.TieLimits{Scenario: scenario, Periods: grid.Periods, PeriodMs: publish.HorizonOf(grid, nil).Period.Milliseconds()}
 	for _, tie := range publish.TiesOf(area, grid) {
-		if !wellFormed(tie, max(int(grid.Periods), len(tie.LimitMw))) {
+		if tie = evened(tie, int(grid.Periods)); !wellFormed(tie, max(int(grid.Periods), len(tie.LimitMw))) {
 			return nil, machine.InputErrorf("%s: ties.%s: must have a range of flows, in finite numbers, for each period", file, tie.Name)
 		}
 		limits.Ties = append(limits.Ties, widest(tie, 0))
 	}
 	slices.SortFunc(limits.Ties, byName)
 	return limits, nil
+}
+
+// evened returns a tie whose series are all as long as its longest, unless they lack part of the horizon. A scenario
+// may give a longer list for one of them, where the grid has a single number for the others.
+func evened(tie *pb.Tie, periods int) *pb.Tie {
+	tie = proto.CloneOf(tie)
+	longest := max(len(tie.LimitMw), len(tie.ReverseLimitMw), len(tie.RampMw))
+	for _, mw := range []*[]float64{&tie.LimitMw, &tie.ReverseLimitMw, &tie.RampMw} {
+		if n := len(*mw); n >= max(periods, 1) {
+			*mw = append(*mw, slices.Repeat((*mw)[n-1:], longest-n)...)
+		}
+	}
+	return tie
 }
 
 // CapWhatIfs sets the cap on what-ifs, or with nil lifts it.
