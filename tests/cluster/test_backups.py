@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from tieline.client import Gateway, UnavailableError
-from tieline.operations.cluster import Cluster, processes
+from tieline.operations.cluster import Cluster, Node, processes
 
 from tests.cluster.rig import BASIN, NORTH, Rig, tieline
 from tests.privacy import nodes
@@ -190,56 +190,76 @@ def test_an_expelled_area_is_an_obstacle_and_no_longer_answers_alone(rig: Rig) -
 
 @pytest.fixture(scope="module")
 def founded_again(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
-    """A system without versions. Beside its folder are the coordinator's backups of its trial."""
+    """A system without versions. Beside its folder are backups of its trial, and of itself."""
     with Rig(tmp_path_factory.mktemp("trial"), 1, "--replicas", 1).running() as rig:
         cluster = Cluster.open(rig.folder)
-        nodes.back_up(cluster.replicas(None)[0], rig.folder.with_name("without-versions"))
+
+        def back_up(name: str) -> None:
+            for area in (None, NORTH):
+                nodes.back_up(cluster.replicas(area)[0], rig.folder.with_name(f"{name}-{area}"))
+
+        back_up("without-versions")
         rig.commit()
-        nodes.back_up(cluster.replicas(None)[0], rig.folder.with_name("with-a-version"))
+        back_up("with-a-version")
         rig("down")
         for area in (None, NORTH, BASIN):
             nodes.give_a_new_store(cluster.replicas(area)[0])
         rig.up()
+        assert rig.schedule()["version"] == 0
+        back_up("own")
         yield rig
 
 
-def restore_the_trial(rig: Rig, backup: str, *, new_machine: bool) -> tuple[int, bytes, list[Path]]:
-    """Returns the command's status and errors, and what it left in the emptied data directory."""
-    (replica,) = Cluster.open(rig.folder).replicas(None)
+def restore(replica: Node, backup: Path, *options: str) -> subprocess.CompletedProcess[str]:
     nodes.stop(replica)
-    shutil.rmtree(replica.data_dir)
-    note = replica.folder / "trust.json.group"
-    noted = note.read_bytes()
-    if new_machine:
-        note.unlink()
-    file = rig.folder.with_name(backup)
-    command = [str(processes.program("tielined")), "restore", str(replica.config), str(file)]
-    done = subprocess.run(command, capture_output=True, check=False)
-    note.write_bytes(noted)
-    return done.returncode, done.stderr, list(replica.data_dir.iterdir())
+    shutil.rmtree(replica.data_dir, ignore_errors=True)
+    command = [processes.program("tielined"), "restore", *options, replica.config, backup]
+    return subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("backup", ["with-a-version", "without-versions"])
+@pytest.mark.parametrize("area", [None, NORTH])
+def test_a_new_machine_never_serves_the_backup_of_a_trial(
+    founded_again: Rig, area: str | None, backup: str
+) -> None:
+    rig, (replica,) = founded_again, Cluster.open(founded_again.folder).replicas(area)
+    (replica.folder / "trust.json.group").unlink(missing_ok=True)
+    assert restore(replica, rig.folder.with_name(f"{backup}-{area}")).returncode == 0
+    processes.start(replica)
+
+    def is_refused() -> bool:
+        done = rig("schedule", "--node", replica.name)
+        assert done.status, done.stdout
+        return "the backup belongs to another group" in done.stderr
+
+    eventually(is_refused)
+    assert restore(replica, rig.folder.with_name(f"own-{area}")).returncode == 0
+    processes.start(replica)
+    eventually(lambda: rig("schedule", "--node", replica.name).status == 0)
+    assert rig.schedule("--node", replica.name)["version"] == 0
 
 
 @pytest.mark.parametrize("backup", ["with-a-version", "without-versions"])
 def test_the_backup_of_a_trial_with_the_same_authorities_is_refused(
     founded_again: Rig, backup: str
 ) -> None:
-    status, errors, left = restore_the_trial(founded_again, backup, new_machine=False)
-    assert status
-    assert b"belongs to another group" in errors
-    assert not left
+    (replica,) = Cluster.open(founded_again.folder).replicas(None)
+    eventually((replica.folder / "trust.json.group").exists)
+    done = restore(replica, founded_again.folder.with_name(f"{backup}-None"))
+    assert done.returncode
+    assert "belongs to another group" in done.stderr
+    assert not list(replica.data_dir.iterdir())
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue L4: a new machine takes an earlier founding's backup",
-)
-@pytest.mark.parametrize("backup", ["with-a-version", "without-versions"])
-def test_a_new_machine_refuses_the_backup_of_a_trial_with_the_same_authorities(
-    founded_again: Rig, backup: str
+def test_the_backup_from_before_a_mistaken_founding_is_served_on_a_persons_word(
+    founded_again: Rig,
 ) -> None:
-    status, _, _ = restore_the_trial(founded_again, backup, new_machine=True)
-    assert status
+    rig, (replica,) = founded_again, Cluster.open(founded_again.folder).replicas(None)
+    backup = rig.folder.with_name("with-a-version-None")
+    assert restore(replica, backup, "--refounded").returncode == 0
+    processes.start(replica)
+    eventually(lambda: rig("schedule").status == 0)
+    assert rig.schedule()["version"] == 1
 
 
 def test_the_first_version_is_recovered_though_its_other_area_has_a_new_store(
@@ -260,33 +280,26 @@ def test_the_first_version_is_recovered_though_its_other_area_has_a_new_store(
         assert rig.schedule() == schedule
 
 
-@pytest.mark.parametrize("way_out", ["restore", "expel"])
-def test_a_person_can_settle_a_contradiction_that_holds_up_a_restore(
-    way_out: str, tmp_path: Path
-) -> None:
+def test_a_person_can_vouch_for_a_version_that_a_backup_cannot_verify(tmp_path: Path) -> None:
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
         cluster = Cluster.open(rig.folder)
         coordinator, gateway = cluster.replicas(None)[0], cluster.replicas(BASIN)[0]
         nodes.back_up(coordinator, backup := tmp_path / "backup")
-        nodes.give_a_new_store(coordinator)  # So the backup cannot check the version's voucher.
+        nodes.give_a_new_store(coordinator)  # So the backup lacks the key that signs the version.
         rig.up()
         assert rig("load").status == 0
         rig.commit()
         schedule = rig.schedule()
 
         nodes.stop(coordinator)
-        (coordinator.folder / "trust.json.group").unlink()
         nodes.give_a_new_store(gateway)
         processes.start(gateway)
-        nodes.restore(coordinator, backup)
-        eventually(lambda: f"only {NORTH} knows of version 1" in coordinator.log.read_text())
+        assert restore(coordinator, backup, "--refounded").returncode == 0
+        processes.start(coordinator)
+        eventually(lambda: f"--believe {NORTH}" in rig("schedule").stderr)
 
-        if way_out == "restore":
-            nodes.back_up(gateway, backup := tmp_path / "new-store")
-            nodes.restore(gateway, backup)
-        else:
-            keys = rig.folder / "credentials/coordination"
-            expelled = tieline("party", "expel", keys, "--area", BASIN)
-            assert expelled.status == 0, expelled.stderr
+        assert "admitted areas" in restore(coordinator, backup, "--believe", "nobody").stderr
+        assert restore(coordinator, backup, "--refounded", "--believe", NORTH).returncode == 0
+        processes.start(coordinator)
         eventually(lambda: rig("schedule").status == 0)
         assert rig.schedule()["flows"] == schedule["flows"]

@@ -10,10 +10,6 @@ const MaxChangeBytes = 16 << 20
 // has reconciled the group with the others. All keys under "replica/" are reserved.
 const RestoredKey = "replica/restored"
 
-// OwnAndUnpublished ends the value of RestoredKey if the backup has the identity that the restoring replica
-// had noted, and any version in it is only in its log, where it need not have reached a majority.
-const OwnAndUnpublished = " own and unpublished"
-
 // LatestKey has the number of the coordinator's latest version, once there is one.
 const LatestKey = "latest"
 
