@@ -17,4 +17,8 @@ Deleting alone would free nothing, since no snapshot was taken. Fewer entries be
 **How.** etcd's `ForceSnapshot` sets a plain flag that only its applying goroutine may touch. So the bytes are counted as they are logged, and the flag is set from a hook that runs as each entry is applied.
 A member reads its own live log for its reports, and took three failures for damage. Files now vanish under it far more often, so it reads again if the oldest has gone.
 
-**Cost.** One more private field of etcd, and a commit of the database for every 16 MiB. A member whose database hangs still logs up to 64 MiB more. The last 256 to 356 entries stay in memory for followers, whatever their size.
+**A first version** deleted a file only if it could lock it, as etcd does. Under load the test then failed once at 64 MB. A child process shares its parent's locks between its fork and its exec,
+and with children being started all the time it failed five times in five. The files are now chosen by their names. Entries that wait to be applied can be cut by no snapshot, so a member
+stops taking more at 48 MiB instead of 64, which leaves room for the 40 MiB of the rest.
+
+**Cost.** One more private field of etcd, and a commit of the database for every 16 MiB. The last 256 to 356 entries stay in memory for followers, whatever their size.

@@ -103,7 +103,7 @@ func Start(node *config.Node, log *slog.Logger, options ...Option) (*Replica, er
 			openedWithin:    30 * time.Second,
 			slackBytes:      64 << 20,
 			snapshotEntries: 512,
-			backlogBytes:    64 << 20,
+			backlogBytes:    48 << 20,
 			wallClock:       time.Now,
 			abort:           func(cause error) { panic(cause) },
 		},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -112,6 +113,12 @@ func TestHistoryIsDroppedAndFollowersShrinkWithinOneTerm(t *testing.T) {
 func TestLargeEntriesKeepTheLogWithinItsAllowance(t *testing.T) {
 	g := startGroup(t, 1)
 	m, value := g.members[0], ""
+	for range 4 { // A replica starts children to check its database, and each shares the log's locks for a moment.
+		go func() {
+			for t.Context().Err() == nil && exec.Command("true").Run() == nil {
+			}
+		}()
+	}
 	for i := range 40 {
 		value = fmt.Sprint(i, strings.Repeat("x", 3<<20))
 		g.put("iterate", value)

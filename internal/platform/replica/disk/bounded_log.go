@@ -1,7 +1,7 @@
 package disk
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage"
@@ -21,9 +20,6 @@ import (
 
 // snapshotBytes is how much is logged between two snapshots, give or take an entry.
 const snapshotBytes = 16 << 20
-
-// keptSegments is the least number of the log's files.
-const keptSegments = 2
 
 // BoundLog has a member, which has not been started yet, take snapshots by bytes, and free the log at each.
 func BoundLog(server *etcdserver.EtcdServer) {
@@ -54,16 +50,17 @@ func (l *boundedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) erro
 	return l.Storage.Save(state, entries)
 }
 
-// Release follows each snapshot, and unlocks the files that only have earlier entries.
+// Release follows each snapshot, and deletes the files that only have earlier entries. etcd would go by their locks,
+// which a child process shares between its fork and its exec.
 func (l *boundedLog) Release(snapshot *raftpb.Snapshot) error {
 	if err := l.Storage.Release(snapshot); err != nil {
 		return err
 	}
-	all := segments(l.server.Cfg.WALDir())
-	for _, path := range all[:max(0, len(all)-keptSegments)] {
-		file, err := fileutil.TryLockFile(path, os.O_WRONLY, fileutil.PrivateFileMode)
-		if err != nil || errors.Join(os.Remove(path), file.Close()) != nil {
-			break // The log must have no gap, and the next snapshot tries again.
+	for all := segments(l.server.Cfg.WALDir()); len(all) > 1; all = all[1:] {
+		var sequence, firstIndex uint64
+		_, err := fmt.Sscanf(filepath.Base(all[1]), "%016x-%016x.wal", &sequence, &firstIndex)
+		if err != nil || firstIndex >= snapshot.GetMetadata().GetIndex() || os.Remove(all[0]) != nil {
+			break // The log must have no gap, so the next snapshot tries again.
 		}
 	}
 	return nil
