@@ -177,7 +177,7 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 // sendReceipt replies to the latest agenda. It may do so again.
 func (l *Leader) sendReceipt() {
 	receipt := &pb.Receipt{
-		Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited, InstalledVersion: new(l.installed),
+		Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited, InstalledVersion: l.installed,
 	}
 	for _, r := range l.runs {
 		for _, b := range r.branches {

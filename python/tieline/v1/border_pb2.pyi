@@ -259,7 +259,7 @@ class Brief(_message.Message):
     @_builtins.property
     def starting_flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]:
         """For each tie, one number: its published flow in the period before `from_period`, where its ramp starts.
-        There are none if no version covered that period, or if the coordinator is of protocol 3.
+        There are none if no version covered that period.
         """
 
     def __init__(
@@ -1120,7 +1120,7 @@ class PlanKey(_message.Message):
     epoch: _builtins.int
     """The leader's epoch, plus 2^40 for each proposal that it has made for the run before. It only tells keys apart."""
     digest: _builtins.int
-    """A digest of the agreed flows on all ties."""
+    """A digest of the proposal's Certificate, and so of the agreed flows. Before protocol 5 it was of the flows alone."""
     base_version: _builtins.int
     """The version that the plans would follow."""
     start_unix_ms: _builtins.int
@@ -1402,53 +1402,16 @@ class HoldQuestion(_message.Message):
 
     DESCRIPTOR: _descriptor.Descriptor
 
-    STARTING_FLOWS_FIELD_NUMBER: _builtins.int
-    starting_flows: _builtins.bool
-    """Instead, the gateway is to reply with that plan's StartingFlows. One that has lost the plan replies with a Vote,
-    and so does an earlier release, which would leave another kind of order unanswered.
-    """
     def __init__(
         self,
-        *,
-        starting_flows: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["starting_flows", b"starting_flows"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___HoldQuestion: _TypeAlias = HoldQuestion  # noqa: Y015
-
-@_typing.final
-class StartingFlows(_message.Message):
-    """StartingFlows is the area's record of the period before the horizon. The coordinator asks only if it cannot read
-    the published flows.
-    """
-
-    DESCRIPTOR: _descriptor.Descriptor
-
-    FLOWS_FIELD_NUMBER: _builtins.int
-    ROLLED_FIELD_NUMBER: _builtins.int
-    rolled: _builtins.bool
-    """As in the Brief of that earlier roll."""
-    @_builtins.property
-    def flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]:
-        """For each tie that an earlier plan covered, one number: the area's own flow, which it has sent before in an Answer."""
-
-    def __init__(
-        self,
-        *,
-        flows: _abc.Iterable[Global___Flow] | None = ...,
-        rolled: _builtins.bool = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "rolled", b"rolled"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___StartingFlows: _TypeAlias = StartingFlows  # noqa: Y015
 
 @_typing.final
 class Prepare(_message.Message):
@@ -1460,8 +1423,6 @@ class Prepare(_message.Message):
     STATE_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
     SALTS_FIELD_NUMBER: _builtins.int
-    SEAL_FIELD_NUMBER: _builtins.int
-    ORIGIN_KEY_FIELD_NUMBER: _builtins.int
     state: _builtins.int
     """The `state` of the Answer that confirmed the plan."""
     @_builtins.property
@@ -1474,16 +1435,6 @@ class Prepare(_message.Message):
     def salts(self) -> _containers.RepeatedCompositeFieldContainer[Global___Token]:
         """As in the Version."""
 
-    @_builtins.property
-    def seal(self) -> Global___Token:
-        """The digest of the `secret` that the version will have. Earlier releases neither send nor store it."""
-
-    @_builtins.property
-    def origin_key(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """The Ed25519 public key, in four words, that checks the version's `origin_signature`. Earlier releases neither
-        send nor store it.
-        """
-
     def __init__(
         self,
         *,
@@ -1491,12 +1442,10 @@ class Prepare(_message.Message):
         state: _builtins.int = ...,
         flows: _abc.Iterable[Global___Flow] | None = ...,
         salts: _abc.Iterable[Global___Token] | None = ...,
-        seal: Global___Token | None = ...,
-        origin_key: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "seal", b"seal"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "origin_key", b"origin_key", "salts", b"salts", "seal", b"seal", "state", b"state"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "salts", b"salts", "state", b"state"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1539,7 +1488,6 @@ class Report(_message.Message):
     VOTE_FIELD_NUMBER: _builtins.int
     RECOLLECTION_FIELD_NUMBER: _builtins.int
     DECLINE_FIELD_NUMBER: _builtins.int
-    STARTING_FLOWS_FIELD_NUMBER: _builtins.int
     GRID_VERDICT_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """The epoch of the Instruction that this replies to, and its sequence."""
@@ -1554,8 +1502,6 @@ class Report(_message.Message):
     @_builtins.property
     def decline(self) -> Global___Decline: ...
     @_builtins.property
-    def starting_flows(self) -> Global___StartingFlows: ...
-    @_builtins.property
     def grid_verdict(self) -> Global___GridVerdict: ...
     def __init__(
         self,
@@ -1567,14 +1513,13 @@ class Report(_message.Message):
         vote: Global___Vote.ValueType = ...,
         recollection: Global___Recollection | None = ...,
         decline: Global___Decline | None = ...,
-        starting_flows: Global___StartingFlows | None = ...,
         grid_verdict: Global___GridVerdict | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "starting_flows", b"starting_flows", "vote", b"vote"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "vote", b"vote"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "starting_flows", b"starting_flows", "vote", b"vote"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline", "starting_flows", "grid_verdict"]  # noqa: Y015
+    _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline", "grid_verdict"]  # noqa: Y015
     _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType_body) -> _WhichOneofReturnType_body | None: ...
 
@@ -1694,7 +1639,7 @@ class Receipt(_message.Message):
     the software that is installed, and says nothing of the area's model.
     """
     installed_version: _builtins.int
-    """The area has installed at least so many versions. Earlier releases do not say."""
+    """The area has installed at least so many versions."""
     @_builtins.property
     def orders_in_hand(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     def __init__(
@@ -1705,15 +1650,13 @@ class Receipt(_message.Message):
         no_worker: _builtins.bool = ...,
         files_unconfirmed: _builtins.bool = ...,
         upgrade: Global___Receipt.Upgrade.ValueType = ...,
-        installed_version: _builtins.int | None = ...,
+        installed_version: _builtins.int = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_installed_version", b"_installed_version", "installed_version", b"installed_version"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_installed_version", b"_installed_version", "ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "upgrade", b"upgrade"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "upgrade", b"upgrade"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    _WhichOneofReturnType__installed_version: _TypeAlias = _typing.Literal["installed_version"]  # noqa: Y015
-    _WhichOneofArgType__installed_version: _TypeAlias = _typing.Literal["_installed_version", b"_installed_version"]  # noqa: Y015
-    def WhichOneof(self, oneof_group: _WhichOneofArgType__installed_version) -> _WhichOneofReturnType__installed_version | None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Receipt: _TypeAlias = Receipt  # noqa: Y015
 
@@ -1813,7 +1756,6 @@ class Inquiry(_message.Message):
     ARCHIVED_FIELD_NUMBER: _builtins.int
     FORGETFUL_FIELD_NUMBER: _builtins.int
     NEWCOMER_FIELD_NUMBER: _builtins.int
-    WITH_TIES_FIELD_NUMBER: _builtins.int
     installed_version: _builtins.int
     leaving: _builtins.bool
     """The area no longer answers reads alone, so it may be taken out of the grid."""
@@ -1822,8 +1764,6 @@ class Inquiry(_message.Message):
     """The area's store has been restored, is new, or may be an older copy. It asks whether it has agreed to leave."""
     newcomer: _builtins.bool
     """The store had no part in its last version, so it may be that of an area which has left and is about to return."""
-    with_ties: _builtins.bool
-    """The area wants `Version.ties`. An earlier release would take them for a difference between two replicas' replies."""
     @_builtins.property
     def runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
@@ -1835,11 +1775,10 @@ class Inquiry(_message.Message):
         archived: Global___Inquiry.Archived.ValueType = ...,
         forgetful: _builtins.bool = ...,
         newcomer: _builtins.bool = ...,
-        with_ties: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "forgetful", b"forgetful", "installed_version", b"installed_version", "leaving", b"leaving", "newcomer", b"newcomer", "runs", b"runs", "with_ties", b"with_ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archived", b"archived", "forgetful", b"forgetful", "installed_version", b"installed_version", "leaving", b"leaving", "newcomer", b"newcomer", "runs", b"runs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1937,9 +1876,6 @@ class Version(_message.Message):
     ABSENT_FIELD_NUMBER: _builtins.int
     UNREAD_FIELD_NUMBER: _builtins.int
     ORIGIN_FIELD_NUMBER: _builtins.int
-    SECRET_FIELD_NUMBER: _builtins.int
-    ORIGIN_SIGNATURE_FIELD_NUMBER: _builtins.int
-    VOUCHER_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
     SALTS_FIELD_NUMBER: _builtins.int
     CERTIFICATE_FIELD_NUMBER: _builtins.int
@@ -1952,7 +1888,7 @@ class Version(_message.Message):
     """The area had no part in this version, because it had yet to join, or had left."""
     unread: _builtins.bool
     """The coordinator passed over this version, which is in its archive, and has given only its number.
-    `absent` is set too, for earlier releases. The area asks again whenever somebody wants the version.
+    `absent` is set too. The area asks again whenever somebody wants the version.
     """
     @_builtins.property
     def key(self) -> Global___PlanKey: ...
@@ -1960,23 +1896,11 @@ class Version(_message.Message):
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]: ...
     @_builtins.property
     def origin(self) -> Global___Origin:
-        """Earlier releases did not record it."""
-
-    @_builtins.property
-    def secret(self) -> Global___Token:
-        """The coordinator tells this to nobody unless the run commits. With it, one area can prove that it did."""
-
-    @_builtins.property
-    def origin_signature(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """In eight words. With it, one area can prove the origin too."""
-
-    @_builtins.property
-    def voucher(self) -> Global___Token:
-        """Only the coordinator can check this. With it, one area can prove the version though all the others have new stores."""
+        """Unset in some versions from before protocol 5."""
 
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
-        """The area's own ties, which it keeps here if it lacks the plan. They are one replica's word, so only the voucher proves them."""
+        """The area's own ties. The coordinator keeps them beside its versions."""
 
     @_builtins.property
     def salts(self) -> _containers.RepeatedCompositeFieldContainer[Global___Token]:
@@ -1997,16 +1921,13 @@ class Version(_message.Message):
         absent: _builtins.bool = ...,
         unread: _builtins.bool = ...,
         origin: Global___Origin | None = ...,
-        secret: Global___Token | None = ...,
-        origin_signature: _abc.Iterable[_builtins.int] | None = ...,
-        voucher: Global___Token | None = ...,
         ties: _abc.Iterable[Global___Tie] | None = ...,
         salts: _abc.Iterable[Global___Token] | None = ...,
         certificate: Global___Certificate | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "key", b"key", "origin", b"origin", "secret", b"secret", "voucher", b"voucher"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "key", b"key", "origin", b"origin"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "certificate", b"certificate", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "origin_signature", b"origin_signature", "repeats", b"repeats", "salts", b"salts", "secret", b"secret", "ties", b"ties", "unread", b"unread", "void", b"void", "voucher", b"voucher"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "certificate", b"certificate", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "repeats", b"repeats", "salts", b"salts", "ties", b"ties", "unread", b"unread", "void", b"void"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2220,29 +2141,19 @@ class Holding(_message.Message):
 
     VERSION_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
-    SEAL_FIELD_NUMBER: _builtins.int
-    ORIGIN_KEY_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def version(self) -> Global___Version: ...
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]: ...
-    @_builtins.property
-    def seal(self) -> Global___Token:
-        """As in the Prepare, for a plan that is undecided."""
-
-    @_builtins.property
-    def origin_key(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     def __init__(
         self,
         *,
         version: Global___Version | None = ...,
         ties: _abc.Iterable[Global___Tie] | None = ...,
-        seal: Global___Token | None = ...,
-        origin_key: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["seal", b"seal", "version", b"version"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["version", b"version"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["origin_key", b"origin_key", "seal", b"seal", "ties", b"ties", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ties", b"ties", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

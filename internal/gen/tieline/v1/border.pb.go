@@ -345,7 +345,7 @@ func (x Decline_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decline_Cause.Descriptor instead.
 func (Decline_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Upgrade names the older of two builds that cannot work together.
@@ -395,7 +395,7 @@ func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Upgrade.Descriptor instead.
 func (Receipt_Upgrade) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Archived says which of the versions in the coordinator's archive the area can do without.
@@ -445,7 +445,7 @@ func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Inquiry_Archived.Descriptor instead.
 func (Inquiry_Archived) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Tie is one tie-line. Its flow is positive from `from_area` to `to_area`. It is public.
@@ -704,7 +704,7 @@ type Brief struct {
 	// The areas that keep their plans of that version, sorted. Their ties keep their flows.
 	Held []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
 	// For each tie, one number: its published flow in the period before `from_period`, where its ramp starts.
-	// There are none if no version covered that period, or if the coordinator is of protocol 3.
+	// There are none if no version covered that period.
 	StartingFlows []*Flow `protobuf:"bytes,21,rep,name=starting_flows,json=startingFlows,proto3" json:"starting_flows,omitempty"`
 	// Unless 0, the version that covered the period before the horizon of the version that the run continues.
 	RolledFromVersion uint64 `protobuf:"varint,22,opt,name=rolled_from_version,json=rolledFromVersion,proto3" json:"rolled_from_version,omitempty"`
@@ -2384,7 +2384,7 @@ type PlanKey struct {
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// The leader's epoch, plus 2^40 for each proposal that it has made for the run before. It only tells keys apart.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// A digest of the agreed flows on all ties.
+	// A digest of the proposal's Certificate, and so of the agreed flows. Before protocol 5 it was of the flows alone.
 	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The version that the plans would follow.
 	BaseVersion uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
@@ -2991,10 +2991,7 @@ func (*Order_Hold) isOrder_Want() {}
 // HoldQuestion asks an area whose solver is down whether it could keep its plan of the base version.
 // The gateway replies with a Vote, without a worker, and promises nothing by it.
 type HoldQuestion struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Instead, the gateway is to reply with that plan's StartingFlows. One that has lost the plan replies with a Vote,
-	// and so does an earlier release, which would leave another kind of order unanswered.
-	StartingFlows bool `protobuf:"varint,1,opt,name=starting_flows,json=startingFlows,proto3" json:"starting_flows,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3029,69 +3026,6 @@ func (*HoldQuestion) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{28}
 }
 
-func (x *HoldQuestion) GetStartingFlows() bool {
-	if x != nil {
-		return x.StartingFlows
-	}
-	return false
-}
-
-// StartingFlows is the area's record of the period before the horizon. The coordinator asks only if it cannot read
-// the published flows.
-type StartingFlows struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each tie that an earlier plan covered, one number: the area's own flow, which it has sent before in an Answer.
-	Flows []*Flow `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
-	// As in the Brief of that earlier roll.
-	Rolled        bool `protobuf:"varint,2,opt,name=rolled,proto3" json:"rolled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StartingFlows) Reset() {
-	*x = StartingFlows{}
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StartingFlows) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StartingFlows) ProtoMessage() {}
-
-func (x *StartingFlows) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[29]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StartingFlows.ProtoReflect.Descriptor instead.
-func (*StartingFlows) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
-}
-
-func (x *StartingFlows) GetFlows() []*Flow {
-	if x != nil {
-		return x.Flows
-	}
-	return nil
-}
-
-func (x *StartingFlows) GetRolled() bool {
-	if x != nil {
-		return x.Rolled
-	}
-	return false
-}
-
 // Prepare asks the area to store the plan that it confirmed, until the run is decided.
 type Prepare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3101,19 +3035,14 @@ type Prepare struct {
 	// The agreed flows on the area's own ties.
 	Flows []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	// As in the Version.
-	Salts []*Token `protobuf:"bytes,4,rep,name=salts,proto3" json:"salts,omitempty"`
-	// The digest of the `secret` that the version will have. Earlier releases neither send nor store it.
-	Seal *Token `protobuf:"bytes,21,opt,name=seal,proto3" json:"seal,omitempty"`
-	// The Ed25519 public key, in four words, that checks the version's `origin_signature`. Earlier releases neither
-	// send nor store it.
-	OriginKey     []uint64 `protobuf:"fixed64,22,rep,packed,name=origin_key,json=originKey,proto3" json:"origin_key,omitempty"`
+	Salts         []*Token `protobuf:"bytes,4,rep,name=salts,proto3" json:"salts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3054,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[30]
+	mi := &file_tieline_v1_border_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3067,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Prepare) GetKey() *PlanKey {
@@ -3169,20 +3098,6 @@ func (x *Prepare) GetSalts() []*Token {
 	return nil
 }
 
-func (x *Prepare) GetSeal() *Token {
-	if x != nil {
-		return x.Seal
-	}
-	return nil
-}
-
-func (x *Prepare) GetOriginKey() []uint64 {
-	if x != nil {
-		return x.OriginKey
-	}
-	return nil
-}
-
 // Token is 128 bits that the coordinator has chosen.
 type Token struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3194,7 +3109,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3121,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[31]
+	mi := &file_tieline_v1_border_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3134,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Token) GetHigh() uint64 {
@@ -3249,7 +3164,6 @@ type Report struct {
 	//	*Report_Vote
 	//	*Report_Recollection
 	//	*Report_Decline
-	//	*Report_StartingFlows
 	//	*Report_GridVerdict
 	Body          isReport_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -3258,7 +3172,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3184,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[32]
+	mi := &file_tieline_v1_border_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3197,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -3352,15 +3266,6 @@ func (x *Report) GetDecline() *Decline {
 	return nil
 }
 
-func (x *Report) GetStartingFlows() *StartingFlows {
-	if x != nil {
-		if x, ok := x.Body.(*Report_StartingFlows); ok {
-			return x.StartingFlows
-		}
-	}
-	return nil
-}
-
 func (x *Report) GetGridVerdict() *GridVerdict {
 	if x != nil {
 		if x, ok := x.Body.(*Report_GridVerdict); ok {
@@ -3394,10 +3299,6 @@ type Report_Decline struct {
 	Decline *Decline `protobuf:"bytes,12,opt,name=decline,proto3,oneof"`
 }
 
-type Report_StartingFlows struct {
-	StartingFlows *StartingFlows `protobuf:"bytes,21,opt,name=starting_flows,json=startingFlows,proto3,oneof"`
-}
-
 type Report_GridVerdict struct {
 	GridVerdict *GridVerdict `protobuf:"bytes,30,opt,name=grid_verdict,json=gridVerdict,proto3,oneof"`
 }
@@ -3411,8 +3312,6 @@ func (*Report_Vote) isReport_Body() {}
 func (*Report_Recollection) isReport_Body() {}
 
 func (*Report_Decline) isReport_Body() {}
-
-func (*Report_StartingFlows) isReport_Body() {}
 
 func (*Report_GridVerdict) isReport_Body() {}
 
@@ -3429,7 +3328,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3340,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[33]
+	mi := &file_tieline_v1_border_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3353,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Decline) GetCause() Decline_Cause {
@@ -3485,15 +3384,15 @@ type Receipt struct {
 	// Set if the area has no worker because their protocol is not the gateway's. That is a fact about
 	// the software that is installed, and says nothing of the area's model.
 	Upgrade Receipt_Upgrade `protobuf:"varint,10,opt,name=upgrade,proto3,enum=tieline.v1.Receipt_Upgrade" json:"upgrade,omitempty"`
-	// The area has installed at least so many versions. Earlier releases do not say.
-	InstalledVersion *uint64 `protobuf:"varint,21,opt,name=installed_version,json=installedVersion,proto3,oneof" json:"installed_version,omitempty"`
+	// The area has installed at least so many versions.
+	InstalledVersion uint64 `protobuf:"varint,21,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3404,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[34]
+	mi := &file_tieline_v1_border_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3417,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Receipt) GetOrdersInHand() []uint64 {
@@ -3557,8 +3456,8 @@ func (x *Receipt) GetUpgrade() Receipt_Upgrade {
 }
 
 func (x *Receipt) GetInstalledVersion() uint64 {
-	if x != nil && x.InstalledVersion != nil {
-		return *x.InstalledVersion
+	if x != nil {
+		return x.InstalledVersion
 	}
 	return 0
 }
@@ -3580,7 +3479,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3491,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[35]
+	mi := &file_tieline_v1_border_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3504,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LocateRequest) GetCertificateExpiring() bool {
@@ -3651,7 +3550,7 @@ type LeaderDistance struct {
 
 func (x *LeaderDistance) Reset() {
 	*x = LeaderDistance{}
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3562,7 @@ func (x *LeaderDistance) String() string {
 func (*LeaderDistance) ProtoMessage() {}
 
 func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[36]
+	mi := &file_tieline_v1_border_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3575,7 @@ func (x *LeaderDistance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderDistance.ProtoReflect.Descriptor instead.
 func (*LeaderDistance) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LeaderDistance) GetLeads() bool {
@@ -3718,16 +3617,14 @@ type Inquiry struct {
 	// The area's store has been restored, is new, or may be an older copy. It asks whether it has agreed to leave.
 	Forgetful bool `protobuf:"varint,22,opt,name=forgetful,proto3" json:"forgetful,omitempty"`
 	// The store had no part in its last version, so it may be that of an area which has left and is about to return.
-	Newcomer bool `protobuf:"varint,23,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
-	// The area wants `Version.ties`. An earlier release would take them for a difference between two replicas' replies.
-	WithTies      bool `protobuf:"varint,24,opt,name=with_ties,json=withTies,proto3" json:"with_ties,omitempty"`
+	Newcomer      bool `protobuf:"varint,23,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inquiry) Reset() {
 	*x = Inquiry{}
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3739,7 +3636,7 @@ func (x *Inquiry) String() string {
 func (*Inquiry) ProtoMessage() {}
 
 func (x *Inquiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[37]
+	mi := &file_tieline_v1_border_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3752,7 +3649,7 @@ func (x *Inquiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
 func (*Inquiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Inquiry) GetInstalledVersion() uint64 {
@@ -3797,13 +3694,6 @@ func (x *Inquiry) GetNewcomer() bool {
 	return false
 }
 
-func (x *Inquiry) GetWithTies() bool {
-	if x != nil {
-		return x.WithTies
-	}
-	return false
-}
-
 // Decisions are facts: once true they stay true, whoever sent them and whenever they arrive.
 type Decisions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3826,7 +3716,7 @@ type Decisions struct {
 
 func (x *Decisions) Reset() {
 	*x = Decisions{}
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +3728,7 @@ func (x *Decisions) String() string {
 func (*Decisions) ProtoMessage() {}
 
 func (x *Decisions) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[38]
+	mi := &file_tieline_v1_border_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +3741,7 @@ func (x *Decisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions.ProtoReflect.Descriptor instead.
 func (*Decisions) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Decisions) GetLatestVersion() uint64 {
@@ -3916,17 +3806,11 @@ type Version struct {
 	// The area had no part in this version, because it had yet to join, or had left.
 	Absent bool `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
 	// The coordinator passed over this version, which is in its archive, and has given only its number.
-	// `absent` is set too, for earlier releases. The area asks again whenever somebody wants the version.
+	// `absent` is set too. The area asks again whenever somebody wants the version.
 	Unread bool `protobuf:"varint,21,opt,name=unread,proto3" json:"unread,omitempty"`
-	// Earlier releases did not record it.
+	// Unset in some versions from before protocol 5.
 	Origin *Origin `protobuf:"bytes,22,opt,name=origin,proto3" json:"origin,omitempty"`
-	// The coordinator tells this to nobody unless the run commits. With it, one area can prove that it did.
-	Secret *Token `protobuf:"bytes,23,opt,name=secret,proto3" json:"secret,omitempty"`
-	// In eight words. With it, one area can prove the origin too.
-	OriginSignature []uint64 `protobuf:"fixed64,24,rep,packed,name=origin_signature,json=originSignature,proto3" json:"origin_signature,omitempty"`
-	// Only the coordinator can check this. With it, one area can prove the version though all the others have new stores.
-	Voucher *Token `protobuf:"bytes,25,opt,name=voucher,proto3" json:"voucher,omitempty"`
-	// The area's own ties, which it keeps here if it lacks the plan. They are one replica's word, so only the voucher proves them.
+	// The area's own ties. The coordinator keeps them beside its versions.
 	Ties []*Tie `protobuf:"bytes,26,rep,name=ties,proto3" json:"ties,omitempty"`
 	// One for each of `flows`. Only a tie's two ends are told its salt, so no other area can test a guess against its hash.
 	Salts []*Token `protobuf:"bytes,27,rep,name=salts,proto3" json:"salts,omitempty"`
@@ -3938,7 +3822,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +3834,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[39]
+	mi := &file_tieline_v1_border_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +3847,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Version) GetNumber() uint64 {
@@ -4022,27 +3906,6 @@ func (x *Version) GetOrigin() *Origin {
 	return nil
 }
 
-func (x *Version) GetSecret() *Token {
-	if x != nil {
-		return x.Secret
-	}
-	return nil
-}
-
-func (x *Version) GetOriginSignature() []uint64 {
-	if x != nil {
-		return x.OriginSignature
-	}
-	return nil
-}
-
-func (x *Version) GetVoucher() *Token {
-	if x != nil {
-		return x.Voucher
-	}
-	return nil
-}
-
 func (x *Version) GetTies() []*Tie {
 	if x != nil {
 		return x.Ties
@@ -4091,7 +3954,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +3966,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[40]
+	mi := &file_tieline_v1_border_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +3979,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Certificate) GetService() *Token {
@@ -4201,7 +4064,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4076,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[41]
+	mi := &file_tieline_v1_border_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4089,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Origin) GetKeyDigestHigh() uint64 {
@@ -4296,7 +4159,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4171,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[42]
+	mi := &file_tieline_v1_border_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4184,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Recall) GetAfterVersion() uint64 {
@@ -4357,7 +4220,7 @@ type Recollection struct {
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4232,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[43]
+	mi := &file_tieline_v1_border_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4245,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Recollection) GetHighestEpoch() uint64 {
@@ -4450,19 +4313,16 @@ func (x *Recollection) GetLast() *Version {
 
 // Holding is the public side of a plan that an area has stored.
 type Holding struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Ties    []*Tie                 `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
-	// As in the Prepare, for a plan that is undecided.
-	Seal          *Token   `protobuf:"bytes,21,opt,name=seal,proto3" json:"seal,omitempty"`
-	OriginKey     []uint64 `protobuf:"fixed64,22,rep,packed,name=origin_key,json=originKey,proto3" json:"origin_key,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Ties          []*Tie                 `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4474,7 +4334,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[44]
+	mi := &file_tieline_v1_border_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4487,7 +4347,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Holding) GetVersion() *Version {
@@ -4504,20 +4364,6 @@ func (x *Holding) GetTies() []*Tie {
 	return nil
 }
 
-func (x *Holding) GetSeal() *Token {
-	if x != nil {
-		return x.Seal
-	}
-	return nil
-}
-
-func (x *Holding) GetOriginKey() []uint64 {
-	if x != nil {
-		return x.OriginKey
-	}
-	return nil
-}
-
 // OpenOrder says that the leader awaits this area's reply in one branch of a run.
 type Agenda_OpenOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4529,7 +4375,7 @@ type Agenda_OpenOrder struct {
 
 func (x *Agenda_OpenOrder) Reset() {
 	*x = Agenda_OpenOrder{}
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4387,7 @@ func (x *Agenda_OpenOrder) String() string {
 func (*Agenda_OpenOrder) ProtoMessage() {}
 
 func (x *Agenda_OpenOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[45]
+	mi := &file_tieline_v1_border_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4583,7 +4429,7 @@ type Decisions_Ending struct {
 
 func (x *Decisions_Ending) Reset() {
 	*x = Decisions_Ending{}
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4595,7 +4441,7 @@ func (x *Decisions_Ending) String() string {
 func (*Decisions_Ending) ProtoMessage() {}
 
 func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_border_proto_msgTypes[46]
+	mi := &file_tieline_v1_border_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4608,7 +4454,7 @@ func (x *Decisions_Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decisions_Ending.ProtoReflect.Descriptor instead.
 func (*Decisions_Ending) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_border_proto_rawDescGZIP(), []int{38, 0}
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *Decisions_Ending) GetRun() string {
@@ -4858,23 +4704,16 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskH\x00R\x04task\x12/\n" +
 	"\aprepare\x18\x05 \x01(\v2\x13.tieline.v1.PrepareH\x00R\aprepare\x12.\n" +
 	"\x04hold\x18\x14 \x01(\v2\x18.tieline.v1.HoldQuestionH\x00R\x04holdB\x06\n" +
-	"\x04want\"5\n" +
-	"\fHoldQuestion\x12%\n" +
-	"\x0estarting_flows\x18\x01 \x01(\bR\rstartingFlows\"O\n" +
-	"\rStartingFlows\x12&\n" +
-	"\x05flows\x18\x01 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x16\n" +
-	"\x06rolled\x18\x02 \x01(\bR\x06rolled\"\xdd\x01\n" +
+	"\x04want\"\x0e\n" +
+	"\fHoldQuestion\"\x97\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12'\n" +
-	"\x05salts\x18\x04 \x03(\v2\x11.tieline.v1.TokenR\x05salts\x12%\n" +
-	"\x04seal\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x04seal\x12\x1d\n" +
-	"\n" +
-	"origin_key\x18\x16 \x03(\x06R\toriginKey\"-\n" +
+	"\x05salts\x18\x04 \x03(\v2\x11.tieline.v1.TokenR\x05salts\"-\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\xbc\x03\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\xf8\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
@@ -4882,8 +4721,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06answer\x18\x04 \x01(\v2\x12.tieline.v1.AnswerH\x00R\x06answer\x12&\n" +
 	"\x04vote\x18\x05 \x01(\x0e2\x10.tieline.v1.VoteH\x00R\x04vote\x12>\n" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
-	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adecline\x12B\n" +
-	"\x0estarting_flows\x18\x15 \x01(\v2\x19.tieline.v1.StartingFlowsH\x00R\rstartingFlows\x12<\n" +
+	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adecline\x12<\n" +
 	"\fgrid_verdict\x18\x1e \x01(\v2\x17.tieline.v1.GridVerdictH\x00R\vgridVerdictB\x06\n" +
 	"\x04body\"\xc5\x02\n" +
 	"\aDecline\x12/\n" +
@@ -4900,20 +4738,19 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\x12\x14\n" +
 	"\x10CAUSE_STORE_FULL\x10\n" +
 	"\x12\x14\n" +
-	"\x10CAUSE_NO_CONSENT\x10\x1e\"\xdc\x02\n" +
+	"\x10CAUSE_NO_CONSENT\x10\x1e\"\xc1\x02\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
 	"\tno_worker\x18\x03 \x01(\bR\bnoWorker\x12+\n" +
 	"\x11files_unconfirmed\x18\x04 \x01(\bR\x10filesUnconfirmed\x125\n" +
 	"\aupgrade\x18\n" +
-	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\x120\n" +
-	"\x11installed_version\x18\x15 \x01(\x04H\x00R\x10installedVersion\x88\x01\x01\"L\n" +
+	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\x12+\n" +
+	"\x11installed_version\x18\x15 \x01(\x04R\x10installedVersion\"L\n" +
 	"\aUpgrade\x12\x17\n" +
 	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fUPGRADE_WORKERS\x10\x01\x12\x13\n" +
-	"\x0fUPGRADE_GATEWAY\x10\x02B\x14\n" +
-	"\x12_installed_version\"\xa2\x01\n" +
+	"\x0fUPGRADE_GATEWAY\x10\x02\"\xa2\x01\n" +
 	"\rLocateRequest\x121\n" +
 	"\x14certificate_expiring\x18\x01 \x01(\bR\x13certificateExpiring\x12#\n" +
 	"\rstore_filling\x18\x02 \x01(\bR\fstoreFilling\x12\x1d\n" +
@@ -4925,15 +4762,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\busual_ms\x18\x02 \x01(\rR\ausualMs\x12\x19\n" +
 	"\bworst_ms\x18\x03 \x01(\rR\aworstMs\x12\x1f\n" +
 	"\vcard_serial\x18\x04 \x01(\x04R\n" +
-	"cardSerial\"\xd0\x02\n" +
+	"cardSerial\"\xb3\x02\n" +
 	"\aInquiry\x12+\n" +
 	"\x11installed_version\x18\x01 \x01(\x04R\x10installedVersion\x12\x12\n" +
 	"\x04runs\x18\x02 \x03(\tR\x04runs\x12\x18\n" +
 	"\aleaving\x18\x03 \x01(\bR\aleaving\x128\n" +
 	"\barchived\x18\x15 \x01(\x0e2\x1c.tieline.v1.Inquiry.ArchivedR\barchived\x12\x1c\n" +
 	"\tforgetful\x18\x16 \x01(\bR\tforgetful\x12\x1a\n" +
-	"\bnewcomer\x18\x17 \x01(\bR\bnewcomer\x12\x1b\n" +
-	"\twith_ties\x18\x18 \x01(\bR\bwithTies\"Y\n" +
+	"\bnewcomer\x18\x17 \x01(\bR\bnewcomer\"Y\n" +
 	"\bArchived\x12\x18\n" +
 	"\x14ARCHIVED_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ARCHIVED_SKIP_UNREADABLE\x10\x01\x12\x15\n" +
@@ -4948,7 +4784,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aservice\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\aservice\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\x86\x04\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\x89\x03\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
@@ -4957,13 +4793,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\arepeats\x18\x05 \x01(\x04R\arepeats\x12\x16\n" +
 	"\x06absent\x18\x06 \x01(\bR\x06absent\x12\x16\n" +
 	"\x06unread\x18\x15 \x01(\bR\x06unread\x12*\n" +
-	"\x06origin\x18\x16 \x01(\v2\x12.tieline.v1.OriginR\x06origin\x12)\n" +
-	"\x06secret\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
-	"\x10origin_signature\x18\x18 \x03(\x06R\x0foriginSignature\x12+\n" +
-	"\avoucher\x18\x19 \x01(\v2\x11.tieline.v1.TokenR\avoucher\x12#\n" +
+	"\x06origin\x18\x16 \x01(\v2\x12.tieline.v1.OriginR\x06origin\x12#\n" +
 	"\x04ties\x18\x1a \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12'\n" +
 	"\x05salts\x18\x1b \x03(\v2\x11.tieline.v1.TokenR\x05salts\x129\n" +
-	"\vcertificate\x18\x1c \x01(\v2\x17.tieline.v1.CertificateR\vcertificate\"\xc6\x02\n" +
+	"\vcertificate\x18\x1c \x01(\v2\x17.tieline.v1.CertificateR\vcertificateJ\x04\b\x17\x10\x1a\"\xc6\x02\n" +
 	"\vCertificate\x12+\n" +
 	"\aservice\x18\x01 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12-\n" +
 	"\bprevious\x18\x02 \x01(\v2\x11.tieline.v1.TokenR\bprevious\x12\x14\n" +
@@ -4997,13 +4830,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12-\n" +
 	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\x12+\n" +
 	"\aservice\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12'\n" +
-	"\x04last\x18\x17 \x01(\v2\x13.tieline.v1.VersionR\x04last\"\xa3\x01\n" +
+	"\x04last\x18\x17 \x01(\v2\x13.tieline.v1.VersionR\x04last\"i\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12%\n" +
-	"\x04seal\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x04seal\x12\x1d\n" +
-	"\n" +
-	"origin_key\x18\x16 \x03(\x06R\toriginKey*\xb5\x01\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17*\xb5\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVOTE_PREPARED\x10\x01\x12\x12\n" +
@@ -5035,7 +4865,7 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
@@ -5073,24 +4903,23 @@ var file_tieline_v1_border_proto_goTypes = []any{
 	(*Agenda)(nil),           // 33: tieline.v1.Agenda
 	(*Order)(nil),            // 34: tieline.v1.Order
 	(*HoldQuestion)(nil),     // 35: tieline.v1.HoldQuestion
-	(*StartingFlows)(nil),    // 36: tieline.v1.StartingFlows
-	(*Prepare)(nil),          // 37: tieline.v1.Prepare
-	(*Token)(nil),            // 38: tieline.v1.Token
-	(*Report)(nil),           // 39: tieline.v1.Report
-	(*Decline)(nil),          // 40: tieline.v1.Decline
-	(*Receipt)(nil),          // 41: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 42: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 43: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 44: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 45: tieline.v1.Decisions
-	(*Version)(nil),          // 46: tieline.v1.Version
-	(*Certificate)(nil),      // 47: tieline.v1.Certificate
-	(*Origin)(nil),           // 48: tieline.v1.Origin
-	(*Recall)(nil),           // 49: tieline.v1.Recall
-	(*Recollection)(nil),     // 50: tieline.v1.Recollection
-	(*Holding)(nil),          // 51: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 52: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 53: tieline.v1.Decisions.Ending
+	(*Prepare)(nil),          // 36: tieline.v1.Prepare
+	(*Token)(nil),            // 37: tieline.v1.Token
+	(*Report)(nil),           // 38: tieline.v1.Report
+	(*Decline)(nil),          // 39: tieline.v1.Decline
+	(*Receipt)(nil),          // 40: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 41: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 42: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 43: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 44: tieline.v1.Decisions
+	(*Version)(nil),          // 45: tieline.v1.Version
+	(*Certificate)(nil),      // 46: tieline.v1.Certificate
+	(*Origin)(nil),           // 47: tieline.v1.Origin
+	(*Recall)(nil),           // 48: tieline.v1.Recall
+	(*Recollection)(nil),     // 49: tieline.v1.Recollection
+	(*Holding)(nil),          // 50: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 51: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 52: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
@@ -5121,69 +4950,63 @@ var file_tieline_v1_border_proto_depIdxs = []int32{
 	3,  // 25: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
 	33, // 26: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
 	34, // 27: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	45, // 28: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	49, // 29: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	44, // 28: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	48, // 29: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
 	31, // 30: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
 	7,  // 31: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	40, // 32: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	52, // 33: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	38, // 34: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	39, // 32: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	51, // 33: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	37, // 34: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
 	10, // 35: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
 	11, // 36: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	37, // 37: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	36, // 37: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
 	35, // 38: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	8,  // 39: tieline.v1.StartingFlows.flows:type_name -> tieline.v1.Flow
-	29, // 40: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	8,  // 41: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	38, // 42: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	38, // 43: tieline.v1.Prepare.seal:type_name -> tieline.v1.Token
-	41, // 44: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	28, // 45: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 46: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	50, // 47: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	40, // 48: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	36, // 49: tieline.v1.Report.starting_flows:type_name -> tieline.v1.StartingFlows
-	32, // 50: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	4,  // 51: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 52: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	6,  // 53: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	46, // 54: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	53, // 55: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	38, // 56: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	29, // 57: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	8,  // 58: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	48, // 59: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	38, // 60: tieline.v1.Version.secret:type_name -> tieline.v1.Token
-	38, // 61: tieline.v1.Version.voucher:type_name -> tieline.v1.Token
-	7,  // 62: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	38, // 63: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	47, // 64: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	38, // 65: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	38, // 66: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	38, // 67: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	38, // 68: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	51, // 69: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	51, // 70: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	46, // 71: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	38, // 72: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	46, // 73: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	46, // 74: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	7,  // 75: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	38, // 76: tieline.v1.Holding.seal:type_name -> tieline.v1.Token
-	29, // 77: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	39, // 78: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	39, // 79: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	42, // 80: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	44, // 81: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	30, // 82: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	30, // 83: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	43, // 84: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	45, // 85: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	82, // [82:86] is the sub-list for method output_type
-	78, // [78:82] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	29, // 39: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	8,  // 40: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	37, // 41: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	40, // 42: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	28, // 43: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 44: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	49, // 45: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	39, // 46: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	32, // 47: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	4,  // 48: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	5,  // 49: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	6,  // 50: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	45, // 51: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	52, // 52: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	37, // 53: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	29, // 54: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	8,  // 55: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	47, // 56: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	7,  // 57: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	37, // 58: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	46, // 59: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	37, // 60: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	37, // 61: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	37, // 62: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	37, // 63: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	50, // 64: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	50, // 65: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	45, // 66: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	37, // 67: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	45, // 68: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	45, // 69: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	7,  // 70: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	29, // 71: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	38, // 72: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	38, // 73: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	41, // 74: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	43, // 75: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	30, // 76: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	30, // 77: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	42, // 78: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	44, // 79: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	76, // [76:80] is the sub-list for method output_type
+	72, // [72:76] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -5221,23 +5044,21 @@ func file_tieline_v1_border_proto_init() {
 		(*Order_Prepare)(nil),
 		(*Order_Hold)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[32].OneofWrappers = []any{
+	file_tieline_v1_border_proto_msgTypes[31].OneofWrappers = []any{
 		(*Report_Receipt)(nil),
 		(*Report_Answer)(nil),
 		(*Report_Vote)(nil),
 		(*Report_Recollection)(nil),
 		(*Report_Decline)(nil),
-		(*Report_StartingFlows)(nil),
 		(*Report_GridVerdict)(nil),
 	}
-	file_tieline_v1_border_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   47,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -128,13 +128,9 @@ type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   *v1.Run                `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// The plans of a committed or evaluated run.
-	Key *v1.PlanKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// As in the version, if the run committed.
-	Secret          *v1.Token `protobuf:"bytes,21,opt,name=secret,proto3" json:"secret,omitempty"`
-	OriginSignature []uint64  `protobuf:"fixed64,22,rep,packed,name=origin_signature,json=originSignature,proto3" json:"origin_signature,omitempty"`
-	Voucher         *v1.Token `protobuf:"bytes,23,opt,name=voucher,proto3" json:"voucher,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Key           *v1.PlanKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -177,27 +173,6 @@ func (x *Run) GetRun() *v1.Run {
 func (x *Run) GetKey() *v1.PlanKey {
 	if x != nil {
 		return x.Key
-	}
-	return nil
-}
-
-func (x *Run) GetSecret() *v1.Token {
-	if x != nil {
-		return x.Secret
-	}
-	return nil
-}
-
-func (x *Run) GetOriginSignature() []uint64 {
-	if x != nil {
-		return x.OriginSignature
-	}
-	return nil
-}
-
-func (x *Run) GetVoucher() *v1.Token {
-	if x != nil {
-		return x.Voucher
 	}
 	return nil
 }
@@ -418,10 +393,6 @@ type Proposal struct {
 	// As in the run's outcome.
 	NoGapBound string `protobuf:"bytes,10,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
 	WideGap    bool   `protobuf:"varint,11,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
-	// As in the version that it may become.
-	Secret *v1.Token `protobuf:"bytes,21,opt,name=secret,proto3" json:"secret,omitempty"`
-	// The seed of the key that signs that version's origin. It never leaves the coordinator.
-	Signer *v1.Token `protobuf:"bytes,22,opt,name=signer,proto3" json:"signer,omitempty"`
 	// As in the version that it may become, but not yet signed.
 	Certificate   *v1.Certificate `protobuf:"bytes,23,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Salts         []*v1.Token     `protobuf:"bytes,24,rep,name=salts,proto3" json:"salts,omitempty"`
@@ -506,20 +477,6 @@ func (x *Proposal) GetWideGap() bool {
 		return x.WideGap
 	}
 	return false
-}
-
-func (x *Proposal) GetSecret() *v1.Token {
-	if x != nil {
-		return x.Secret
-	}
-	return nil
-}
-
-func (x *Proposal) GetSigner() *v1.Token {
-	if x != nil {
-		return x.Signer
-	}
-	return nil
 }
 
 func (x *Proposal) GetCertificate() *v1.Certificate {
@@ -1211,13 +1168,10 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"6\n" +
 	"\bPresence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"\xd2\x01\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"U\n" +
 	"\x03Run\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12%\n" +
-	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12)\n" +
-	"\x06secret\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
-	"\x10origin_signature\x18\x16 \x03(\x06R\x0foriginSignature\x12+\n" +
-	"\avoucher\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\avoucher\"x\n" +
+	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03keyJ\x04\b\x15\x10\x18\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
 	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x89\x02\n" +
@@ -1238,7 +1192,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
 	"\ato_area\x18\x03 \x01(\tR\x06toArea\x12\x0e\n" +
-	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\xd0\x03\n" +
+	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\x86\x03\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
@@ -1248,11 +1202,9 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\fno_gap_bound\x18\n" +
 	" \x01(\tR\n" +
 	"noGapBound\x12\x19\n" +
-	"\bwide_gap\x18\v \x01(\bR\awideGap\x12)\n" +
-	"\x06secret\x18\x15 \x01(\v2\x11.tieline.v1.TokenR\x06secret\x12)\n" +
-	"\x06signer\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\x06signer\x129\n" +
+	"\bwide_gap\x18\v \x01(\bR\awideGap\x129\n" +
 	"\vcertificate\x18\x17 \x01(\v2\x17.tieline.v1.CertificateR\vcertificate\x12'\n" +
-	"\x05salts\x18\x18 \x03(\v2\x11.tieline.v1.TokenR\x05salts\"z\n" +
+	"\x05salts\x18\x18 \x03(\v2\x11.tieline.v1.TokenR\x05saltsJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"z\n" +
 	"\rRestoreOrders\x12&\n" +
 	"\x0fgive_up_through\x18\x01 \x01(\x04R\rgiveUpThrough\x12#\n" +
 	"\rbelieved_area\x18\x02 \x01(\tR\fbelievedArea\x12\x1c\n" +
@@ -1333,14 +1285,14 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Carried_Tie)(nil),           // 16: tieline.records.v1.Carried.Tie
 	(*v1.Run)(nil),                // 17: tieline.v1.Run
 	(*v1.PlanKey)(nil),            // 18: tieline.v1.PlanKey
-	(*v1.Token)(nil),              // 19: tieline.v1.Token
-	(*v1.Timetable)(nil),          // 20: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 22: tieline.v1.Grid
-	(*v1.Price)(nil),              // 23: tieline.v1.Price
-	(*v1.Flow)(nil),               // 24: tieline.v1.Flow
-	(*v1.Progress)(nil),           // 25: tieline.v1.Progress
-	(*v1.Certificate)(nil),        // 26: tieline.v1.Certificate
+	(*v1.Timetable)(nil),          // 19: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 21: tieline.v1.Grid
+	(*v1.Price)(nil),              // 22: tieline.v1.Price
+	(*v1.Flow)(nil),               // 23: tieline.v1.Flow
+	(*v1.Progress)(nil),           // 24: tieline.v1.Progress
+	(*v1.Certificate)(nil),        // 25: tieline.v1.Certificate
+	(*v1.Token)(nil),              // 26: tieline.v1.Token
 	(*v1.Progress_Sample)(nil),    // 27: tieline.v1.Progress.Sample
 	(*v1.Brief)(nil),              // 28: tieline.v1.Brief
 	(*v1.Answer)(nil),             // 29: tieline.v1.Answer
@@ -1349,34 +1301,30 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	17, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
 	18, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	19, // 2: tieline.records.v1.Run.secret:type_name -> tieline.v1.Token
-	19, // 3: tieline.records.v1.Run.voucher:type_name -> tieline.v1.Token
-	20, // 4: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	21, // 5: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	22, // 6: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	23, // 7: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	24, // 8: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
-	5,  // 9: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	16, // 10: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	18, // 11: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	24, // 12: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	4,  // 13: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	25, // 14: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	19, // 15: tieline.records.v1.Proposal.secret:type_name -> tieline.v1.Token
-	19, // 16: tieline.records.v1.Proposal.signer:type_name -> tieline.v1.Token
-	26, // 17: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
-	19, // 18: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
-	25, // 19: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	27, // 20: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	21, // 21: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	28, // 22: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	29, // 23: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	30, // 24: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	20, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	21, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	22, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	23, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	5,  // 7: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
+	16, // 8: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	18, // 9: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	23, // 10: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	4,  // 11: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	24, // 12: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	25, // 13: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
+	26, // 14: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
+	24, // 15: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	27, // 16: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	20, // 17: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	28, // 18: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	29, // 19: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	30, // 20: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
