@@ -12,7 +12,7 @@ from tests.chains.central import cheapest, wrong_prices
 from tests.chains.cluster import LocalCluster
 from tests.chains.history import History, Period, read_periods
 from tests.chains.problem import TOLERANCE_MW, Problem, problem_of
-from tests.chains.system import SHEDDING_PRICE, System
+from tests.chains.system import PERIOD_HOURS, SHEDDING_PRICE, System
 from tests.cluster.rig import write_json
 
 # A run without any schedule need not be proved so, and may last until its deadline.
@@ -162,7 +162,7 @@ class Chain:
     def _judge_prices(
         self, request: Request, problem: Problem, planned: list[Period], result: Path
     ) -> None:
-        end_prices = json.loads((result / "schedule.json").read_bytes())["end_prices"]
+        end_prices = json.loads((result / "schedule.json").read_bytes()).get("end_prices", {})
         for area in problem.system.areas:
             prices = {
                 name: end_prices[name][end][request.first :]
@@ -175,7 +175,10 @@ class Chain:
                 assert area == request.held, f"{area} has unknown prices: {prices}"
                 self.counts["held areas without prices"] += 1
                 continue
-            wrong = wrong_prices(problem, area, planned, prices)
+            per_period = {
+                tie: [PERIOD_HOURS * p for p in per_mwh] for tie, per_mwh in prices.items()
+            }
+            wrong = wrong_prices(problem, area, planned, per_period)
             assert not wrong, f"{area} has wrong prices at {wrong}: {prices}"
             self.counts["areas with right prices"] += 1
 
