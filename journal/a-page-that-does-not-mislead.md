@@ -39,7 +39,7 @@ acknowledged, so only their word is now in full colour.
 
 ## Logging out
 
-The report blamed the back/forward cache for a live plan after a log-out and Back. The cause is simpler. The two pages
+A live plan after a log-out and Back looks like the work of the back/forward cache, but needs none. The two pages
 have different origins, so each has its own `sessionStorage`, and logging out of one cannot reach the other's login. So a
 tab now forgets a login when it leaves the page, and keeps it only through a reload within 30 s. The page also blanks itself
 on `pagehide`, so that a cached copy holds nothing. Ending the forgotten login at the server was rejected, because the same
@@ -48,11 +48,18 @@ link may be open on a wall display. The cost is that somebody who leaves the pag
 ## A large run that seemed to stand still
 
 A run of 40 areas and 192 periods showed one round for six minutes. Progress was stored only with a checkpoint. Those are
-written at 1 MiB a second at most, and fail beyond the store's 16 MiB, which a run of that size can pass. The first guess,
-that a slow area starves the writes, was wrong: each answer leads to a checkpoint.
+written at 1 MiB a second at most, and fail beyond the store's 16 MiB, which a run of that size can pass. A slow area
+alone does not cause it, since each answer leads to a checkpoint.
 
 In the simulator, with checkpoints of 32 MiB, clients still saw round 1 three seconds after round 20 had been ordered.
 Progress now has a key of its own, which is written when it is 2 s behind, or 10 s for a what-if. The checkpoint keeps its
 own copy, because a new leader that resumed from a later history would repeat lines of the trace. A run whose checkpoints
 keep up makes no extra write. The first version cost a round trip before a refusal, which a test caught: the new key was
 missing from the leader's prefetch. The 40-area run itself was not repeated, and its checkpoints still fail.
+
+## The tests
+
+With the old page's files on the new daemon, 31 of the 32 browser tests of times, changes, logging out, prices and progress
+failed. The one that passed had been moved from an older file. That run had a patience of 4 s, and three tests of prices
+failed by that alone, so it proves nothing about them. Chromium cannot be made to cache a page, so one test goes back with
+the cache on, and another sends the cache's events itself.

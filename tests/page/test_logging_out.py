@@ -69,12 +69,15 @@ def test_a_log_out_hides_the_data_at_once_and_ends_the_login_when_it_can(
     timed: TimedRoom, page: Page, options: tuple[str, ...], node: str
 ) -> None:
     link = timed.link(*options)
-    page.goto(link)
-    expect_data(page)
+    second = page.context.new_page()
+    for tab in (second, page):
+        tab.goto(link)
+        expect_data(tab)
     timed.kill(node)
     try:
         press(page, "Log out")
         expect_no_data(page)
+        expect_no_data(second)
         expect(page.get_by_role("alert")).to_contain_text("No replica has confirmed the log-out")
     finally:
         timed.up()

@@ -40,7 +40,7 @@ def test_both_ends_are_shown_as_they_are(
 ) -> None:
     tie = show(room, page, fromPerMwh=[ends[0]], toPerMwh=[ends[1]], agreed=[agreed])
     expect(cells(page, tie).nth(4)).to_have_text(text)
-    expect(cells(page, tie).nth(5)).to_have_text("zone agrees" if agreed else "")
+    expect(cells(page, tie).nth(5)).to_have_text("agrees" if agreed else "")
 
 
 def test_a_version_without_end_prices_is_given_none(room: Room, page: Page) -> None:

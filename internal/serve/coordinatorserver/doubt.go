@@ -68,7 +68,7 @@ func (d doubt) needsLatestDisk(request any, err error) bool {
 		return absent || err == nil && r.GetVersion() == 0 && r.GetRun() == ""
 	case *pb.GetRunRequest, *pb.GetTraceRequest, *pb.CancelRunRequest:
 		return absent
-	case *pb.GetOverviewRequest, *pb.ListVersionsRequest:
+	case *pb.GetOverviewRequest, *pb.GetChangesRequest, *pb.ListVersionsRequest:
 		return err == nil
 	case *pb.ListRunsRequest: // An area may stay away for long, and these runs name no version: see qualify.
 		return err == nil && !d.unopposed.Load()

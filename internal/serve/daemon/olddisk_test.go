@@ -112,6 +112,7 @@ func TestALoneCoordinatorOnAnOldDiskDoesNotListItsPastAsThePresent(t *testing.T)
 	for name, ask := range map[string]func() error{
 		"the latest detail": func() error { return detail(0) },
 		"a later detail":    func() error { return detail(2) },
+		"the changes":       func() error { _, err := room.GetChanges(ctx, &pb.GetChangesRequest{}); return err },
 		"the overview":      func() error { _, err := room.GetOverview(ctx, &pb.GetOverviewRequest{}); return err },
 		"the versions":      func() error { _, err := room.ListVersions(ctx, &pb.ListVersionsRequest{}); return err },
 		"the runs":          func() error { _, err := client.ListRuns(ctx, &pb.ListRunsRequest{}); return err },

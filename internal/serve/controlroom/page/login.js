@@ -10,7 +10,7 @@ export function takeLogin() {
     sessionStorage.setItem("login", linked);
     history.replaceState(null, "", location.pathname);
   }
-  if ((!linked && hasBeenAway()) || unendedLogins().includes(ownLogin())) forgetLogin();
+  if ((!linked && hasBeenAway()) || isGivenUp()) forgetLogin();
   sessionStorage.removeItem("left");
   return ownLogin();
 }
@@ -32,6 +32,8 @@ export const forgetLogin = () => sessionStorage.removeItem("login");
 /** These outlast the tab, so that any later visit can end them, and none can use them. */
 export const unendedLogins = () => JSON.parse(localStorage.getItem("unended") ?? "[]");
 const setUnended = (logins) => localStorage.setItem("unended", JSON.stringify(logins));
+
+export const isGivenUp = () => unendedLogins().includes(ownLogin());
 
 export function giveUpLogin() {
   setUnended([...unendedLogins(), ownLogin()]);

@@ -3,7 +3,14 @@
 import { describeLogin, endLogins, LoginEnded } from "./api.js";
 import { ageMs, isStale, now } from "./clock.js";
 import { html, nothing, render } from "./lib/lit-html/lit-html.js";
-import { forgetLogin, giveUpLogin, noteLeaving, takeLogin, unendedLogins } from "./login.js";
+import {
+  forgetLogin,
+  giveUpLogin,
+  isGivenUp,
+  noteLeaving,
+  takeLogin,
+  unendedLogins,
+} from "./login.js";
 import { state, update, updates } from "./state.js";
 import { beside, clock, day, duration, local, when } from "./words.js";
 
@@ -16,6 +23,7 @@ const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 export function startPage(page, alarmWord, loginCommand) {
   updates.addEventListener("change", () => {
     state.loggedOut ||= now() >= Date.parse(state.holder?.expires); // even if no replica is there to say so
+    state.loggedOut ||= isGivenUp(); // in another tab
     const word = state.loggedOut ? "LOGGED OUT" : alarmWord();
     document.title = [word, "Tieline"].filter(Boolean).join(" · ");
     render(state.loggedOut ? loggedOut(loginCommand) : page(), document.body);

@@ -24,7 +24,7 @@ const charted = (scene) =>
 
 export function tieTable(scene) {
   const physical = scene.shown.ties.some((tie) => tie.reactance);
-  const priceTitles = hasEndPrices(scene.shown) ? ["End prices", ""] : ["Price", "Spread"];
+  const priceTitles = hasEndPrices(scene.shown) ? ["End prices", "Zone"] : ["Price", "Spread"];
   const titles = scene.other
     ? ["Was", "Is", "Change", "Price was", "Price is"]
     : ["MW", ...(physical ? ["Physical"] : []), "Limit", "Loading", ...priceTitles];
@@ -91,7 +91,7 @@ const AGREED =
   "No limit holds this tie, and the two ends of every such tie in its zone are within 5% of each other";
 
 const agreementCell = ({ agreed }) =>
-  html`<td class="muted" title=${agreed ? AGREED : nothing}>${agreed ? "zone agrees" : nothing}</td>`;
+  html`<td class="muted" title=${agreed ? AGREED : nothing}>${agreed ? "agrees" : nothing}</td>`;
 
 const changeCells = (each, sign) => html`
   <td class="muted">${whole(sign * each.was.flowMw)}</td>
