@@ -89,7 +89,7 @@ def test_a_fault_is_blamed_on_its_file_and_field(
     [
         (b"", "is not valid JSON"),
         (b'{"time_periods": 3, "dem', "is not valid JSON"),
-        (b"\xff\xfe", "is not valid JSON"),
+        (b"\xff\xfe", "is not UTF-8 text"),
         (b"[" * 100_000, "is not valid JSON"),
         (b"null", "must hold a JSON object"),
         (b'{"time_periods": 3, "demand": 1e999}', "demand: must be a finite number"),
