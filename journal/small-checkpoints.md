@@ -34,8 +34,10 @@ the mean change over four seeds and five moments, against the same run without a
 | One is integer-only | 100 s | +0.0 s, +0.000% | +26.2 s, −0.033% |
 | With reactances | 142 s | +0.1 s, +0.000% | +27.5 s, +0.048% |
 
-So the essentials cost about 30 rounds, and a different schedule. On studies this small one unit is worth more than these
-differences, and the 0.25% beside a slow area was not looked into. No failover was timed at full size.
+So the essentials cost about 30 rounds, and a different schedule. The 0.25% beside a slow area was partly chance: on 40 other
+seeds it was +41.4 s and +0.081%, against −3.4 s and +0.011% from the whole state. That area's plan is not kept, and neither are
+the answers behind the best agreement, so later attempts cannot start from it. An attempt that is under way is lost too, so leaders
+that change more often than an attempt takes would keep a large run from its first agreement. No failover was timed at full size.
 
 **Both are kept.** To use the essentials always would be simpler, but would make every failover of an ordinary run 30 rounds
 dearer for nothing. A checkpoint is whole while that takes at most 3 MiB. The size of the tables says when not to try.
