@@ -169,6 +169,8 @@ class _Script:
         runs["bids-only"] = self._run(what_if=True)
         self.north.cap_what_ifs(WhatIfCap(most=0))
         runs["declined"] = self._run(what_if=True)
+        asked = self.coordinator.tie_outages(with_next_grid=True, with_objections=True)
+        assert not asked.silent_areas
         runs["dated"] = self._run(start=_DAWN)
         runs["rolled"] = self._run(start=_DAWN + timedelta(hours=1))
         self.recording.failures = {name: self._failure(run) for name, run in runs.items()}
