@@ -29,3 +29,20 @@ These two figures are judgement, not measurement. An engine that sets `timed_out
 ## More time alone would be slow
 
 HiGHS starts each search from nothing, while we hold the relaxation's basis. So when the first half of the time ends without a proof, the search now first solves the small problem around that relaxation (RENS), and goes on from its result.
+The study above now commits at 72,392,902, where the built-in solver gives 73,274,612 with its reserve and without the store. The run took 198 s on three busy cores. No search in that run had to be repeated, so
+the gain there is this step's, and the rule is the guarantee behind it. The rule was not timed on that study without this step. Egret, with 70 to 80 units and 2 s, found no plan in 2 s or 4 s, and had a confirmed one after 38 s in all.
+
+## What it costs other runs
+
+`python -m bench suite KINDS --seeds reporting --count 4` ran once at dad227b0 and once at its parent, on a simulated clock. No run was refused, no search was repeated, and the same two runs were dear: 0.645 and 0.136% before, 0.651 and 0.133% after.
+
+| Kind | Median and worst wait before, s | After |
+|---|---|---|
+| `ordinary` | 21, 69 | 21, 75 |
+| `small-areas` | 81, 120 | 81, 120 |
+| `short-deadline` | 26, 38 | 26, 38 |
+| `slow-area`, cold and intraday | 212, 363 and 146, 268 | the same |
+| `one-engine`, cold and intraday | 266, 416 and 154, 326 | the same |
+| `all-engines-small`, cold and intraday | 6, 18 and 4, 5 | 6, 12 and 4, 5 |
+
+These are 36 runs of the quick size. Searches that end by the clock vary from run to run, and we did not repeat them to separate that from the change.
