@@ -162,7 +162,7 @@ class Chain:
     def _judge_prices(
         self, request: Request, problem: Problem, planned: list[Period], result: Path
     ) -> None:
-        end_prices = json.loads((result / "schedule.json").read_bytes()).get("end_prices", {})
+        end_prices = json.loads((result / "schedule.json").read_bytes())["end_prices"]
         for area in problem.system.areas:
             prices = {
                 name: end_prices[name][end][request.first :]

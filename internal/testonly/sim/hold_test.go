@@ -34,8 +34,17 @@ func (p *promises) auditHeld(g *group, version uint64, plan *toy.Plan) {
 	}
 	before, earlier := read(version - 1)
 	ties := publish.TiesOf(g.area, base.Basis.Grid)
-	part := func(b publish.Base) *pb.Holding {
-		return &pb.Holding{Version: &pb.Version{Flows: publish.FlowsOn(ties, b.Version.Flows)}}
+	// Its ties keep their flows, and its own ends their prices. The neighbours state theirs afresh.
+	part := func(b publish.Base) *pb.Version {
+		kept := &pb.Version{}
+		for _, flow := range publish.FlowsOn(ties, b.Version.Flows) {
+			own := flow.Prices.GetToPerMwh()
+			if slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return tie.Name == flow.Tie && tie.FromArea == g.area }) {
+				own = flow.Prices.GetFromPerMwh()
+			}
+			kept.Flows = append(kept.Flows, &pb.Flow{Tie: flow.Tie, Mw: flow.Mw, Prices: &pb.EndPrices{FromPerMwh: own}})
+		}
+		return kept
 	}
 	if !bytes.Equal(now.GetJson(), before.GetJson()) || !proto.Equal(part(base), part(earlier)) {
 		p.broken(heldAsItWas, "version %d has %s for %s, after %s", version, now.GetJson(), g.area, before.GetJson())

@@ -53,7 +53,7 @@ def schedule(
         start = {"start": found.start.ToJsonString()} if found.HasField("start") else {}
         flows = results.flows_by_tie(found.flows)
         held = {"held": list(found.held)} if found.held else {}
-        prices = results.price_fields(found)
+        prices = results.price_fields(found) if found.version else {}
         print(json.dumps({"version": found.version, **start, **held, "flows": flows, **prices}))
     else:
         from tieline.cli import screen

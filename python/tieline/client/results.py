@@ -42,7 +42,7 @@ def flows_by_tie(flows: Iterable[Flow]) -> dict[str, list[float]]:
 
 def price_fields(schedule: Schedule) -> dict[str, Any]:
     """The prices of schedule.json. Any that were not stored are unknown."""
-    if schedule.absent or not (schedule.version or schedule.flows):
+    if schedule.absent:
         return {}
     end_prices, agreed = {}, {}
     for flow in schedule.flows:
@@ -138,7 +138,7 @@ def _write(
     from tieline.study import Result, write_result  # slow to import
 
     flows_mw = flows_by_tie(schedule.flows)
-    held, prices = tuple(schedule.held), price_fields(schedule)
+    held, prices = tuple(schedule.held), {} if version == 0 else price_fields(schedule)
     write_result(out, Result(version, flows_mw, plans, start_of(schedule), held, **prices))
     for area, plan_json in plans.items():
         shortages.warn(area, shortages.of_document(plan_json, from_period))
