@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from tieline.client import Gateway
-from tieline.operations.cluster import processes
+from tieline.operations.cluster import Node, processes
 
 from tests.cluster.rig import write_json
 from tests.upgrade.fixture import (
@@ -104,3 +104,36 @@ def test_a_replica_waits_for_the_archive_with_its_disk_unchanged(old: Fixture) -
     shutil.move(old.root / "unmounted", archive)
     old.up()
     old.assert_a_run_follows()
+
+
+@pytest.mark.xdist_group("5489f1a")  # Its stores need the most steps.
+def test_a_migration_outlasts_kills_and_a_replica_that_comes_back_with_its_old_disk(
+    tmp_path: Path,
+) -> None:
+    with unpacked("5489f1a", tmp_path) as old:
+        replicas = old.cluster.replicas(None)
+        disks = [stored_files(replica, "member") for replica in replicas]
+        for step in ("a copy of it is kept", "joining the group", "term began"):
+            kill_at(step, replicas)
+        old.up()
+        assert [stored_files(replica, "before-upgrade") for replica in replicas] == disks
+        old.assert_a_run_follows()
+
+        late = replicas[0]
+        processes.stop(processes.find([late]).values())
+        shutil.rmtree(late.data_dir / "member")
+        (late.data_dir / "before-upgrade").rename(late.data_dir / "member")
+        old.up()
+        asked = eventually(lambda: old("schedule", "--node", late.name, "--json").stdout)
+        assert json.loads(asked)["version"] == VERSIONS + 1
+        old.assert_whole()
+
+
+def kill_at(step: str, replicas: list[Node]) -> None:
+    for replica in replicas:
+        replica.log.unlink(missing_ok=True)
+    started = [processes.start(replica) for replica in replicas]
+    eventually(lambda: any(f'{step}"' in replica.log.read_text() for replica in replicas))
+    for process in started:
+        process.kill()
+    eventually(lambda: not processes.find(replicas))
