@@ -54,8 +54,8 @@ func (m *Mismatches) Latest(area string, role identity.Role) error {
 }
 
 // mismatchError is the answer to a caller of another protocol.
-func mismatchError(r *http.Request, err error) *connect.Error {
-	if r.Header.Get(release.Header) == "" {
+func mismatchError(caller identity.Identity, r *http.Request, err error) *connect.Error {
+	if r.Header.Get(release.Header) == "" && !caller.Is(identity.Worker) {
 		err = fmt.Errorf("%w. If it is a script, it must send the header '%s: %d'", err, release.Header, release.API)
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, err)

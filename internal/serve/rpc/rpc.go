@@ -46,7 +46,7 @@ func (p Policy) Guard(area string, mismatches *Mismatches, next http.Handler) ht
 		// This comes first, because a later protocol may have calls that the policy does not list.
 		if err := release.Check(r, caller.Title(), groupTitle(area)); err != nil {
 			mismatches.note(caller, err)
-			_ = errorWriter.Write(w, r, mismatchError(r, err))
+			_ = errorWriter.Write(w, r, mismatchError(caller, r, err))
 			return
 		}
 		if !caller.Is(p[r.URL.Path]...) || area != "" && caller.Area != area {
