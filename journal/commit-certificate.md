@@ -48,8 +48,8 @@ So holds, joins, departures and rolls are all checked against their certificates
 
 ## What it costs
 
-A certificate has 7,843 bytes for 120 areas and 300 ties, whatever the number of periods. Every area stores one with each version, and a second copy of its own ties.
-It shows every area the number of ties, the names of the areas and the scenario's name. A commit takes no further read or write. A gateway makes one more inquiry when it first meets a service.
+A certificate has 7,126 bytes for 120 areas and 300 ties, whatever the number of periods. Every area stores one with each version, and a second copy of its own ties.
+It shows every area the number of ties and the scenario's name, and lets it check which areas took part. A commit takes no further read or write. A gateway makes one more inquiry when it first meets a service.
 
 The recovery's code did not shrink much by itself, because it must still read versions without certificates. But that is now one file, `uncertified.go`, which a backup of protocol 5 enters only on a person's word.
 
@@ -63,6 +63,8 @@ The recovery's code did not shrink much by itself, because it must still read ve
 
 ## Wrong guesses
 
+- The first certificate named its areas, since the grid is public. The privacy tests failed: an area is sent no names but its neighbours'. It now has their hashes, which a recovery
+  matches with the areas that reply, those of the version before and the ends of the ties. A secret salt for each would also hide who took part, but a recovery could then not tell that an area has left.
 - We first meant to give the salts only with the decision. But when one area alone has heard it, the other ties exist only in prepared plans, so the salts go with the `Prepare`.
 - A test of what-ifs' share of the workers failed after this change, and we suspected slower news. Over 64 other seeds it failed 20 times before the change and 17 times after, with the same mean time of 280 s against a deadline of 300 s.
   The first inquiry had only shifted the simulator's random numbers. Stories now begin with the groups already acquainted, which leaves their timing as it was. That test is still marginal.

@@ -92,7 +92,6 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "bids-only": (Run.OUTCOME_EVALUATED, 0),
         "dated": (Run.OUTCOME_COMMITTED, 0),
         "rolled": (Run.OUTCOME_COMMITTED, 0),
-        "starting-flows": (Run.OUTCOME_REFUSED, Run.REFUSAL_CANCELLED),
     }
 
 

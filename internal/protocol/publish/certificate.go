@@ -21,9 +21,10 @@ import (
 func (s Secret) Draft(proposal *records.Proposal, service string, latest *pb.Version, seed string) {
 	grid, fresh := proposal.Basis.GetGrid(), fmt.Sprintf("%q %q ", seed, preparedKey(proposal.Key))
 	certificate := &pb.Certificate{
-		Service: ServiceToken(service), Previous: link(latest), Areas: grid.GetAreas(), Periods: grid.GetPeriods(),
+		Service: ServiceToken(service), Previous: link(latest), Periods: grid.GetPeriods(),
 		Scenario: proposal.Basis.GetScenario(), Nonce: hash("nonce", []byte(fresh)), Signer: s.signer(),
 	}
+	listAreas(certificate, grid.GetAreas())
 	proposal.Salts = nil
 	for _, flow := range proposal.Flows {
 		salt := hash("salt", []byte(fresh+flow.Tie))
@@ -32,6 +33,25 @@ func (s Secret) Draft(proposal *records.Proposal, service string, latest *pb.Ver
 	}
 	slices.SortFunc(certificate.TieHashes, compareTokens)
 	proposal.Certificate, proposal.Key.Digest = certificate, digestOf(certificate)
+}
+
+func areaHash(certificate *pb.Certificate, area string) uint64 {
+	return hash("area", append(encode(certificate.GetNonce()), area...)).High
+}
+
+func listAreas(certificate *pb.Certificate, areas []string) {
+	for _, area := range areas {
+		certificate.AreaHashes = append(certificate.AreaHashes, areaHash(certificate, area))
+	}
+	slices.Sort(certificate.AreaHashes)
+}
+
+// areasIn returns those of some areas that a certificate lists, and how many others it has.
+func areasIn(certificate *pb.Certificate, candidates []string) (areas []string, others int) {
+	areas = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(candidates))), func(area string) bool {
+		return !slices.Contains(certificate.GetAreaHashes(), areaHash(certificate, area))
+	})
+	return areas, len(certificate.GetAreaHashes()) - len(areas)
 }
 
 // Certified returns the version that a run's proposal becomes. The run must have its time of decision.

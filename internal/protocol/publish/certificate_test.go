@@ -40,7 +40,7 @@ func chain(areas ...string) *pb.Grid {
 func TestTheEncodingOfACertificateNeverChanges(t *testing.T) {
 	version := certified(founding, &pb.Version{}, chain("a", "b", "c")).Version
 	got := fmt.Sprintf("%s %s %016x", founding.Service(), ServiceName(link(version)), version.Certificate.Signature[0])
-	if want := "aeb11b4d5444b1cc27d515554ffe6a30 702c6707fff88469d0958bfcc0f99b1f 1e575d2713d042ac"; got != want {
+	if want := "aeb11b4d5444b1cc27d515554ffe6a30 f7ea8f9f9d98c81d9ce249aac187c6d9 13f1242c42b81867"; got != want {
 		t.Errorf("got %s", got)
 	}
 	if !proto.Equal(ServiceToken(founding.Service()), version.Certificate.Service) || ServiceName(version.Certificate.Service) != founding.Service() {
@@ -64,7 +64,7 @@ func TestASignatureCoversAllThatARestoreTakes(t *testing.T) {
 		"origin":   func(v *pb.Version) { v.Origin = nil },
 		"service":  func(v *pb.Version) { v.Certificate.Service.Low++ },
 		"previous": func(v *pb.Version) { v.Certificate.Previous.Low++ },
-		"areas":    func(v *pb.Version) { v.Certificate.Areas = nil },
+		"areas":    func(v *pb.Version) { v.Certificate.AreaHashes = nil },
 		"periods":  func(v *pb.Version) { v.Certificate.Periods++ },
 		"ties":     func(v *pb.Version) { v.Certificate.TieHashes = nil },
 		"signer":   func(v *pb.Version) { v.Certificate.Signer = Secret("other").signer() },

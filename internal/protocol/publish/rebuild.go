@@ -136,14 +136,15 @@ func (r *recovery) assemble(claim *pb.Version, known Base) (_ Base, whole bool) 
 	if certificate == nil {
 		return r.assembleUncertified(claim, known)
 	}
-	found := map[string]piece{}
+	found, candidates := map[string]piece{}, slices.Concat(r.areas.areas(), r.membersAfter(known))
 	for _, memory := range r.areas {
 		pieces, _ := piecesOf(part(memory, claim), certificate)
 		for _, p := range pieces {
-			found[p.flow.Tie] = p
+			found[p.flow.Tie], candidates = p, append(candidates, p.tie.GetFromArea(), p.tie.GetToArea())
 		}
 	}
-	base := withPieces(claim, found, certificate.Areas, certificate.Periods)
+	areas, _ := areasIn(certificate, candidates)
+	base := withPieces(claim, found, areas, certificate.Periods)
 	base.Basis.Scenario = certificate.Scenario
 	return base, len(found) == len(certificate.TieHashes)
 }
@@ -164,16 +165,21 @@ func withPieces(version *pb.Version, pieces map[string]piece, areas []string, pe
 // and a later certificate shows that it has left the grid.
 func (r *recovery) whyIncomplete(base Base, known Base) error {
 	number, newest := base.Version.Number, r.newest(known)
-	var lacking, awaited []string
+	later := newest.Number > number && newest.Certificate != nil
+	staying, strangers := areasIn(newest.Certificate, slices.Concat(r.areas.areas(), r.membersAfter(known), base.Areas()))
+	var awaited []string
+	_, lacking := areasIn(base.Version.Certificate, base.Areas())
+	if lacking > 0 && (!later || strangers > 0) {
+		awaited = append(awaited, "an area that has joined since the backup")
+	}
 	for _, area := range base.Areas() {
 		memory := r.areas[area]
 		if _, sound := piecesOf(part(memory, base.Version), base.Version.Certificate); sound {
 			continue
 		}
-		lacking = append(lacking, area)
+		lacking++
 		forgot := memory.GetRestored() || mayHaveVoted(memory) || memory.GetInstalledVersion() >= number && part(memory, base.Version) == nil
-		left := newest.Number > number && newest.Certificate != nil && !slices.Contains(newest.Certificate.Areas, area)
-		if !forgot && !left {
+		if left := later && !slices.Contains(staying, area); !forgot && !left {
 			awaited = append(awaited, area)
 		}
 	}
@@ -181,7 +187,7 @@ func (r *recovery) whyIncomplete(base Base, known Base) error {
 	case len(awaited) > 0:
 		return fmt.Errorf("some ties of version %d are missing, and an earlier store of %s may have them. Admit each of these areas, "+
 			"and bring back its disks or its newest backup", number, strings.Join(awaited, " or "))
-	case len(lacking) < 2: // A tie has two ends.
+	case lacking < 2: // A tie has two ends.
 		return fmt.Errorf("some ties of version %d are missing, although they cannot have lost both their ends. "+
 			"An area has not been admitted, or has given a false account", number)
 	}

@@ -177,7 +177,8 @@ func (r *recovery) void(number uint64, known Base) Base {
 // repeat gives the last version that is known another number. Its certificate needs no ties, since it names that version.
 func (r *recovery) repeat(number uint64, known Base) Base {
 	old, certificate := known.Version, r.following(known)
-	certificate.Areas = known.Areas()
+	certificate.Nonce = certificate.Previous
+	listAreas(certificate, known.Areas())
 	version := &pb.Version{Number: number, Key: old.Key, Flows: old.Flows, Repeats: old.Number, Origin: old.Origin}
 	return Base{Version: r.Secret.sign(version, certificate), Basis: known.Basis}
 }

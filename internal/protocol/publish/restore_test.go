@@ -302,6 +302,17 @@ func TestARestoreGoesOnWithoutTheEndsOfATieThatHaveLeft(t *testing.T) {
 	}
 }
 
+// The trust file is as old as the backup. The later version has a tie between them too, or has none.
+func TestAVersionIsNotGivenUpForAreasThatHaveJoinedSinceTheBackup(t *testing.T) {
+	untied := chain("a", "b")
+	untied.Areas = four.Areas
+	for _, p := range []past{past{}.then(founding, two, four), past{}.then(founding, two, four, four), past{}.then(founding, two, four, untied)} {
+		waiting := p[:1].backup(t)
+		waiting.wantWait(t, p.memories("a", "b"), ErrNeedsPerson, "joined since the backup")
+		waiting.wantRecovered(t, p.memories("a", "b", "c", "d"), p)
+	}
+}
+
 func TestTheKeyOfAVersionThatIsGivenUpDoesNotPublishAgain(t *testing.T) {
 	p := past{}.then(founding, four)
 	p[0].Version.Origin = keyed("the day-ahead run")

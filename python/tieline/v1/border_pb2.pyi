@@ -1943,7 +1943,7 @@ class Certificate(_message.Message):
 
     SERVICE_FIELD_NUMBER: _builtins.int
     PREVIOUS_FIELD_NUMBER: _builtins.int
-    AREAS_FIELD_NUMBER: _builtins.int
+    AREA_HASHES_FIELD_NUMBER: _builtins.int
     PERIODS_FIELD_NUMBER: _builtins.int
     SCENARIO_FIELD_NUMBER: _builtins.int
     TIE_HASHES_FIELD_NUMBER: _builtins.int
@@ -1962,8 +1962,8 @@ class Certificate(_message.Message):
         """The hash of the version before, with its certificate."""
 
     @_builtins.property
-    def areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """The areas that took part."""
+    def area_hashes(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """For each area that took part, the hash of its name and the nonce, sorted. An area is told no names but its neighbours'."""
 
     @_builtins.property
     def tie_hashes(self) -> _containers.RepeatedCompositeFieldContainer[Global___Token]:
@@ -1986,7 +1986,7 @@ class Certificate(_message.Message):
         *,
         service: Global___Token | None = ...,
         previous: Global___Token | None = ...,
-        areas: _abc.Iterable[_builtins.str] | None = ...,
+        area_hashes: _abc.Iterable[_builtins.int] | None = ...,
         periods: _builtins.int = ...,
         scenario: _builtins.str = ...,
         tie_hashes: _abc.Iterable[Global___Token] | None = ...,
@@ -1996,7 +1996,7 @@ class Certificate(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["nonce", b"nonce", "previous", b"previous", "service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "nonce", b"nonce", "periods", b"periods", "previous", b"previous", "scenario", b"scenario", "service", b"service", "signature", b"signature", "signer", b"signer", "tie_hashes", b"tie_hashes"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_hashes", b"area_hashes", "nonce", b"nonce", "periods", b"periods", "previous", b"previous", "scenario", b"scenario", "service", b"service", "signature", b"signature", "signer", b"signer", "tie_hashes", b"tie_hashes"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -3935,9 +3935,9 @@ type Certificate struct {
 	Service *Token `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// The hash of the version before, with its certificate.
 	Previous *Token `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
-	// The areas that took part.
-	Areas   []string `protobuf:"bytes,3,rep,name=areas,proto3" json:"areas,omitempty"`
-	Periods uint32   `protobuf:"varint,4,opt,name=periods,proto3" json:"periods,omitempty"`
+	// For each area that took part, the hash of its name and the nonce, sorted. An area is told no names but its neighbours'.
+	AreaHashes []uint64 `protobuf:"fixed64,3,rep,packed,name=area_hashes,json=areaHashes,proto3" json:"area_hashes,omitempty"`
+	Periods    uint32   `protobuf:"varint,4,opt,name=periods,proto3" json:"periods,omitempty"`
 	// As in the Brief.
 	Scenario string `protobuf:"bytes,5,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	// For each tie, the hash of its salt, its description and its flow. They are sorted, so their order says nothing.
@@ -3996,9 +3996,9 @@ func (x *Certificate) GetPrevious() *Token {
 	return nil
 }
 
-func (x *Certificate) GetAreas() []string {
+func (x *Certificate) GetAreaHashes() []uint64 {
 	if x != nil {
-		return x.Areas
+		return x.AreaHashes
 	}
 	return nil
 }
@@ -4796,11 +4796,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06origin\x18\x16 \x01(\v2\x12.tieline.v1.OriginR\x06origin\x12#\n" +
 	"\x04ties\x18\x1a \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12'\n" +
 	"\x05salts\x18\x1b \x03(\v2\x11.tieline.v1.TokenR\x05salts\x129\n" +
-	"\vcertificate\x18\x1c \x01(\v2\x17.tieline.v1.CertificateR\vcertificateJ\x04\b\x17\x10\x1a\"\xc6\x02\n" +
+	"\vcertificate\x18\x1c \x01(\v2\x17.tieline.v1.CertificateR\vcertificateJ\x04\b\x17\x10\x1a\"\xd1\x02\n" +
 	"\vCertificate\x12+\n" +
 	"\aservice\x18\x01 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12-\n" +
-	"\bprevious\x18\x02 \x01(\v2\x11.tieline.v1.TokenR\bprevious\x12\x14\n" +
-	"\x05areas\x18\x03 \x03(\tR\x05areas\x12\x18\n" +
+	"\bprevious\x18\x02 \x01(\v2\x11.tieline.v1.TokenR\bprevious\x12\x1f\n" +
+	"\varea_hashes\x18\x03 \x03(\x06R\n" +
+	"areaHashes\x12\x18\n" +
 	"\aperiods\x18\x04 \x01(\rR\aperiods\x12\x1a\n" +
 	"\bscenario\x18\x05 \x01(\tR\bscenario\x120\n" +
 	"\n" +
