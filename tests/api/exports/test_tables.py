@@ -63,3 +63,10 @@ def test_a_name_is_never_a_formula(name):
     first = pd.read_csv(StringIO(text)).iloc[0]
     assert (first.tie, first.from_area, first.to_area) == (f"'{name}", f"'{name}", EAST)
     assert first.mw == -1
+
+
+@pytest.mark.parametrize("name", ["a\r=1+1", "a\n=1+1", 'a",=1+1'])
+def test_a_name_stays_in_its_cell(name):
+    ties = {name: Tie(from_area=EAST, to_area=EAST)}
+    text = schedule(ties=ties, flows_mw={name: [1.0, 2, 3, 4]}).to_csv()
+    assert list(pd.read_csv(StringIO(text)).tie) == [name] * 4

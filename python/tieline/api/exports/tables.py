@@ -5,6 +5,7 @@ from __future__ import annotations
 import csv
 import io
 from collections.abc import Iterable, Iterator
+from itertools import chain
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -73,11 +74,15 @@ def _starts(schedule: ScheduleData) -> list[str]:
 
 
 def _csv(columns: tuple[str, ...], rows: Iterable[Row]) -> str:
+    padded = ((*row, *[None] * (len(columns) - len(row))) for row in rows)
+    return "".join(map(_line, chain([columns], padded)))
+
+
+def _line(row: Row) -> str:
+    """The writer quotes a carriage return in a name only if its own lines end with one."""
     text = io.StringIO()
-    writer = csv.DictWriter(text, columns, lineterminator="\n")
-    writer.writeheader()
-    writer.writerows(dict(zip(columns, map(_cell, row), strict=False)) for row in rows)
-    return text.getvalue()
+    csv.writer(text, lineterminator="\r\n").writerow(map(_cell, row))
+    return text.getvalue().removesuffix("\r\n") + "\n"
 
 
 def _cell(value: object) -> object:
