@@ -108,6 +108,10 @@ def test_an_awkward_case_becomes_a_feasible_study(tmp_path: Path) -> None:
         ("mpc.dcline", "mpc.reserves.req = 10;\nmpc.dcline", "mpc.reserves: gives the case"),
         ("mpc.dcline", "on = 1;\nif on\nmpc.gen(1, 9) = 0;\nend\nmpc.dcline", "is code"),
         ("mpc.dcline", "on = 0;\nif on\nelse\nmpc.gen(1, 9) = 0;\nend\nmpc.dcline", "is code"),
+        ("mpc.dcline", "mpc.name = 'up 5%'; mpc.bus(1, 3) = 0;\nmpc.dcline", "line 32: is code"),
+        ("mpc.dcline", "mpc.baseMVA = 10 * mpc.baseMVA;\nmpc.dcline", "mpc.baseMVA: must be a"),
+        ("3 0.01 20 0", "3 -0.04 20 1e8", "mpc.gencost: row 1 is not convex"),
+        ("1 1 -20 30 0 0 0 0 0 0;", "1 1;", "mpc.dcline: has 9 columns, but needs 11"),
         ("3 1  90", "3 1 NaN", "mpc.bus: row 3 has no finite PD"),
         ("3 1  90", "3 1 9/3", "mpc.bus: row 3 has '9/3', which is not a number"),
         ("6 1  99", "5 1  99", "mpc.bus: has a bus number twice"),
@@ -128,6 +132,9 @@ def test_a_bad_case_is_named(tmp_path: Path, old: str, new: str, message: str) -
         ("mpc.gen =", "%{\nmpc.gen = [\n1 0 0 0 0 1 100 1 9 0;\n];\n%}\nmpc.gen ="),
         ("200 -20;", "200 -20; % as in [3];"),
         ("200 -20;\n", "200 -20;"),
+        ("mpc", "grid"),
+        ("mpc.gen =", "a = b'; % it's mpc.gen = [];\nc = 'it''s'; % mpc.bus = [];\nmpc.gen ="),
+        (" 1.1 0.9;", " 1.1 0.9 0 0 0 0 47.4 8.5;"),
         ("mpc.dcline", "on = 0;\nif on\n  mpc.gen(1, 9) = 0;\nend\nmpc.dcline"),
         ("mpc.dcline", "mpc.A = [];\nmpc.dclinecost = [2 0 0 2 0 0];\nmpc.dcline"),
         ("function", "\ufeff% Zürich\r\nfunction"),
@@ -176,10 +183,17 @@ def test_limits_on_the_angle_limit_the_flow(tmp_path, branch, limits_mw):
     assert found == pytest.approx(limits_mw, abs=1e-3)
 
 
-def test_a_generator_without_limits_can_supply_the_whole_load(tmp_path):
-    study, _ = imported(tmp_path, "200 -20", "Inf -Inf")
-    unit = study.areas["area-1"]["thermal_generators"]["g1"]
-    assert (unit["power_output_minimum"], unit["power_output_maximum"]) == (0, 259)
+@pytest.mark.parametrize("limits", ["Inf -Inf", "1e20 0"])
+def test_a_generator_without_limits_can_supply_the_whole_load_and_reserve(tmp_path, limits):
+    (case := tmp_path / "case.m").write_text(f"""function mpc = one_generator
+        mpc.bus = [1 3 100 0 0 0 1 1 0 230 1 1.1 0.9; 2 1 100 0 0 0 2 1 0 230 1 1.1 0.9];
+        mpc.gen = [1 0 0 0 0 1 100 1 {limits}];
+        mpc.gencost = [2 0 0 2 20 0];
+        mpc.branch = [1 2 0 0.1 0 0 0 0 0 0 1];""")
+    study, _ = matpower_study(str(case), None, None, "2015-07-01", 48, reactances=None)
+    assert study.areas["area-1"]["thermal_generators"]["g1"]["power_output_minimum"] == 0
+    study.write(tmp_path)
+    assert relax_central(load_study(tmp_path)).bound is not None
 
 
 def test_a_mat_file_is_the_same_case(tmp_path):

@@ -19,6 +19,10 @@ from tieline.study import InputError
 ISOLATED = 4  # MATPOWER's code for a kind of bus
 LEAST_REACTANCE = 1e-5  # per unit; a switch has none at all, which a power flow cannot take
 FULL_TURN = 360  # degrees; a limit on an angle that reaches it is none
+UNLIMITED_MW = 1e6  # a PMAX that reaches it stands for none
+HEADROOM = 1.1  # times the system's load: a generator without a limit can also hold the reserve
+# How many columns a table needs, and how many MATPOWER defines. Any after those are the user's own.
+_COLUMNS = {"bus": (11, 17), "gen": (10, 25), "branch": (11, 21), "dcline": (11, 23)}
 
 
 @dataclass(frozen=True)
@@ -70,9 +74,12 @@ def read_case(name: str) -> Case:
         raise InputError(name, "", "is neither a file nor a case of pglib-opf")
     try:
         tables = read_tables(name, path)
+        _check_shapes(name, tables)
         # It names the columns. It warns of mixed cost models, whose columns are read by number.
         with warnings.catch_warnings(action="ignore"):
-            frames = CaseFrames({key: tables[key] for key in _NAMED if key in tables})
+            frames = CaseFrames(
+                {key: tables[key][:, :most] for key, (_, most) in _COLUMNS.items() if key in tables}
+            )
         return _Reader(name, frames, tables).case()
     except InputError:
         raise
@@ -80,16 +87,19 @@ def read_case(name: str) -> Case:
         raise InputError(name, "", f"is not a MATPOWER case of version 2: {error}") from None
 
 
-_NAMED = "bus", "gen", "branch", "dcline"
+def _check_shapes(file: str, tables: dict[str, Floats]) -> None:
+    for table in ("bus", "gen", "gencost", "branch"):
+        if table not in tables:
+            raise InputError(file, f"mpc.{table}", "is missing or empty")
+    for table, (least, _) in _COLUMNS.items():
+        if table in tables and (found := tables[table].shape[1]) < least:
+            raise InputError(file, f"mpc.{table}", f"has {found} columns, but needs {least}")
 
 
 class _Reader:
     """Imports whatever bears on a DC dispatch, counts it as simplified, or refuses its row."""
 
     def __init__(self, file: str, frames: Any, tables: dict[str, Floats]) -> None:
-        for table in ("bus", "gen", "gencost", "branch"):
-            if table not in tables:
-                raise InputError(file, f"mpc.{table}", "is missing")
         self._file, self._frames, self._tables = file, frames, tables
         self._simplified = Counter[str]()
         buses = rows_of(file, frames, "bus")
@@ -137,7 +147,8 @@ class _Reader:
             return None
         self._simplified["Negative minimum outputs, taken as 0"] += low < 0
         low = max(low, 0)
-        high = max(self._ample_mw, low, 1) if math.isinf(high) else high
+        if high >= UNLIMITED_MW:
+            high = max(math.ceil(HEADROOM * self._ample_mw), low, 1)
         cost_row, gencost = self._cost_row("gencost", row, kinds=(1, 2))  # also of reactive power
         output_mw, cost = cost_curve(cost_row, gencost, low, high)
         self._simplified["Shut-down costs, left out"] += bool(gencost[2])

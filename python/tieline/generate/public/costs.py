@@ -7,7 +7,8 @@ from tieline.generate.public.rows import Row
 
 PIECEWISE, POLYNOMIAL = 1, 2  # MATPOWER's codes
 POLYNOMIAL_POINTS = 4
-ROUNDING = 1e-3  # how far a curve may be from convex, as a share of its largest cost
+ROUNDING = 1e-3  # how far a curve may be from convex, as a share of the range of its costs
+LEAST_COST = 1e-6  # of an hour
 
 
 def cost_curve(row: Row, gencost: Floats, low_mw: float, high_mw: float) -> tuple[Floats, Floats]:
@@ -30,7 +31,7 @@ def cost_curve(row: Row, gencost: Floats, low_mw: float, high_mw: float) -> tupl
         output_mw = np.unique(np.clip([low_mw, *mw, high_mw], low_mw, high_mw))
         if len(mw) < 2 or (np.diff(mw) <= 0).any():
             raise row.error("is not a cost curve")
-    if (_highest_line(mw, cost, mw) - cost).max() > ROUNDING * np.abs(cost).max():
+    if (_highest_line(mw, cost, mw) - cost).max() > ROUNDING * np.ptp(cost) + LEAST_COST:
         raise row.error("is not convex: its marginal cost falls as the output rises")
     return output_mw, cost if model == POLYNOMIAL else _highest_line(mw, cost, output_mw)
 

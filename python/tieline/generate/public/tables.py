@@ -29,10 +29,12 @@ _REFUSED = {
 _NAMES = "|".join(_READ)
 _BLOCK_COMMENT = re.compile(r"^[ \t]*%\{[ \t]*$.*?^[ \t]*%\}[ \t]*$", re.MULTILINE | re.DOTALL)
 # A line that is continued keeps its dots and its end, so that the lines keep their numbers.
-_COMMENT = re.compile(r"[%#].*|(\.\.\.).*")
-_HEADER = re.compile(r"\bfunction\s*\[?\s*mpc\s*\]?\s*=")
+# No comment begins inside a string. A quote that follows a value transposes it.
+_COMMENT = re.compile(r"""[%#].*|(\.\.\.).*|((?<![\w\])}.'])(?:'[^'\n]*')+|"[^"\n]*")""")
+_HEADER = re.compile(r"\bfunction\b\s*\[?\s*(\w+)\s*\]?\s*=")
 _TABLE = re.compile(rf"mpc\.({_NAMES})\s*=\s*\[([^\]]*)\][ \t]*(?:[;,\n]|$)")
-_BASE = re.compile(r"\bmpc\.baseMVA\s*=\s*\[?\s*(\d+\.?\d*(?:[eE][-+]?\d+)?)\s*\]?[ \t]*[;,\n]")
+_NUMBER = r"\d+\.?\d*(?:[eE][-+]?\d+)?"
+_BASE = re.compile(rf"\bmpc\.baseMVA\s*[-+*/]?=(?!=)(?:\s*\[?\s*({_NUMBER})\s*\]?[ \t]*[;,\n])?")
 _EXTENSION = re.compile(rf"\bmpc\.({'|'.join(_REFUSED)})\b[^=;\n]*=(?!\s*\[\s*\])")
 _INDICES = r"\((?:[^=]|[<>=~!]=)*\)"
 # Whatever may change a table, or decide whether it is set.
@@ -73,9 +75,11 @@ def _of_mat_file(file: str, path: Path) -> tuple[dict[str, Floats], set[str]]:
 
 def _of_program(file: str, text: str) -> tuple[dict[str, Floats], set[str]]:
     text = _BLOCK_COMMENT.sub(_blank, text)
-    text = _without_dead_blocks(_COMMENT.sub(lambda comment: comment[1] or "", text))
+    text = _without_dead_blocks(_COMMENT.sub(lambda match: match[1] or match[2] or "", text))
     if not (header := _HEADER.search(text)):
         raise InputError(file, "", "is not a MATPOWER case of version 2, saved as UTF-8 text")
+    # The function may give its result any name.
+    text = text[: header.end()] + re.sub(rf"(?<!\.)\b{header[1]}\b", "mpc", text[header.end() :])
     tables: dict[str, Floats] = {}
     for assignment in _ASSIGNMENT.finditer(text, header.end()):
         table = _TABLE.match(text, assignment.start())
@@ -84,7 +88,7 @@ def _of_program(file: str, text: str) -> tuple[dict[str, Floats], set[str]]:
             reason = "is code, which cannot be run here: write the case with MATPOWER's savecase"
             raise InputError(file, f"line {line}", reason)
         tables[table[1]] = _rows(file, f"mpc.{table[1]}", table[2])
-    tables["baseMVA"] = np.array(_BASE.findall(text)[-1:], float)
+    tables["baseMVA"] = np.array([base or np.nan for base in _BASE.findall(text)[-1:]], float)
     return tables, set(_EXTENSION.findall(text))
 
 
