@@ -136,3 +136,21 @@ def test_the_check_finds_a_price_that_is_no_marginal_cost(
     assert run.result
     (wrong,) = audit(full, replace(run.result, end_prices=end_prices), also=wrong_prices).violations
     assert (wrong.where, wrong.period) == ("end_prices/ab0", 1)
+
+
+@pytest.mark.parametrize("engines", [0, 1])
+def test_prices_are_exact_beside_a_cost_that_dwarfs_the_trade(
+    engines: int, negotiator: Path, tmp_path: Path
+) -> None:
+    """A solver's usual tolerance is a share of the whole cost, as it is in any large area."""
+    generate(tmp_path, Settings(areas=2, generators=(25, 30), ties=2, periods=8, seed=2))
+    for file in tmp_path.glob("areas/*.json"):
+        document, fixed = json.loads(file.read_bytes()), unit(1, 1)
+        for point in fixed["piecewise_production"]:
+            point["cost"] += 1e9
+        document["thermal_generators"]["dear"] = fixed
+        if network := document.get("network"):
+            network["generator_bus"]["dear"] = next(iter(network["load_share"]))
+        file.write_text(json.dumps(document))
+    dear = load_study(tmp_path)
+    right_prices(dear, play(dear, negotiator, engines=list(dear.areas)[:engines]))

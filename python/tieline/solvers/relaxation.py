@@ -45,6 +45,9 @@ class Terms:
     # limit. The charge is part of the objective, and is no shortfall.
     line_margin_mw: float = 0
     line_margin_price: float = 0
+    # The marginal costs are to be published. An objective that is within a solver's usual tolerance
+    # can leave some of them several percent off.
+    exact_prices: bool = False
 
     @property
     def pin_prices(self) -> Floats:

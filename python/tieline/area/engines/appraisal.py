@@ -22,7 +22,7 @@ REACH_MW = 0.5
 _SHORTFALL_IN_PROPOSALS = 10  # no trade may pay for a shortfall
 
 
-def unless_it_fails(appraise: Callable[[], Floats]) -> Floats | None:
+def unless_it_fails(appraise: Callable[[], Floats | None]) -> Floats | None:
     """For an appraisal in the call that makes a plan, which is worth more than its prices."""
     try:
         return appraise()
@@ -44,7 +44,7 @@ class Appraiser:
         """The tables are [tie, period]."""
         least = _SHORTFALL_IN_PROPOSALS * float(np.abs(proposed).max(initial=0))
         terms = prices_only(-proposed, max(shortfall_price, least))
-        terms = replace(terms, targets_mw=exports_mw)
+        terms = replace(terms, targets_mw=exports_mw, exact_prices=True)
         return self._solver_near(exports_mw).solve(terms, on.astype(np.int8)).marginal_cost
 
     def commitment(self, plan: Plan) -> Bools:

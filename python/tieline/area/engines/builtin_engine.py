@@ -7,7 +7,7 @@ from typing import Self
 
 import numpy as np
 
-from tieline.area.engines.appraisal import Appraiser
+from tieline.area.engines.appraisal import REACH_MW, Appraiser
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
 from tieline.area.engines.offers import commit_against_bids, makes_offers, net_exports_mw
@@ -190,9 +190,17 @@ class BuiltinEngine:
             shortfall=solution.shortfall_mw > NOISE_MW,
             plan=lambda: assemble_plan(self._inputs, self._problem, solution),
             price_noise=solution.price_noise,
-            # With market flows, the prices at its buses include what those are worth.
-            end_prices=None if self._problem.market_flows else solution.marginal_cost,
+            end_prices=lambda: self._own_prices(terms, solution),
         )
+
+    def _own_prices(self, terms: Terms, solution: Solution) -> Floats | None:
+        """Finish the solve that made a plan, and leave the solver's warm state as it is."""
+        if self._problem.market_flows:  # The prices at its buses include what those are worth.
+            return None
+        solver = self._solver.twin() if isinstance(self._solver, HasTwins) else self._solver
+        exact = solver.solve(replace(terms, exact_prices=True), solution.on.round().astype(np.int8))
+        is_near = np.abs(exact.exports_mw - solution.exports_mw).max(initial=0) <= REACH_MW
+        return exact.marginal_cost if is_near else None
 
 
 def _hopeless(diver: Diver, node: Node, converged: Floats) -> Bools:

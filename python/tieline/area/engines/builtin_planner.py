@@ -15,10 +15,11 @@ from tieline.area.engines.terms import TermsReader
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
+from tieline.common.arrays import Bools
 from tieline.solvers.backed import BackedRelaxation
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import TieEnd
-from tieline.solvers.relaxation import FREE, Fixings, Solution, Terms, prices_only
+from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
 from tieline.v1.border_pb2 import ConfirmTask, Task
 
 _MARGIN_PERIODS = 2  # around those in which a dive did badly, and that are searched again
@@ -41,9 +42,8 @@ class DivingPlanner:
         diver = self._diver(bids, time_limit_s)
         root, node = self._dive(diver, start)
         lowest = _from_base(root.objective, diver.terms, bids)
-        return replace(
-            self._whole_plan(node.solution), timed_out=not diver.left_s, own_bound=lowest
-        )
+        found = self._whole_plan(diver.terms, node.solution.on > 0.5)
+        return replace(found, timed_out=not diver.left_s, own_bound=lowest)
 
     def _diver(self, bids: Bids, time_limit_s: float) -> Diver:
         terms = self._terms_of(bids)
@@ -79,7 +79,9 @@ class DivingPlanner:
             step_slopes=at_base[..., None] - bids.prices,
         )
 
-    def _whole_plan(self, solution: Solution, bound: float | None = None) -> WholePlan:
+    def _whole_plan(self, terms: Terms, on: Bools, bound: float | None = None) -> WholePlan:
+        """Like any engine, it ends by solving the dispatch of its commitment exactly."""
+        solution = self._solver.solve(replace(terms, exact_prices=True), on.astype(np.int8))
         plan = assemble_plan(self._inputs, self._problem, solution)
         short = solution.shortfall_mw > NOISE_MW
         return WholePlan(plan, solution.exports_mw, solution.marginal_cost, bound, short)
@@ -104,11 +106,9 @@ class BranchingPlanner(DivingPlanner):
         limit_s = time_limit_s if time_limit_s < np.inf else self.first_limit_s
         found = self._model.commit(terms, root.fixings, limit_s, gap, dived)
         bound = _from_base(found.bound, terms, bids)
-        solution = self._solver.solve(
-            terms, (dived if found.on is None else found.on).astype(np.int8)
-        )
+        on = dived if found.on is None else found.on
         return replace(
-            self._whole_plan(solution, bound if np.isfinite(bound) else None),
+            self._whole_plan(terms, on, bound if np.isfinite(bound) else None),
             timed_out=found.timed_out,
             own_bound=max(bound, _from_base(root.objective, terms, bids)),
         )

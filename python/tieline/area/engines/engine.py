@@ -25,7 +25,8 @@ class Optimum:
     shortfall: Bools  # [period]
     plan: Callable[[], Plan]  # only for an integral optimum
     price_noise: float = 0.0  # a multiplier that is smaller than this may as well be zero
-    end_prices: Floats | None = None  # of an integral optimum, if its solve has shown them
+    # For an integral optimum: its end prices without a proposal, if they take next to no work.
+    end_prices: Callable[[], Floats | None] = lambda: None
     timed_out: bool = False  # the task's time ended a search that could have gone on
 
     @property

@@ -206,12 +206,14 @@ class Tasks:
         )
         return prices
 
-    def _appraised(self, task: Task, state: State, otherwise: Floats | None = None) -> State:
+    def _appraised(
+        self, task: Task, state: State, otherwise: Callable[[], Floats | None] = lambda: None
+    ) -> State:
         """Appraise a valid plan in the same call, if the task has a proposal for that."""
         prices = None
         if task.proposed_prices and self._engine.appraises_quickly:
             prices = unless_it_fails(lambda: self._end_prices(task, state))
-        return with_end_prices(state, otherwise if prices is None else prices)
+        return with_end_prices(state, unless_it_fails(otherwise) if prices is None else prices)
 
     def _validated(
         self, task: Task, state: State, optimum: Optimum, *, remember: bool

@@ -282,6 +282,8 @@ class ColumnRelaxation:
 
     def _sufficient_bound(self, terms: Terms) -> float:
         """Return the lower bound that would prove the master's optimum good enough."""
+        if terms.exact_prices:  # It goes on until no unit can gain at the master's own duals.
+            return np.inf
         coupling = self._coupling
         cost, exports_mw = self._master.mixture.cost.sum(), coupling.exports_mw()
         at_stake = abs(cost) + np.abs(terms.multipliers * exports_mw).sum() + self._price
