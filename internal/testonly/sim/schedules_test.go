@@ -71,9 +71,6 @@ func simulate(seed uint64, twist func(*schedule), trace func(string, ...any)) *s
 	}
 	s.planClients()
 	s.planFaults(twist)
-	if s.isADMM {
-		s.weather.solverErrors = 0 // It rightly gives up on an area that keeps failing.
-	}
 	s.runFor(storm + s.longer)
 	s.weather, s.onStep = weather{}, nil
 	if s.aftermath > s.now {
@@ -111,6 +108,9 @@ func (s *schedule) planClients() {
 func (s *schedule) planFaults(twist func(*schedule)) {
 	rate := func() float64 { return pick(&s.scheduler, 0, 0, 0.02, 0.15) }
 	s.weather = weather{loss: rate(), duplication: rate(), delay: rate() / 2, storeErrors: rate(), solverErrors: rate()}
+	if s.isADMM {
+		s.weather.solverErrors = 0 // It rightly gives up on an area that keeps failing.
+	}
 	for range s.IntN(5) {
 		s.after(s.upTo(storm), nil, s.strike)
 	}
