@@ -59,3 +59,34 @@ migrated disk has never been in a majority. Changing the members' IDs would have
   that is, so a run on an old plan now reads the archive, where it used to go on from a state that might be wrong. If that plan is lost with its backups, the record stands.
 - The coordinator no longer asks the ends where a ramp starts, which took 250 lines and could be lied to. The cost is a refusal in one case: a restore has rebuilt a version whose run went back to an archived one,
   the archive is out of reach, and the run is from period 0.
+
+## How long an upgrade takes
+
+`python -m bench upgrade` had 8262d353 commit 96 versions of the main job's study, and then upgraded that folder three times, to ff5bf7ba. All 39 replicas and 12 workers shared
+three cores of a busy AMD EPYC machine. The coordinator's database had 34 MB.
+
+| Seconds | Backups | `down` | `up` | `load` | Next run |
+|---|---|---|---|---|---|
+| First | 3.9 | 4.0 | 49.1 | 3.7 | 5.5 |
+| Second | 3.1 | 4.5 | 45.8 | 6.1 | 3.6 |
+| Third | 1.8 | 3.6 | 35.1 | 3.2 | 5.6 |
+
+In the third, 13 s passed from the first replica's copy to the last group's migration. Compiling the solver takes 29 s on one core. Installing the wheel was not timed.
+That study has no times, so the migration had no versions to read back through.
+
+## Under faults
+
+All of this was on three cores, with the code of main at about 3f62572e, three areas and three replicas a group. The scripts were not kept, since they need the old builds.
+
+**Six upgrades, two from each old build.** One replica of each group was killed early and left behind. Every other node was killed in mid-publication: once when an area had prepared its plan, and once when the
+coordinator had committed and no area had installed. The new replicas were killed four times: after the copy, as they joined, and twice just after a term began, which left some groups migrated and others not.
+In all six, every replica then gave the same latest version, the old versions and plans were the same, the undecided run was refused or the committed one installed, and the next run began its ramp where it should.
+A backup from before the upgrade was then restored: the coordinator's in three, and a gateway's in three. Five went on to commit. In the sixth, eb95a54's gateway had accepted no ties, and declined
+until `tieline load`, as it is meant to. The script had only run `confirm`.
+
+**Mixed builds, once for each.** A new replica among old ones waited with its state unchanged, and said why. So did old replicas on migrated stores, even two of eb95a54 beside a usable old disk.
+With the copies put back, the old build committed again, and so did the new one after a second upgrade. That failed at first for two builds, whose `up` cannot read today's `loaded.json`.
+The runbook now says to copy a local cluster's whole folder.
+
+**`tests/upgrade`** failed four of twelve in its first run. Two were the wrong guess above. In two, the Python code had been changed under the running test, and they passed afterwards.
+A later run failed one, and was stopped, while the benchmark's 51 nodes shared its three cores. Without those it passed all twelve, and then the thirteenth.
