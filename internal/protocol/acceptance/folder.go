@@ -42,7 +42,11 @@ func ConsiderFolder(ctx context.Context, s store.Store, area string, load *folde
 	}
 	for _, name := range load.Scenarios(request.Scenarios, append(names, "")) {
 		path, source, current := PathOf(name), sources[name], newest(inForce, name)
-		due, err := load.Consider(folder.Part{Path: path, Source: folder.SumOf(source), InForce: folder.SumOf(current)})
+		part := folder.Part{Path: path, Source: folder.SumOf(source), InForce: folder.SumOf(current)}
+		if name == "" {
+			part.Edits = folder.EditsOf(current, source)
+		}
+		due, err := load.Consider(part)
 		if err != nil {
 			return f, err
 		}

@@ -60,6 +60,7 @@ func (d Frontend) considerFolder(ctx context.Context, load *folder.Load, request
 		source, inForce := asLoaded(request.Grid), asLoaded(grid)
 		due, err := load.Consider(folder.Part{
 			Path: folder.Grid, Source: folder.SumOf(source), InForce: folder.SumOf(inForce), Alike: proto.Equal(gistOf(source), gistOf(inForce)),
+			Edits: folder.EditsOf(gistOf(inForce), gistOf(source)),
 		})
 		if err != nil {
 			return nil, err

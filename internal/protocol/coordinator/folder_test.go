@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -32,5 +33,28 @@ func TestAPatchWithoutARecordGivesWayOnlyToOneOfTheSameEffect(t *testing.T) {
 		if err != nil || report.Parts[1].Verdict != want {
 			t.Errorf("a limit of %g gives %v and %v", mw, report, err)
 		}
+	}
+}
+
+func TestANewFolderDoesNotDropTheTieThatAnotherHasAdded(t *testing.T) {
+	d := Frontend{Ledger: publish.Ledger{Store: storetest.Memory{}}}
+	load := func(folder string, limits map[string]float64) error {
+		grid := &pb.Grid{Periods: 1, PeriodMinutes: 60, Areas: []string{"a", "b"}}
+		for name, mw := range limits {
+			grid.Ties = append(grid.Ties, &pb.Tie{
+				Name: name, FromArea: "a", ToArea: "b", Kind: pb.Tie_KIND_AC, LimitMw: []float64{mw}, ReverseLimitMw: []float64{mw},
+			})
+		}
+		_, err := d.LoadFolder(t.Context(), &pb.LoadFolderRequest{Folder: folder, Loader: "party", Grid: grid, Parts: []string{"grid.json"}})
+		return err
+	}
+	if err := errors.Join(load("first", map[string]float64{"t": 1}), load("ann", map[string]float64{"t": 1, "u": 1})); err != nil {
+		t.Fatal(err)
+	}
+	if load("ben", map[string]float64{"t": 2}) == nil {
+		t.Error("a copy from before the tie was loaded")
+	}
+	if err := load("ben", map[string]float64{"t": 2, "u": 1}); err != nil {
+		t.Error(err)
 	}
 }

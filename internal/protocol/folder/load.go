@@ -128,11 +128,15 @@ func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *reco
 		return own, latest
 	}
 	if !isLatest(part, latest) || !bytes.Equal(result, latest.Result) {
-		earlier := latest.GetSources()
+		earlier, values := latest.GetSources(), latest.GetValues()
+		if latest == nil && part.InForce != nil { // It may have had any number of contents.
+			earlier = []Digest{{}}
+		}
 		latest = &records.LatestLoads_Load{
 			Sources: append(slices.Clone(earlier[max(0, len(earlier)+1-sourcesKept):]), part.Source),
 			Result:  result, Folder: l.request.Folder, Loader: l.request.Loader,
 		}
+		noteEdits(latest, part.edits(), values)
 	}
 	return &records.FolderLoads_Load{Source: part.Source, Result: result}, latest
 }

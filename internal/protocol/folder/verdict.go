@@ -60,6 +60,15 @@ type Part struct {
 	// Alike says that the two differ at most in how they are written, so that to load the source undoes
 	// nothing. That settles a part which no folder is recorded to have loaded.
 	Alike bool
+	// Edits lists the fields in which the source differs. It is nil for a scenario's parts, which are too many to remember in such detail.
+	Edits func() []Edit
+}
+
+func (p Part) edits() []Edit {
+	if p.Edits == nil || p.InForce == nil {
+		return nil
+	}
+	return p.Edits()
 }
 
 // judge gives a part's verdict. `own` is this folder's last load of it, and `latest` that of any folder.
@@ -96,11 +105,10 @@ func isLatest(part Part, latest *records.LatestLoads_Load) bool {
 }
 
 // succeeds reports whether a part that this folder has never loaded may take the place of another folder's.
-// Nothing says what it was copied from. It must be new, and either come from the same loader, such as in a folder for
-// each day, or be a file that every copy has and that has only ever had one content.
+// Nothing says what it was copied from. It must be new, not take back the latest load, and either come from the same
+// loader, such as in a folder for each day, or be a file that every copy has and that has only ever had one content.
 func succeeds(part Part, latest *records.LatestLoads_Load, request *pb.LoadFolderRequest) bool {
-	isOld := slices.ContainsFunc(latest.GetSources(), func(source Digest) bool { return bytes.Equal(source, part.Source) })
-	if latest == nil || isOld || !bytes.Equal(part.InForce, latest.Result) {
+	if latest == nil || has(latest.Sources, part.Source) || !bytes.Equal(part.InForce, latest.Result) || takesBack(part.edits(), latest) {
 		return false
 	}
 	sameLoader := latest.Loader == request.Loader

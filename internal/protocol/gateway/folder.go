@@ -68,7 +68,9 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 		return err
 	}
 	// A load keeps the recorded outages, so they are no change that it could undo.
-	part := folder.Part{Path: f.file, Source: digestOf(source), InForce: digestOf(held.file, recorded)}
+	part := folder.Part{
+		Path: f.file, Source: digestOf(source), InForce: digestOf(held.file, recorded), Edits: folder.EditsOfJSON(held.file, source, recorded, stated),
+	}
 	due, err := f.load.Consider(part)
 	if err != nil || !due {
 		return err

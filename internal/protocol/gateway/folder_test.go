@@ -175,6 +175,49 @@ func TestANewFolderSucceedsOnlyItsOwnLoadersLast(t *testing.T) {
 	}
 }
 
+// Colleagues may share a machine and its credentials, so only the contents can show that a folder is an old copy.
+func TestAnOldCopyIsStoppedWhateverElseWasEditedInIt(t *testing.T) {
+	s := storetest.Memory{}
+	file := func(demand, a, b int) map[string]string {
+		return map[string]string{"": fmt.Sprintf(`{"demand":[%d],"units":{"a":{"mw":%d},"b":{"mw":%d}}}`, demand, a, b)}
+	}
+	fresh := 0
+	load := func(name string, files map[string]string, loads bool) {
+		t.Helper()
+		if fresh++; name == "" {
+			name = fmt.Sprint(fresh)
+		}
+		err := (&study{name: name, loader: "party", files: files}).load(s)
+		if (err == nil) != loads || maps.Equal(filesOf(t, s), files) != loads {
+			t.Errorf("%v gives %v and %v", files, err, filesOf(t, s))
+		}
+	}
+	for demand := range 150 { // More than the group remembers whole.
+		load("forecasts", file(demand, 1, 1), true)
+	}
+	load("", file(0, 1, 1), false)
+	load("", file(148, 1, 2), false)
+	load("forecasts", file(149, 2, 1), true)
+	load("", file(149, 1, 2), false)
+	load("", file(149, 2, 2), true)
+	// On another day a unit may be as it once was.
+	load("", file(200, 3, 2), true)
+	load("", file(201, 2, 2), true)
+}
+
+func TestAFileFromBeforeTheRecordsMayHaveOlderCopies(t *testing.T) {
+	s := storetest.Memory{}
+	loadAlone(t, s, "", `{"demand":2}`)
+	current := &study{name: "current", loader: "alice", files: map[string]string{"": `{"demand":2}`}}
+	if err := current.load(s); err != nil {
+		t.Fatal(err)
+	}
+	stale := &study{name: "stale", loader: "bob", files: map[string]string{"": `{"demand":1}`}}
+	if err := stale.load(s); err == nil || !maps.Equal(filesOf(t, s), current.files) {
+		t.Errorf("an older copy gives %v and %v", err, filesOf(t, s))
+	}
+}
+
 // watched has no room for a whole folder in one write, calls back after each, and fails once it has made `left`.
 type watched struct {
 	store.Store

@@ -170,11 +170,16 @@ func (x *FolderLoads_Load) GetResult() []byte {
 
 type LatestLoads_Load struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The digests of the last few sources. The latest is last.
-	Sources       [][]byte `protobuf:"bytes,1,rep,name=sources,proto3" json:"sources,omitempty"`
-	Result        []byte   `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Folder        string   `protobuf:"bytes,3,opt,name=folder,proto3" json:"folder,omitempty"`
-	Loader        string   `protobuf:"bytes,4,opt,name=loader,proto3" json:"loader,omitempty"`
+	// The digests of the last few sources. The latest is last. An empty one stands for whatever
+	// was in force before the group kept this record.
+	Sources [][]byte `protobuf:"bytes,1,rep,name=sources,proto3" json:"sources,omitempty"`
+	Result  []byte   `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Folder  string   `protobuf:"bytes,3,opt,name=folder,proto3" json:"folder,omitempty"`
+	Loader  string   `protobuf:"bytes,4,opt,name=loader,proto3" json:"loader,omitempty"`
+	// The digests of the paths of some fields that this load changed.
+	Changed [][]byte `protobuf:"bytes,5,rep,name=changed,proto3" json:"changed,omitempty"`
+	// Those of the values that such fields have had, in this load and in earlier ones.
+	Values        [][]byte `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +242,20 @@ func (x *LatestLoads_Load) GetLoader() string {
 	return ""
 }
 
+func (x *LatestLoads_Load) GetChanged() [][]byte {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *LatestLoads_Load) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 var File_tieline_records_v1_loads_proto protoreflect.FileDescriptor
 
 const file_tieline_records_v1_loads_proto_rawDesc = "" +
@@ -250,14 +269,16 @@ const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12:\n" +
-	"\x05value\x18\x02 \x01(\v2$.tieline.records.v1.FolderLoads.LoadR\x05value:\x028\x01\"\x99\x02\n" +
+	"\x05value\x18\x02 \x01(\v2$.tieline.records.v1.FolderLoads.LoadR\x05value:\x028\x01\"\xcc\x02\n" +
 	"\vLatestLoads\x12@\n" +
-	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.LatestLoads.PartsEntryR\x05parts\x1ah\n" +
+	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.LatestLoads.PartsEntryR\x05parts\x1a\x9a\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asources\x18\x01 \x03(\fR\asources\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x16\n" +
 	"\x06folder\x18\x03 \x01(\tR\x06folder\x12\x16\n" +
-	"\x06loader\x18\x04 \x01(\tR\x06loader\x1a^\n" +
+	"\x06loader\x18\x04 \x01(\tR\x06loader\x12\x18\n" +
+	"\achanged\x18\x05 \x03(\fR\achanged\x12\x16\n" +
+	"\x06values\x18\x06 \x03(\fR\x06values\x1a^\n" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12:\n" +
