@@ -9,6 +9,7 @@ from random import Random
 from tests.chains.chain import Chain, Request
 from tests.chains.cluster import LocalCluster
 from tests.chains.system import FORECAST_PERIODS, PERIODS, System, random_system
+from tests.cluster.rig import write_json
 
 EVENTS = 16
 COORDINATOR = None
@@ -179,7 +180,25 @@ class _Events:
     def _revise_forecast(self) -> None:
         """A change of a tenth of a megawatt is what leaves the two ends of a tie apart."""
         area = self._rng.choice(list(self._system.areas))
-        self._chain.load(self._new_forecast(area, self._rng.choice([0.1, 0.1, 40])))
+        revised = self._new_forecast(area, self._rng.choice([0.1, 0.1, 40]))
+        if self._rng.random() < 0.5:
+            self._revise_beside_the_folder(area, revised)
+        self._chain.load(revised)
+
+    def _revise_beside_the_folder(self, area: str, revised: System) -> None:
+        """A load of the old forecast, with or without another edit, must leave the revision."""
+        cluster, path = self._cluster, f"areas/{area}.json"
+        old, patch = self._system.files()[path], cluster.study.with_name("revision.json")
+        write_json(patch, {"demand": revised.files()[path]["demand"]})
+        cluster.command("revise", patch, "--patch", "--area", area)
+        self._chain.system = revised
+        if self._rng.random() < 0.5:
+            write_json(cluster.study / path, old | {"x-edited": True})
+            assert path in cluster.command("load", statuses=(2,)).stderr
+            cluster.command("load", "--keep", path)
+        else:
+            assert cluster.command("load", "--json").json()["kept"] == [path]
+        self._rng.choice([self._run, self._run_with_scenario])()
 
     def _revise_unit(self) -> None:
         """A unit is lost or derated in its file, and the next such event repairs it."""
