@@ -1,6 +1,6 @@
 # W35: a scarce hour was published at a fraction of its price
 
-**State:** partly fixed. It is left in runs in which the areas' costs do not contradict the price. The last section has the last fix that we knew of, and what that leaves.
+**State:** closed by [end prices](end-prices.md), which replaced every fix below.
 
 **How it showed.** A second reader of [sparing](bug-w17-engines-stop-too-soon.md#sparing-in-place-of-relief) compared the published prices of 100 fresh scarce studies with the cost of the unit that
 sets them. Schedules at the optimum had prices of 2,510 for 5,000, 83 for 300, and 52 for 5,000. Sparing had made that more frequent, but it was there before.

@@ -1,6 +1,6 @@
 # W41: near a step in an area's costs, the neighbouring step's price is published
 
-**State:** partly fixed. It is left where solver calls are slow, and in the other runs that are listed below.
+**State:** closed by [end prices](end-prices.md), which replaced the sharpening below.
 
 **How it showed.** In a ring of three areas with six linear units each, published prices were compared with the true marginal costs at the published flows, give or take 1 MW.
 In 5 of 70 rehearsed first runs one was 16 to 28% outside that range. On a cluster, 12.4 was published for 17.8. Each was right for an output at most 12 MW away.
