@@ -277,8 +277,7 @@ def test_the_first_version_is_recovered_though_its_other_area_has_a_new_store(
         processes.start(gateway)
         nodes.restore(coordinator, backup)
         eventually(lambda: rig("schedule").status == 0)
-        recovered = rig.schedule()  # Only the coordinator had its prices.
-        assert (recovered["version"], recovered["flows"]) == (1, schedule["flows"])
+        assert rig.schedule() == schedule
 
 
 def test_a_person_can_vouch_for_a_version_that_a_backup_cannot_verify(tmp_path: Path) -> None:
