@@ -67,7 +67,7 @@ func includesArchive(command *cobra.Command) bool {
 const keep = "keep"
 
 func withKeepFlag(command *cobra.Command) *cobra.Command {
-	command.Flags().Uint16(keep, 0, "once the backup is written, delete all but the newest `N` earlier ones (default: delete none)")
+	command.Flags().Uint16(keep, 0, "delete all but the newest `N` earlier backups (default: delete none)")
 	return command
 }
 
@@ -80,6 +80,13 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 	}
 	var source rejoin.Report
 	generations := archive.Generations(path)
+	kept, _ := command.Flags().GetUint16(keep) // The flag exists.
+	bounded := command.Flags().Changed(keep)
+	if bounded { // This frees a disk that has filled before the flag was given.
+		if err := generations.Prune(int(kept)); err != nil {
+			return err
+		}
+	}
 	previous, err := generations.Add(node.DataDir, func(file *os.File) (err error) {
 		source, err = replica.Backup(command.Context(), node, file, func(copied store.Store) error {
 			if !includesArchive(command) {
@@ -99,7 +106,7 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 	if source.State != rejoin.Leading {
 		command.Println("The group has no leader, so this may lack its latest writes.")
 	}
-	if kept, _ := command.Flags().GetUint16(keep); command.Flags().Changed(keep) {
+	if bounded {
 		return generations.Prune(int(kept))
 	}
 	if earlier, _ := generations.Earlier(); previous != "" {
