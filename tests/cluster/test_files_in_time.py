@@ -142,6 +142,25 @@ def test_a_patch_that_is_loaded_with_its_moved_file_is_for_the_new_day(service: 
         assert service.run("--scenario", scenario, "--what-if").status == 0
 
 
+@pytest.mark.parametrize("kind", [("--patch",), ("--scenario", "cold")])
+def test_a_lone_patch_must_name_its_day_once_its_file_has_moved(
+    service: Service, kind: tuple[str, ...]
+) -> None:
+    def revise(document: dict[str, Any], *options: str) -> Done:
+        write_json(path := service.folder / "sent.json", document)
+        return service.command("revise", path, "--area", "b", *options)
+
+    wind = {"demand": [60] * 12}
+    assert revise(wind, *kind).status == 0
+    assert revise(area(50, 90, start=NEXT_DAY, time_periods=12)).status == 0
+    for late in (wind, wind | {"start": DAY}, {"outages": {"g": {"from": 2}}}):
+        revise(late, *kind).assert_bad_input("sent.json", "start")
+    with Gateway(Access.open(service.folder / "cluster").endpoint("b")) as gateway:
+        assert json.loads(gateway.area().json)["demand"] == 50
+    for fitting in (wind | {"start": NEXT_DAY}, {"demand": 60}):
+        assert revise(fitting, *kind).status == 0
+
+
 def test_status_names_a_stored_file_that_cannot_be_planned_with(service: Service) -> None:
     lowered = {"g": {"piecewise_production": [{"mw": 50, "cost": 0}, {"mw": 900, "cost": 9}]}}
     file = area(100, 10)

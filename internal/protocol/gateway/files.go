@@ -49,10 +49,12 @@ func pack(file string, document []byte) ([]byte, error) {
 type heldFile struct {
 	revision    uint64
 	file, aside []byte
+	hasMoved    bool
 }
 
 func readHeld(ctx context.Context, s store.Store) (held heldFile, err error) {
-	err = store.Read(ctx, s, store.Count(revisionKey, &held.revision), store.Bytes(areaKey, &held.file), store.Bytes(setAsideKey, &held.aside))
+	err = store.Read(ctx, s, store.Count(revisionKey, &held.revision), store.Bytes(areaKey, &held.file),
+		store.Bytes(setAsideKey, &held.aside), store.Has(movedKey, &held.hasMoved))
 	if err == nil {
 		held.file, err = decompress(held.file)
 	}
@@ -112,7 +114,7 @@ func revise(ctx context.Context, s store.Store, file string, request *pb.LoadAre
 // ReadArea reads the latest revision of an area's file.
 func ReadArea(ctx context.Context, s store.Store) (*pb.GetAreaResponse, error) {
 	held, err := readHeld(ctx, s)
-	return &pb.GetAreaResponse{Revision: held.revision, Json: held.file}, err
+	return &pb.GetAreaResponse{Revision: held.revision, Json: held.file, HasMoved: held.hasMoved}, err
 }
 
 // ReadPatch reads the area's patch for a scenario, with the revision of the file that it applies to.

@@ -12,10 +12,14 @@ import (
 // formerStartField tells whoever reads a patch on which start it was loaded. Only they know whether that matters.
 const formerStartField = "x-former_start"
 
+// movedKey exists once the file has had two starts. A patch that comes alone could then be for either.
+const movedKey = "area-has-moved"
+
 // marksOfMove returns what must be stored with a file's next revision, if that has another start.
 func marksOfMove(ctx context.Context, s store.Store, file, next []byte) ([]store.Entry, error) {
 	if former := startOf(file); len(file) > 0 && !bytes.Equal(former, startOf(next)) {
-		return formerstart.Marks(ctx, s, patchPrefix, former)
+		marks, err := formerstart.Marks(ctx, s, patchPrefix, former)
+		return append(marks, store.Entry{Key: movedKey}), err
 	}
 	return nil, nil
 }

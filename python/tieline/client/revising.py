@@ -20,6 +20,7 @@ from tieline.common.engine_error import EngineError
 from tieline.study.area_file import parse_area_sources
 from tieline.study.documents import Source, merge_patch
 from tieline.study.errors import InputError
+from tieline.study.patch_start import check_start_is_stated
 from tieline.v1.border_pb2 import Brief, Tie
 from tieline.v1.gateway_pb2 import GetAreaResponse
 
@@ -38,6 +39,8 @@ def replace_file(gateway: Gateway, file: Source, coordinator: Endpoint | None = 
 def patch_file(gateway: Gateway, patch: Source, coordinator: Endpoint | None = None) -> int:
     """Applies a JSON Merge Patch to the file for good, and returns the new revision."""
     held, file = _held(gateway)
+    if held.has_moved:
+        check_start_is_stated(file, patch)
     _check_revision(gateway, coordinator, file, patch)
     old, changes = file.decode(), patch.decode()
     patched = merge_patch(old, changes)
@@ -52,6 +55,8 @@ def load_patch(
 ) -> int:
     """Loads the area's part of a scenario, and returns the revision that it was checked against."""
     held, file = _held(gateway)
+    if held.has_moved:
+        check_start_is_stated(file, patch)
     _check_revision(gateway, coordinator, file, patch, scenario)
     gateway.load_area(patch.content, scenario, mark=held.mark, revised=True)
     return held.revision

@@ -29,6 +29,17 @@ def check_same_start(source: Source, patch: Source) -> None:
             raise InputError(patch.name, "start", reason)
 
 
+def check_start_is_stated(source: Source, patch: Source) -> None:
+    """For a patch that comes without its file, where that file has had another start."""
+    start = parse(Start.model_validate, source).start
+    if start and is_dated_by_its_file(patch.decode()):
+        reason = (
+            "is missing, and the area's file has begun at other times, so the patch could be for "
+            f'another day: if its periods count from {time_text(start)}, state that as its "start"'
+        )
+        raise InputError(patch.name, "start", reason)
+
+
 def is_dated_by_its_file(patch: dict[str, Any]) -> bool:
     """Whether it says anything of numbered periods, and nothing of when they are."""
     if "start" in patch:

@@ -209,6 +209,8 @@ type GetAreaResponse struct {
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Empty if there is no such file or patch.
 	Json []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	// An earlier revision of the file had another `start`. Not set for a patch.
+	HasMoved bool `protobuf:"varint,3,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	// For the Ticket of a change.
 	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -257,6 +259,13 @@ func (x *GetAreaResponse) GetJson() []byte {
 		return x.Json
 	}
 	return nil
+}
+
+func (x *GetAreaResponse) GetHasMoved() bool {
+	if x != nil {
+		return x.HasMoved
+	}
+	return false
 }
 
 func (x *GetAreaResponse) GetMark() string {
@@ -694,10 +703,11 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\x10LoadAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\",\n" +
 	"\x0eGetAreaRequest\x12\x1a\n" +
-	"\bscenario\x18\x01 \x01(\tR\bscenario\"U\n" +
+	"\bscenario\x18\x01 \x01(\tR\bscenario\"r\n" +
 	"\x0fGetAreaResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
-	"\x04json\x18\x02 \x01(\fR\x04json\x12\x12\n" +
+	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1b\n" +
+	"\thas_moved\x18\x03 \x01(\bR\bhasMoved\x12\x12\n" +
 	"\x04mark\x18< \x01(\tR\x04mark\"u\n" +
 	"\x0eGetPlanRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12 \n" +
