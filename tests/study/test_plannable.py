@@ -1,6 +1,7 @@
 """A cost curve means what its points say, and no limit of 0 is taken for an open line."""
 
 import json
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +12,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan, UnitPlan
 from tieline.area.validator import validate
 from tieline.reference.central import solve_central
-from tieline.study import InputError, load_study
+from tieline.study import InputError, load_study, parse_area
 from tieline.study.documents import write_json
 from tieline.v1.border_pb2 import Brief
 from tieline.v1.worker_pb2 import GetInputsResponse
@@ -105,6 +106,27 @@ def test_a_limit_of_zero_is_rejected_on_a_loop_until_the_line_is_removed(
 def test_a_radial_line_may_have_a_limit_of_zero(tmp_path: Path, ends: tuple[str, ...]) -> None:
     study = load_study(write(tmp_path, with_lines("xw", *ends)))
     assert solve_central(study, 60, 1e-9, 1).cost == pytest.approx(1000)
+
+
+@pytest.mark.parametrize(
+    ("bus", "far_tie", "is_rejected"),
+    [
+        ("w", {"reactance": 1}, True),
+        ("x", {"reactance": 1}, False),
+        ("w", {}, False),
+        ("w", {"reactance": 1, "limit_mw": [0, 0], "reverse_limit_mw": [0, 0]}, False),
+    ],
+)
+def test_a_limit_of_zero_is_rejected_between_ties_that_may_close_a_loop(
+    bus: str, far_tie: dict[str, Any], is_rejected: bool
+) -> None:
+    file = with_lines("xw", "xw") | {"share_market_flows": True}
+    file["network"]["tie_bus"] = {"near": "x", "far": bus}
+    tie = {"from_area": "a", "to_area": "b", "limit_mw": [9, 9], "reverse_limit_mw": [9, 9]}
+    ties = [tie | {"name": "near", "reactance": 1}, tie | {"name": "far"} | far_tie]
+    rejected = pytest.raises(InputError, match=r"lines.xw.limit_mw: is 0 .* 'near' and 'far'")
+    with rejected if is_rejected else nullcontext():
+        parse_area("a", Brief(periods=2, ties=ties), json.dumps(file).encode())
 
 
 @pytest.mark.parametrize(

@@ -29,7 +29,7 @@ from tieline.study.fields import (
     Time,
     forbid,
 )
-from tieline.study.meshed import check_consent, check_single_bus
+from tieline.study.meshed import check_consent, check_single_bus, meshed_ties
 from tieline.study.network import Network
 from tieline.study.own_file import OwnFile, Start, closed_ties
 from tieline.study.own_network import own_network
@@ -159,13 +159,20 @@ class AreaFile(Model):
             raise FieldError("is not one of thermal_generators", "outages", name)
         return self
 
-    def check_plannable(self) -> None:
+    @classmethod
+    def over(cls, document: dict[str, Any], periods: int) -> Self:
+        """Its series must have so many periods, unless it has a start."""
+        if document.get("start") is not None:
+            periods = _Length.model_validate(document).time_periods
+        return cls.model_validate(document, context={"periods": periods})
+
+    def check_plannable(self, brief: border_pb2.Brief) -> None:
         for name, unit in self.thermal_generators.items():
             if unit.power_output_maximum > 0:
                 first_mw = min(point.mw for point in unit.piecewise_production)
                 check_curve(name, first_mw, unit.power_output_minimum)
         if self.network:
-            check_zero_limits(self.network)
+            check_zero_limits(self.network, [brief.ties[tie].name for tie in meshed_ties(brief)])
 
     def first_varying_series(self) -> str:
         """The field of a series that is not the same in every period, if there is one."""
@@ -261,11 +268,9 @@ def parse_area_sources(
                 check_single_bus(brief, document)
             return own
         AreaFile.check_known(document)
-        timed = document.get("start") is not None
-        periods = _Length.model_validate(document).time_periods if timed else brief.periods
-        area = AreaFile.model_validate(document, context={"periods": periods})
+        area = AreaFile.over(document, brief.periods)
         if not stored:
-            area.check_plannable()
+            area.check_plannable(brief)
         if area.network is not None:
             area.network.check_placed("generator_bus", area.thermal_generators)
             area.network.check_placed("generator_bus", area.renewable_generators)

@@ -77,8 +77,9 @@ class Network(Model):
         ends = [(index[line.from_bus], index[line.to_bus]) for line in self.lines.values()]
         return PowerFlow(len(index), ends, [line.reactance for line in self.lines.values()])
 
-    def is_on_a_loop(self, name: str) -> bool:
-        return not self._cut_off(line for other, line in self.lines.items() if other != name)
+    def cut_off_without(self, name: str) -> list[str]:
+        """The buses that only this line joins to the first. It is on a loop if there are none."""
+        return self._cut_off(line for other, line in self.lines.items() if other != name)
 
     def _check_bus(self, bus: str, *path: str) -> None:
         if bus not in self.load_share:

@@ -3,6 +3,8 @@
 The file of a stored version is not held to these rules, so that the version can still be read.
 """
 
+from collections.abc import Collection
+
 from tieline.study.errors import FieldError
 from tieline.study.network import Network
 
@@ -19,13 +21,27 @@ def check_curve(unit: str, first_mw: float, minimum_mw: float) -> None:
         raise FieldError(reason, "thermal_generators", unit, "piecewise_production")
 
 
-def check_zero_limits(network: Network) -> None:
-    """A line without flow holds its two buses at one angle, which blocks the rest of its loop."""
+def check_zero_limits(network: Network, meshed_ties: Collection[str]) -> None:
+    """A line without flow holds its two buses at one angle, which blocks the rest of its loop.
+
+    An area cannot see where ties with reactances lead, so any on both sides may close a loop.
+    """
     for name, line in network.lines.items():
-        if (is_zero := line.limit_mw == 0).any() and network.is_on_a_loop(name):
-            reason = (
-                f"is 0 in period {is_zero.argmax()}, which does not disconnect the line but blocks "
+        if not (is_zero := line.limit_mw == 0).any():
+            continue
+        beyond = network.cut_off_without(name)
+        sides = {bus in beyond: tie for tie, bus in network.tie_bus.items() if tie in meshed_ties}
+        if not beyond:
+            blocked = (
                 "the others on its loop: if it is out of service, remove it from `lines` (with "
                 "null in a patch), and put it back when it returns"
             )
-            raise FieldError(reason, "network", "lines", name, "limit_mw")
+        elif len(sides) == 2:
+            blocked = (
+                f"any loop through ties {sides[False]!r} and {sides[True]!r}: while it is out of "
+                "service, the ties on one side of it must have no reactance in grid.json"
+            )
+        else:
+            continue
+        reason = f"is 0 in period {is_zero.argmax()}, which does not disconnect the line but blocks"
+        raise FieldError(f"{reason} {blocked}", "network", "lines", name, "limit_mw")
