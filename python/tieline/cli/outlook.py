@@ -1,18 +1,20 @@
 """How far the input files reach in time, said before a run is refused for them."""
 
+import json
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from functools import partial
 from typing import Any
 
 from tieline.client import Gateway
 from tieline.study import AreaFile, GridFile, InputError, OwnFile, Study, model_file
-from tieline.study.area_file import parse_area_sources
-from tieline.study.documents import Source, list_lengths, validated
+from tieline.study.documents import Source, list_lengths, merge_patch, validated
 from tieline.study.own_file import Start
 from tieline.study.patch_start import check_same_start, is_dated_by_its_file
 from tieline.study.placing import place
 from tieline.study.times import DAY_MS, MS, time_text, unix_ms
-from tieline.v1.border_pb2 import Brief
+from tieline.v1.border_pb2 import Brief, Tie
 from tieline.v1.coordinator_pb2 import ListTieOutagesResponse, TieSeries
 
 _NAMED = 16  # of the series that run out together; `series_ends` has them all
@@ -67,9 +69,10 @@ class Outlook:
         if not source.content:
             return
         try:
-            is_own = "solver" in (document := source.decode())
+            is_own = "solver" in (document := json.loads(source.content.decode(errors="replace")))
             validated(Start.model_validate, document, source.name)
-            file = OwnFile(document) if is_own else parse_area_sources(horizon, source, None)
+            read = partial(_read_loaded, horizon=horizon, ties=_ties_of(area, listed))
+            file = OwnFile(document) if is_own else validated(read, document, source.name)
             if horizon.start_unix_ms:
                 self._add_file(source.name, file, horizon)
             if isinstance(file, AreaFile) and horizon.from_period < horizon.periods:
@@ -77,15 +80,18 @@ class Outlook:
         except InputError as error:
             self.obstacles.append(f"a run would be refused: {error}")
             return
+        dated = Source(source.name, json.dumps({"start": document.get("start")}).encode())
         for scenario in gateway.scenarios().scenarios:
             patch = Source(
                 f"scenarios/{scenario}/{source.name}", gateway.area(scenario).json or b"{}"
             )
             try:
-                if not is_own and _CHECKED_KEYS & patch.decode().keys():
-                    parse_area_sources(horizon, source, patch)
-                elif b"start" in patch.content:
-                    check_same_start(source, patch)
+                changes = patch.decode()
+                if not (is_own or "solver" in changes) and _CHECKED_KEYS & changes.keys():
+                    patched = merge_patch(document, changes)
+                    validated(partial(_read_loaded, horizon=horizon), patched, patch.name)
+                if b"start" in patch.content:
+                    check_same_start(dated, patch)
             except InputError as error:
                 self.warnings.append(f"a scenario would be refused: {error}")
 
@@ -119,6 +125,29 @@ class Outlook:
             limit = ", and a run that goes beyond its periods can be refused"
             limit = "" if recurs and isinstance(file, AreaFile) else limit
             self._notes.append(f"{name} has no start, so it begins at midnight UTC{limit}.")
+
+
+def _read_loaded(document: dict[str, Any], horizon: Brief, ties: Sequence[Tie] = ()) -> AreaFile:
+    """A file's form was checked as it was loaded, so the units that are in no doubt are skipped."""
+    if isinstance(units := document.get("thermal_generators"), dict):
+        outages = (document.get("outages"), document.get("recorded_outages"))
+        out = {name for each in outages if isinstance(each, dict) for name in each}
+        doubted = {name: unit for name, unit in units.items() if name in out or _is_doubted(unit)}
+        document = document | {"thermal_generators": doubted}
+    file = AreaFile.over(document, horizon.periods)
+    file.check_plannable(Brief(from_period=horizon.from_period, ties=ties))
+    return file
+
+
+def _is_doubted(unit: Any) -> bool:
+    try:
+        return bool(unit["piecewise_production"][0]["mw"] > unit["power_output_minimum"])
+    except (LookupError, TypeError):
+        return True
+
+
+def _ties_of(area: str, listed: ListTieOutagesResponse) -> list[Tie]:
+    return [tie for tie in listed.next_grid.ties if area in (tie.from_area, tie.to_area)]
 
 
 def _name(file: str, series: TieSeries) -> str:
