@@ -173,3 +173,10 @@ def test_status_names_a_stored_file_that_cannot_be_planned_with(service: Service
     assert done.status == 4
     assert "areas/a.json: thermal_generators.g.piecewise_production: begins at 50" in done.stdout
     service.must("outage", "g", "--area", "a", "--from", 1)
+
+
+def test_status_names_a_program_that_ends_before_a_horizon_from_noon(service: Service) -> None:
+    assert service.run("--start", "2090-01-31T12:00Z").status == 0
+    with Gateway(Access.open(service.folder / "cluster").endpoint("a")) as gateway:
+        gateway.load_area(b'{"solver": "program"}')
+    assert "areas/a.json: start: is missing" in service.status()["obstacles"][0]

@@ -75,8 +75,8 @@ class Outlook:
             file = OwnFile(document) if is_own else validated(read, document, source.name)
             if horizon.start_unix_ms:
                 self._add_file(source.name, file, horizon)
-            if isinstance(file, AreaFile) and horizon.from_period < horizon.periods:
-                place(area, file, horizon, rolled=False)
+            if horizon.from_period < horizon.periods:
+                _check_reach(area, file, horizon)
         except InputError as error:
             self.obstacles.append(f"a run would be refused: {error}")
             return
@@ -137,6 +137,13 @@ def _read_loaded(document: dict[str, Any], horizon: Brief, ties: Sequence[Tie] =
     file = AreaFile.over(document, horizon.periods)
     file.check_plannable(Brief(from_period=horizon.from_period, ties=ties))
     return file
+
+
+def _check_reach(area: str, file: AreaFile | OwnFile, horizon: Brief) -> None:
+    if isinstance(file, AreaFile):
+        place(area, file, horizon, rolled=False)
+    else:
+        validated(lambda _: file.check_reach(horizon), file.document, f"areas/{area}.json")
 
 
 def _is_doubted(unit: Any) -> bool:

@@ -165,16 +165,20 @@ class OwnFile:
             raise FieldError(f"{self.solver} must have a finite time_limit_s above 0", "solver")
         return solver
 
-    def _first_since_midnight(self, timeline: Timeline) -> int:
-        """Where the first open period is in a file without a start.
+    def check_reach(self, horizon: border_pb2.Brief) -> None:
+        """Raise FieldError if a file without a start ends too soon, as far as is known unopened.
 
         Only `Area.series` can go on past the file's end. A model file and a program do not use
         it, and a PyPSA budget is for the file's own periods.
         """
-        horizon = timeline.horizon
         ends = self.solver in ("model-file", SOLVER) or self.document.get("global_constraints")
-        if ends:
-            _check_within(timeline)
+        if ends and not self._start and since_midnight_ms(horizon):
+            _check_within(Timeline.of(None, horizon.periods, horizon))
+
+    def _first_since_midnight(self, timeline: Timeline) -> int:
+        """Where the first open period is in a file without a start."""
+        horizon = timeline.horizon
+        self.check_reach(horizon)
         after_ms = since_midnight_ms(horizon) + horizon.from_period * horizon.period_ms
         return after_ms % timeline.repeats_ms // horizon.period_ms
 
