@@ -246,10 +246,18 @@ class GridFile(Frame):
             raise InputError("grid.json", "periods", reason)
 
 
-def _first_length(document: dict[str, Any]) -> int:
-    """The length of a file's first list, which all its others must have too."""
-    ties = document["ties"].values() if isinstance(document.get("ties"), dict) else ()
-    return next((len(tie[field]) for tie in ties for field in _lists_in(tie)), 0)
+def _dated_length(document: dict[str, Any], periods: int) -> int:
+    """The length of a dated file's first list, which all its others must have too."""
+    ties = document["ties"] if isinstance(document.get("ties"), dict) else {}
+    lists = [(name, key, len(tie[key])) for name, tie in ties.items() for key in _lists_in(tie)]
+    if not lists or lists[0][2] < periods:
+        return periods
+    first, first_key, length = lists[0]
+    for name, key, count in lists:
+        if periods <= count != length:
+            reason = f"has {count} numbers, but ties.{first}.{first_key} has {length}"
+            raise FieldError(f"{reason}: give all lists one length", "ties", name, key)
+    return length
 
 
 def parse_grid(source: Source, patch: Source | None = None) -> GridFile:
@@ -265,7 +273,7 @@ def parse_grid(source: Source, patch: Source | None = None) -> GridFile:
         for field, value in read_frame(document):
             if value != getattr(frame, field):
                 raise FieldError("cannot be changed by a scenario", field)
-        periods = max(frame.periods, _first_length(document) if frame.start else 0)
+        periods = _dated_length(document, frame.periods) if frame.start else frame.periods
         return GridFile.model_validate(document, context={"periods": periods}).with_first_horizon()
 
     grid = parse(validate, source, patch)
