@@ -45,12 +45,14 @@ A list had to be exactly one horizon long. With the refusal, a timetable of one 
 | Mark the patches in force when their file's start changes | Chosen. It needs no migration, and the same write moves the file. |
 
 A gateway does not interpret a patch, so it only hands the mark on. Whoever reads the patch rejects it if it has lists or outages by period. One of single numbers fits any day.
-`revise --patch` applies at once to the file in force, and nothing can tell for which day its author meant it, unless it says.
+
+A patch that `revise` loads comes without its file, and nothing tells for which day its author meant it. So it must state its `start` once the file has had two, which the gateway
+records. To require that of every dated file would have broken studies of one day, where there is no doubt. A store has no record of the moves before its upgrade.
 
 ## Curves and lines
 
 The two new errors are not applied to a stored version's files, so `report` still opens them, nor to `outage`, which must not wait for a corrected file.
-A line is rejected only if it is on a loop of its own area. One that closes a loop only through ties with reactances is not, since an area cannot see whether that loop exists.
+A line is rejected if it is on a loop of its own area, or has open ties with reactances on both sides. An area cannot see whether those close a loop. If they do not, their reactances have no effect and can go.
 
 ## The state before period 0 (W67)
 
@@ -66,3 +68,26 @@ whenever the ramp binds, and an independent checker allows 0.01 MW. Today that h
 
 A story about what-ifs failed after the first change, and looked unrelated. It was: the run's id had come to be drawn before a read of the store, which changed the simulator's random stream.
 With the old order it passes. So `TestWhatIfsGetAShareOfWorkersThatAreNeverIdle`, with one worker and six open runs, holds for its own stream and not for every one.
+
+## A second reader
+
+These attempts were on real processes, with two or three small areas.
+
+| Attempt | Result |
+|---|---|
+| A timetable as a dated grid runs out | The day-ahead slot and every fourth were missed, naming the tie. The others committed, and longer lists let it roll with the right limits. |
+| Generated studies from 13:00, 23:00 and 05:15, and under a timetable | 48 hours and 192 quarter-hours were aligned. 48 quarter-hours were rightly refused at noon. |
+| Undated PyPSA and engine-class files from noon, intraday and over two rolls | Every hour had its own demand. |
+| An undated LP model from noon | It was refused, but `status` had said that a run could start. **Fixed.** |
+| Stale patches across a roll, `load --replace .`, a restart and a restore | They stayed refused. |
+| Yesterday's patch through `revise` | It landed on today. **Fixed.** |
+| A version of 8262d353 from noon | `report` and `check` gave the same costs. A hold on it is refused, and works again after one new version. |
+| Ten curves: a raised or lowered minimum, one point, concave, unsorted, an outage | The built-in solver's costs were those of an independent checker, which cannot judge the outage. `--bids-only` gave the same. |
+| A scenario's list that is shorter than the grid's | The error named only the tie that was right. **Fixed.** |
+
+`status` on twelve full-size local areas decoded each file four times and checked its form again. It now reads only the units whose curve or outages could have a run refused.
+On a busy machine, three runs took 1.7 to 2.1 s of processor time, beside 0.9 to 1.6 s for 8262d353. Under a profiler, the review of the files
+went from 2.3 s to 0.4 s. Most of what remains is the import of the file readers, without which it could name no file.
+
+**Changed tests.** Those of the first step, outages, B73 and the fault harness are as strict, or tested only what was deleted. B57's former expected failure now allows the stated 0.25 MW,
+so it pins the promise and not a fix. The restore story lost its case of a run that goes back, which tested the deleted flag. A story in `going_back_test.go` checks such a run's limits, without a restore.
