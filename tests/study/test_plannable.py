@@ -120,10 +120,10 @@ def test_a_radial_line_may_have_a_limit_of_zero(tmp_path: Path, ends: tuple[str,
 def test_a_limit_of_zero_is_rejected_between_ties_that_may_close_a_loop(
     bus: str, far_tie: dict[str, Any], is_rejected: bool
 ) -> None:
-    file = with_lines("xw", "xw") | {"share_market_flows": True}
+    file: dict[str, Any] = with_lines("xw", "xw") | {"share_market_flows": True}
     file["network"]["tie_bus"] = {"near": "x", "far": bus}
     tie = {"from_area": "a", "to_area": "b", "limit_mw": [9, 9], "reverse_limit_mw": [9, 9]}
-    ties = [tie | {"name": "near", "reactance": 1}, tie | {"name": "far"} | far_tie]
+    ties: Any = [tie | {"name": "near", "reactance": 1}, tie | {"name": "far"} | far_tie]
     rejected = pytest.raises(InputError, match=r"lines.xw.limit_mw: is 0 .* 'near' and 'far'")
     with rejected if is_rejected else nullcontext():
         parse_area("a", Brief(periods=2, ties=ties), json.dumps(file).encode())
