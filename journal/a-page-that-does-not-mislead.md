@@ -63,3 +63,20 @@ With the old page's files on the new daemon, 31 of the 32 browser tests of times
 failed. The one that passed had been moved from an older file. That run had a patience of 4 s, and three tests of prices
 failed by that alone, so it proves nothing about them. Chromium cannot be made to cache a page, so one test goes back with
 the cache on, and another sends the cache's events itself.
+
+## A second reader
+
+A cluster of four areas was watched in Chromium as a dispatcher, as an operator, and on an area's own page. Under a timetable with slots of a minute
+and of 15 s, five healthy versions raised no alarm. These were shown rightly: a stopped neighbour under the timetable, outages of a unit and a tie, a held area,
+a roll of six hours, outages by period in a file without `start`, a horizon that had not begun, a fast clock, a tab paused for 22 s, names with markup, and Back
+after a log-out. Four things misled, and now have tests:
+
+| What happened | What the page said | What it says now |
+|---|---|---|
+| A restore lost a tie's outage | The version was out of date, "the next run takes it into account", and the files need only be confirmed. To follow that would have published a flow on the tie. | The backup differs from the version, and outages must be entered again. |
+| A run was refused for the area's own file | The area's page pointed to the control room, which says only that the files are unusable. | The gateway's own text. |
+| A version was committed while a what-if ran | Nothing about the what-if's replanned hours, since the version was the later run. | A what-if always counts as the later. |
+| One of three parallel ties went out | "232, now out", for the whole border | "1 of 3 now out" |
+
+An area's page stays green while a restored coordinator refuses runs, because none reaches the gateway. The run of 40 areas was not repeated, and in two tries
+the later of two overlapping runs did not overtake the earlier. The tests that the change moved or replaced are as strict as they were.

@@ -1,12 +1,13 @@
 """A version that no longer matches the outages or the files says so while that is true."""
 
 import json
+import re
 from pathlib import Path
 
 from playwright.sync_api import Page, expect
 
 from tests.cluster.rig import BASIN, NORTH, PERIODS, write_json
-from tests.page.browser import IN_BROWSER, alarm, cells, moment, region
+from tests.page.browser import IN_BROWSER, alarm, amend, cells, moment, region
 from tests.page.room import TimedRoom
 
 pytestmark = IN_BROWSER
@@ -81,6 +82,58 @@ def test_an_area_is_told_that_its_plan_predates_an_outage_and_that_runs_are_refu
     timed.run().json()
     expect(page.locator(".alarm")).to_have_count(0)
     expect(page.get_by_role("status")).to_contain_text("in touch")
+
+
+def test_an_area_is_told_why_its_own_file_had_a_run_refused(
+    timed: TimedRoom, page: Page, tmp_path: Path
+) -> None:
+    original = timed.study / f"areas/{NORTH}.json"
+    early = json.loads(original.read_bytes()) | {"start": timed.time(-1).isoformat()}
+    write_json(path := tmp_path / original.name, early)
+    assert timed("revise", path, "--area", NORTH).status == 0
+    assert timed.run().status == 2
+    page.goto(timed.link(*OWN))
+    expect(alarm(page, "REFUSED")).to_contain_text(re.compile("Your area reported: .*not cover"))
+    assert timed("revise", original, "--area", NORTH).status == 0
+    timed.run().json()
+
+
+def test_after_a_restore_it_is_the_backup_that_may_be_out_of_date(
+    timed: TimedRoom, page: Page
+) -> None:
+    amend(page, "GetOverview", lambda overview: overview | {"filesUnconfirmed": True})
+    amend(page, "GetChanges", lambda changes: changes | {"ties": [{"name": "spur"}]})
+    page.goto(timed.link())
+    expect(alarm(page, "RESTORED")).to_contain_text("enter any outages since the backup")
+    expect(alarm(page, "OUTDATED")).to_contain_text("The backup differs from version")
+
+
+def test_one_tie_that_is_out_is_not_taken_for_its_whole_border(
+    timed: TimedRoom, page: Page
+) -> None:
+    def with_twin(detail):
+        ties = detail["grid"]["ties"]
+        ties.append(ties[0] | {"name": "twin"})
+        detail["flows"].append({"tie": "twin", "mw": [5] * PERIODS})
+        return detail
+
+    out = {"name": "twin", "limitMw": [0] * PERIODS, "reverseLimitMw": [0] * PERIODS}
+    amend(page, "GetDetail", with_twin)
+    amend(page, "GetChanges", lambda changes: changes | {"ties": [out]})
+    page.goto(timed.link())
+    expect(page.locator(".label .price", has_text="now out")).to_contain_text(re.compile(r"^1 of "))
+
+
+def test_a_what_if_says_that_it_planned_the_past_although_a_version_came_after_it(
+    timed: TimedRoom, page: Page
+) -> None:
+    timed.run("--what-if").json()
+    version = timed.run("--from-period", LAST).json()["version"]
+    page.goto(timed.link())
+    region(page, "History").get_by_text("What-if").first.click()
+    page.get_by_label("Compare with").select_option(f"version/{version}")
+    expect(page.locator("main")).to_contain_text(f"Unlike version {version}, the what-if plans")
+    timed.run().json()
 
 
 def test_an_area_is_told_that_its_plan_predates_a_forecast(

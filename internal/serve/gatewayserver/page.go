@@ -41,6 +41,7 @@ func (s *Service) Page() http.Handler {
 			api.GatewayServiceGetStatusProcedure,
 			api.GatewayServiceGetScheduleProcedure,
 			api.GatewayServiceGetPlanProcedure,
+			api.GatewayServiceGetFailureProcedure,
 		},
 	})
 }

@@ -29,7 +29,7 @@ function restored() {
   return html`<div class="alarm standing" role="alert">
     <b class="word">RESTORED</b>
     <div><strong>The coordinator was restored from a backup, and publishes nothing.</strong>
-      <p>It waits for a dispatcher to load or confirm its files again.</p></div>
+      <p>A dispatcher must enter any outages since the backup again, and then load or confirm its files.</p></div>
   </div>`;
 }
 

@@ -76,7 +76,10 @@ function troubles() {
   return [
     ["bad", !epoch && "Your gateway has no leader"],
     ["bad", state.status && !workers && "Your area has no worker"],
-    ["bad", filesUnconfirmed && "Your files must be loaded or confirmed after the restore"],
+    [
+      "bad",
+      filesUnconfirmed && "Restored: enter any later outages, then load or confirm your files",
+    ],
     ["bad", noFile && "Your area has loaded no file"],
     ["bad", noAcceptedTies && "Your area has accepted no ties"],
     ["bad", full && `The store of ${full} is full`],
@@ -130,6 +133,13 @@ const fetchPlan = async (version) =>
   (await callGateway("GetPlan", { version, withInputs: true })) ??
   callGateway("GetPlan", { version });
 
+async function readFailure() {
+  const run = changes().refusedRuns?.[0].run;
+  if (run && run !== state.failure?.run) {
+    update({ failure: { run, ...(await callGateway("GetFailure", { run })) } });
+  }
+}
+
 /** Unlike the replicas' health, this needs a majority. */
 const readStatus = async () => update({ status: await callGateway("GetStatus").catch(failed) });
 
@@ -138,4 +148,5 @@ poll(readHealth);
 await firstContact;
 poll(readSchedule);
 poll(readChanges, CHANGES_POLL_MS);
+poll(readFailure);
 poll(readStatus);

@@ -121,12 +121,23 @@ export function gridNotices(latest) {
     uncovered(latest, version),
     misuse(latest, version, "OUTAGE", (tie) => `still uses ${tie}, which is out of service`, out),
     misuse(latest, version, "LIMIT", (tie) => `is over the present limit of ${tie}`, over),
-    (others.length || incomparable) && {
-      look: "past",
-      word: "OUTDATED",
-      headline: `Version ${version} was planned before a change to ${few(others, 3) || "the public files"}.`,
-      more: incomparable ? `${sentence(incomparable)}.` : "The next run takes it into account.",
-    },
+    (others.length || incomparable) && outdated(version, few(others, 3), incomparable),
     unchecked(),
   ].filter(Boolean);
+}
+
+/** After a restore, it may be the files that are out of date, and not the version. */
+function outdated(version, ties, incomparable) {
+  const what = ties || "the public files";
+  const [headline, advice] = state.overview?.filesUnconfirmed
+    ? [
+        `The backup differs from version ${version} in ${what}.`,
+        "It may lack an outage or a change, which the next run would then ignore.",
+      ]
+    : [
+        `Version ${version} was planned before a change to ${what}.`,
+        "The next run takes it into account.",
+      ];
+  const more = incomparable ? `${sentence(incomparable)}.` : advice;
+  return { look: "past", word: "OUTDATED", headline, more };
 }

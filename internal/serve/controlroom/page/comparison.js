@@ -6,9 +6,16 @@ import { stretches } from "./periods.js";
 const nameOf = ({ run }) => (run.version ? `version ${run.version}` : "the what-if");
 const submittedMs = ({ run }) => Date.parse(run.submitted) || 0;
 
-/** What the later of the two runs did otherwise than the earlier, in a sentence, or nothing. */
+const isWhatIf = ({ run }) => Number(!run.version);
+
+/**
+ * What the later of the two runs did otherwise than the earlier, in a sentence, or nothing. A what-if counts as later
+ * than any version, since a timetable often publishes one while it runs.
+ */
 export function differences(shown, other) {
-  const [earlier, later] = [shown, other].toSorted((a, b) => submittedMs(a) - submittedMs(b));
+  const [earlier, later] = [shown, other].toSorted(
+    (a, b) => isWhatIf(a) - isWhatIf(b) || submittedMs(a) - submittedMs(b),
+  );
   if (!earlier.run.request) return ""; // A restore has lost what it was asked.
   const both = !earlier.run.version && !later.run.version;
   const [was, is] = both ? ["the earlier what-if", "the later one"] : [earlier, later].map(nameOf);
@@ -19,7 +26,7 @@ export function differences(shown, other) {
     added && dropped !== added && later.run.version && `has the scenario ${added}`,
     again.length && `plans ${stretches(later, again)} again, which had passed or begun`,
     earlier.run.gridRevision !== later.run.gridRevision &&
-      "was made after a change to the grid or the ties’ outages",
+      `was made ${submittedMs(later) < submittedMs(earlier) ? "before" : "after"} a change to the grid or the ties’ outages`,
   ].filter(Boolean);
   if (!deeds.length) return "";
   return `Unlike ${was}, ${is} ${new Intl.ListFormat("en-GB").format(deeds)}.`;

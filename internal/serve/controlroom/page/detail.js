@@ -118,6 +118,8 @@ export function acrossBorder(parallel) {
   const main = parallel.reduce((a, b) => (Math.abs(b.flowMw) > Math.abs(a.flowMw) ? b : a));
   const net = (read) => netExportMw(main.tie.fromArea, parallel, read);
   const working = parallel.filter((each) => !each.out);
+  const breach = parallel.find((each) => each.breach)?.breach;
+  const alike = parallel.filter((each) => each.breach === breach).length;
   return {
     ...main,
     mw: net(({ mw }) => mw),
@@ -125,7 +127,8 @@ export function acrossBorder(parallel) {
     was: main.was && { flowMw: net(({ was }) => was.flowMw) },
     congested: working.length > 0 && working.every((each) => each.congested),
     out: working.length === 0,
-    breach: parallel.find((each) => each.breach)?.breach,
+    breach,
+    share: alike < parallel.length ? `${alike} of ${parallel.length} ` : "",
   };
 }
 

@@ -102,7 +102,7 @@ function borderLabel(each, { x, y }) {
   const change = was && moves(mw) && signed(signOf(each) * mw);
   const flow = change || (out ? "out" : whole(Math.abs(mw)));
   const priced = !was && each.prices.length && prices(along(signOf(each), each.prices), "→");
-  const price = BREACHES[each.breach] ?? (priced || "");
+  const price = each.breach ? each.share + BREACHES[each.breach] : priced || "";
   const width = 10 + Math.max(7.2 * flow.length, 5.9 * price.length);
   const height = price ? 28 : 17;
   return svg`<g class="label ${look(each)}" data-tie=${tie.name} transform="translate(${x} ${y})"

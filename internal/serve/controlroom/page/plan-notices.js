@@ -55,10 +55,12 @@ function misusedUnits(plan, version, outages) {
 
 /** A gateway is not told why a run ended, but knows if it was the cause. */
 function refusal(runs, version) {
-  const [{ received, declined, noSchedule }] = runs;
-  const own = declined
-    ? `Your gateway declined it: ${declined}.`
-    : noSchedule && "Your area had no schedule at any flows.";
+  const [{ run, received, declined, noSchedule }] = runs;
+  const failure = state.failure?.run === run && state.failure.text;
+  const own =
+    (declined && `Your gateway declined it: ${declined}.`) ||
+    (failure && `Your area reported: ${failure}`) ||
+    (noSchedule && "Your area had no schedule at any flows.");
   const which = runs.length > 1 ? `the last ${count(runs.length, "run")} were` : "the last run was";
   return {
     look: "standing",

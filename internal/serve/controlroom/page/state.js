@@ -28,6 +28,8 @@ export const state = {
   schedule: null,
   plan: null,
   status: null,
+  /** {run, text} for the last refused run. The text is there if the area's own files or solver failed in it. */
+  failure: null,
 
   // What the viewer has chosen. Null follows the latest version, or the clock.
   shown: null,
