@@ -46,3 +46,13 @@ It now always waits for every admitted area, or for one that has joined a run. `
 
 `replica/frozen.go` stays too. A page fault on a disk that hangs stops every goroutine and leaves the sockets open. Without it a caller would get no failure within the 4 s that the API promises, and systemd's watchdog cannot
 close the sockets of a process that waits for a disk.
+
+## Fault runs
+
+Each ran once, with seed 1, on three cores of a busy machine.
+
+| Target | Commit | Result |
+|---|---|---|
+| `make faults-disks` | eb87bfb3 | 61 faults and 188 versions in 14 min 39 s. Every promise was kept. |
+| `make faults-archive` | Between eb87bfb3 and 168a16a1, with the latter's `--keep` | 19 faults and 57 versions in 4 min 40 s, with 213 archived in all groups. Every promise was kept. |
+| `make faults-flips` | The same | Stopped after about seven minutes, since the cores were needed. No verdict. |
