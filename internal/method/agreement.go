@@ -101,6 +101,9 @@ func (r *Run) canPublish() bool {
 	return r.Best != nil && r.Equilibrium != nil && r.Equilibrium.Converged
 }
 
+// hasAgreed also counts a run that has ended on the base version's flows, without any stopping test.
+func (r *Run) hasAgreed() bool { return r.canPublish() || r.Best != nil && r.Best.Appraised }
+
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
 	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.GapBound, Prices: r.tiePrices(), WarmStart: r.warmStart()}

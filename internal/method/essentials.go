@@ -31,7 +31,7 @@ func (r *Run) essentials() essentials {
 	case !e.Over:
 		e.Market = r.Branches[0].Market.curvesAlone()
 	}
-	if r.canPublish() {
+	if r.hasAgreed() {
 		equilibrium, best := *r.Equilibrium, *r.Best
 		equilibrium.Market, best.Areas = nil, nil
 		run.Equilibrium, run.Best = &equilibrium, &best

@@ -16,7 +16,16 @@ func (d day) failOver(t *testing.T, seed uint64, after int, checkpoint func(*Run
 	settings := DefaultSettings()
 	settings.Improve.MostFailures = d.moves
 	grid, fleets := d.study(seed)
-	m := d.trial(t, Problem{Grid: grid, Settings: settings}, fleets)
+	problem := Problem{Grid: grid, Settings: settings}
+	if d.update != 0 {
+		base, _ := d.run(t, problem, fleets)
+		for name, f := range fleets {
+			f.base = f.states[base.States[name]]
+			f.demandMW[1] *= 1 + d.update
+		}
+		problem.Base, problem.WarmStart = base.Flows, base.WarmStart
+	}
+	m := d.trial(t, problem, fleets)
 	given := func() (sum int) {
 		for _, solves := range m.run.Solves {
 			sum += int(solves)
@@ -60,6 +69,7 @@ var failoverDays = map[string]day{
 	"engines": {areas: 4, units: 12, periods: 3, largestMW: 200, limitMW: 200, spread: 0.3, load: 0.7, call: time.Second, engines: 1, moves: 2},
 	"offers":  {areas: 3, units: 6, periods: 2, largestMW: 200, limitMW: 200, spread: 0.3, load: 0.7, call: time.Second, offers: true, moves: 2},
 	"meshed":  {areas: 4, units: 12, periods: 3, largestMW: 200, limitMW: 200, spread: 0.3, load: 0.7, call: time.Second, lineMW: 300, moves: 2},
+	"updated": {areas: 4, units: 12, periods: 3, largestMW: 200, limitMW: 200, spread: 0.3, load: 0.7, call: time.Second, update: 0.001, moves: 2},
 }
 
 func TestARunGoesOnFromItsEssentialsAtAnyMoment(t *testing.T) {
@@ -144,5 +154,41 @@ func TestTheEssentialsKeepTheAgreementExactly(t *testing.T) {
 	again, _ := restored.Outcome()
 	if agreed.WarmStart, again.WarmStart = nil, nil; fmt.Sprint(agreed) != fmt.Sprint(again) {
 		t.Errorf("%v has become %v", agreed, again)
+	}
+}
+
+// Such a run ends without having priced.
+func TestARunThatKeepsItsBaseOutlastsAFailoverAfterEveryAnswer(t *testing.T) {
+	base := newTrial(t, 1).version()
+	for _, checkpoints := range []int{1, 2} { // A new leader may fail before any answer comes.
+		for after := 1; ; after++ {
+			m, answers := newTrial(t, 1).withStandingPlans().follow(base), 0
+			for _, trader := range m.traders {
+				trader.marginalCosts = &[2]float64{10, 50}
+			}
+			for ; answers < after && len(m.run.Branches) > 0; m.now += time.Second / 4 {
+				m.run.Tick(trialDeadline - m.now)
+				if calls := m.run.Calls(); len(calls) > 0 {
+					m.serve(calls[0])
+					answers++
+				}
+			}
+			agreed := m.run.Best != nil
+			for range checkpoints {
+				var err error
+				if m.run, err = Restore(m.run.smallCheckpoint()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if agreed && m.run.Best == nil {
+				t.Fatalf("the agreement is lost after answer %d", after)
+			}
+			if again := m.version(); !sameFlows(base, again) {
+				t.Errorf("after answer %d the flows %v become %v", after, base.Flows, again.Flows)
+			}
+			if answers < after {
+				break
+			}
+		}
 	}
 }

@@ -72,7 +72,7 @@ func (r *Run) withHeldFlows(a *area, exportsMW []float64) []float64 {
 // SettleForBest ends the run on the best agreement that it has, and reports whether it had one. An area
 // whose solver goes down after that need not be held, since its gateway has the plan that it confirmed.
 func (r *Run) SettleForBest() bool {
-	if !r.canPublish() && (r.Best == nil || !r.Best.Appraised) {
+	if !r.hasAgreed() {
 		return false
 	}
 	for _, b := range r.Branches {
