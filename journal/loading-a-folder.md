@@ -50,3 +50,25 @@ for the first time, and 3.5 s to load again unchanged (one run).
 - A local `load` after a dispatcher's, or after a `revise` and an edit of the same file, now needs `--replace`.
 - A change of the machine's name makes every folder a new one.
 - Each load sends and digests the area's file twice, once to ask and once to load.
+
+## A second reader
+
+Two ordinary sequences undid a confirmed load in silence, both on real processes:
+
+- After an upgrade, the adopted file counted as the only one ever loaded, so a colleague's older copy replaced it.
+  Its history now begins with an unknown source.
+- Two people with the runbook's one `party/` folder each edited a fresh copy, and the second put the first's field back.
+  To stop at every new folder would end the folder for each day. To stop if any field has an earlier value would too, since
+  some unit is always as it once was. So a new folder stops if *every* field that the last load changed is back at an earlier
+  value. That also catches a copy from before the last 100 sources. Two edits of the same field, or of one scenario, still cannot
+  be told from two days.
+
+A fresh copy also brings back a scenario that another folder's load deleted. That loses nothing, and the manual now says so.
+
+These found nothing: two loads at once (6 times), a load beside a `revise` (6), a load killed at a random moment (6), the gateway's leader
+killed during a load (6), a moved folder, an area that joins or leaves beside a revision, an outage of a unit that the folder drops,
+clusters of eb95a54 and 5489f1a with a revision, and an area `zürich` enrolled by the runbook's commands (without systemd).
+The chains now load an old folder over a revised forecast, and eight that can draw that event passed.
+
+Of the changed tests, those removed from `test_loading.py` and `test_late_copies.py` tested only what was deleted, and B67's is stricter.
+`test_acceptance.py` had loosened a set of accepted scenarios to a superset, and is exact again.

@@ -55,3 +55,23 @@ run would then have tried again until its deadline:
 
 A gateway refused a worker's result of over 8 MiB, although the write had room for more. 800 units for 384 periods, all at
 fractions, pass that. It now takes 12 MiB.
+
+## A second reader
+
+Real runs of three small areas, 72 ties and 192 periods, whose checkpoints are always the essentials, on three cores, once each:
+
+| Run | Leaders killed | Seconds | Rounds |
+|---|---|---|---|
+| Day-ahead | 6, about 16 s apart | 124 | 81 |
+| Intraday | 4: while fixing, settling, confirming and publishing | 116 | 137 |
+| Intraday, another scenario | 0 | 66 | 93 |
+
+All three were valid, and every end price was right by an independent check. The prices were kept, but each kill before the first agreement
+cost the attempt under way, about 30 s. **So that part of the progress is still lost.**
+
+Seven chains with faults then ran on a build that always stores the essentials, and one failed. A run that keeps its base version's flows
+ends without a stopping test, so the essentials left out its agreement. The next leader panicked and refused the run. The author's
+tests had only cold runs. The essentials now keep any agreement that has reached the appraisal.
+
+The limit of 160,000 refuses no size that the manual of 8262d353 named. That build, given 19 ties for 8,760 periods, could not store
+a checkpoint and made no version in 90 s (one run, on a busy machine).

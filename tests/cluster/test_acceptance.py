@@ -57,9 +57,10 @@ def test_a_dispatcher_can_narrow_a_tie_but_not_widen_it(rig: Rig, tmp_path: Path
     log = Path(rig.nodes()[f"{BASIN}-gateway-0"]["log"]).read_text()
     assert any("declined" in line and refused["run"] in line for line in log.splitlines())
 
+    earlier = {file["scenario"] for file in as_party(rig, BASIN, "accepted").json()["files"]}
     as_party(rig, BASIN, "load", tmp_path).json()
     files = as_party(rig, BASIN, "accepted").json()["files"]
-    assert {file["scenario"] for file in files} >= {None, "wide", "closed"}
+    assert {file["scenario"] for file in files} == earlier | {None, "wide", "closed"}
     assert what_if(rig, "--scenario", "wide").json()["outcome"] == "evaluated"
 
 
