@@ -73,7 +73,7 @@ after a log-out. Four things misled, and now have tests:
 
 | What happened | What the page said | What it says now |
 |---|---|---|
-| A restore lost a tie's outage | The version was out of date, "the next run takes it into account", and the files need only be confirmed. To follow that would have published a flow on the tie. | The backup differs from the version, and outages must be entered again. |
+| A restore lost a tie's outage | The version was out of date, "the next run takes it into account", and the files need only be confirmed. After that advice, the next version was planned without the outage. | The backup differs from the version, and outages must be entered again. |
 | A run was refused for the area's own file | The area's page pointed to the control room, which says only that the files are unusable. | The gateway's own text. |
 | A version was committed while a what-if ran | Nothing about the what-if's replanned hours, since the version was the later run. | A what-if always counts as the later. |
 | One of three parallel ties went out | "232, now out", for the whole border | "1 of 3 now out" |

@@ -32,7 +32,7 @@ Limits on angles now narrow some lines of imported studies, so earlier figures f
 
 ## A second reader
 
-About 60 edited copies of `case30` and of a case with two buses were imported, and 17 of them were then validated and relaxed. These were wrong, and now have tests:
+About 60 edited copies of `case30` and of a case with two buses were imported, and 15 of them were then validated and relaxed. These were wrong, and now have tests:
 
 | Case | What happened |
 |---|---|
