@@ -11,4 +11,8 @@
 | The simulator, `-schedules 80000` | ff5bf7ba | The 15 kinds that had ended when it was stopped passed, among them all that aim at restores. The timetable's had not ended. |
 | `make planted` | 40fa36f0 to ff5bf7ba | The first four bugs were caught. The other twelve patches applied, but were not run to the end. |
 
-The first three are from before the areas' names were hashed. A repeat of `make faults-restores` at 5c61278e had no verdict when its time ran out.
+The first three are from before the areas' names were hashed.
+
+A repeat of `make faults-restores` at 5c61278e was interrupted after four restores and 40 versions, and **failed three of its 24 checks.** *Atomic* listed plans that a replica
+had never served, and *one outcome* the run that was open at the end. We take both for effects of the interruption, which skipped the final reading. *Prompt* listed eight late replies. The five that it printed took just over 5 s,
+at one moment before the first restore, while the simulator ran on the same two cores. That run must be repeated in full.
