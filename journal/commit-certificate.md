@@ -68,3 +68,37 @@ The recovery's code did not shrink much by itself, because it must still read ve
 - We first meant to give the salts only with the decision. But when one area alone has heard it, the other ties exist only in prepared plans, so the salts go with the `Prepare`.
 - A test of what-ifs' share of the workers failed after this change, and we suspected slower news. Over 64 other seeds it failed 20 times before the change and 17 times after, with the same mean time of 280 s against a deadline of 300 s.
   The first inquiry had only shifted the simulator's random numbers. Stories now begin with the groups already acquainted, which leaves their timing as it was. That test is still marginal.
+
+## A second reader
+
+The reader listed the promises of "After a restore", read the recovery against them, and followed the manual on local clusters of two to four areas.
+Every version, price and plan was recorded before a restore and compared afterwards.
+
+| Found | How | Now |
+|---|---|---|
+| With both ends of a tie restored and the coordinator's archive lost, versions became void although the ends' archives had them. | Real processes: versions 2 and 3 of 4 were lost. | A restored area also recalls the certified versions in its archive. |
+| The archive's version was taken for its signature alone, though the areas could prove another of that number. The old recovery compared them. | Simulator: an archive that returns after every group was restored without it. | The areas' proof rules it out. |
+| A backup from before protocol 5 without versions was accepted from any founding. | Reading. | It needs `--refounded`, unless it has the service's secret. |
+| One area without versions could vouch for another founding. The message then advised `--believe`, which would have left the coordinator under the wrong name. | Reading. | Areas that have kept their versions say which service it is. |
+| A repeat was told to clients before any area had it, and a second restore need not give the same numbers up. | Reading. | It is withheld like a commit. |
+| An archive that hangs cost 3 s for each read, in a step that has 5 s. A step that began with two reads could never end. | Reading, after B12's test of a hanging archive had been deleted. | A step waits for one. |
+
+Two things stay as they were:
+
+- A drill's backup, made on a copy of the service, is served if it is two or more versions ahead and the service has committed nothing since the copy. The areas then install its versions.
+  We meant to refuse it, but they give the same replies when every gateway has gone back and the backup has the only true copy of those versions.
+- An area that cannot read its archive does not reply to a recall, although its neighbours may have every tie. If it sent those versions as unread, two unmounted archives would make them void.
+
+Nothing was found by: restores of the coordinator, of a gateway and of both, twice in a row, and with four kills meanwhile; a coordinator killed during three runs; a mistaken `init` and its backup;
+a backup of a store that was still unreconciled; an area that was away; two that had left and been expelled; `--give-up` and `--believe` where they were not needed;
+and backups of eb95a54 on a new machine, with versions on both sides of the upgrade. An area that joins was checked in the existing tests only.
+
+| Former expected failure | Verdict on its replacement |
+|---|---|
+| L15, L30, S20, W13a, and S13's forgery | As strict, or stricter. For versions without certificates, L30 allows stale limits. |
+| L4 | The command no longer has to fail, but the group must never serve. That is the promise, and it now covers gateways too. |
+| L19, H35 | They ask for less, on purpose: a wait with a named way out, where going on could lose a version. |
+| W13, and S13's residual | They assert the documented limit. W13's drops only that one read from the audit. |
+| B12 | As strict for the wait. Its hanging archive had no replacement, and has one now. |
+
+The other deleted tests were of seals, vouchers and old binaries, or have counterparts in `restore_test.go`. The fault harness only gained stories.

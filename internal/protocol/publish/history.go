@@ -51,13 +51,18 @@ func readUnlessArchived(ctx context.Context, s store.Store, number uint64) (vers
 func (r *recovery) checkBackup(ctx context.Context, latest uint64, known Base) error {
 	r.service = r.Secret.Service()
 	r.service = r.serviceAfter(known)
-	ours := len(r.areas.that(func(memory *pb.Recollection) bool { return ServiceName(memory.Service) == r.service })) > 0
-	others := r.areas.that(func(memory *pb.Recollection) bool { return memory.Service != nil })
+	others := r.areas.that(func(memory *pb.Recollection) bool {
+		return memory.Service != nil && !memory.Restored && memory.InstalledVersion > 0
+	})
+	if len(others) == 0 { // Any other area may have a wrong backup too, or have heard only of a mistaken founding.
+		others = r.areas.that(func(memory *pb.Recollection) bool { return memory.Service != nil })
+	}
+	ours := slices.ContainsFunc(others, func(area string) bool { return ServiceName(r.areas[area].Service) == r.service })
 	if !ours && len(others) > 0 {
 		furthest := slices.MaxFunc(others, func(a, b string) int { return cmp.Compare(r.areas[a].InstalledVersion, r.areas[b].InstalledVersion) })
 		theirs, published := ServiceName(r.areas[furthest].Service), r.areas[furthest].InstalledVersion > 0
 		switch refounded := r.orders.GetRefounded(); {
-		case r.Service == "" && (published || latest == 0): // The backup is older than its service's name, so its versions must tell.
+		case r.Service == "" && (latest > 0 && published || latest == 0 && refounded): // The backup is older than its service's name, so its versions must tell.
 			r.service = theirs
 		case refounded && !published:
 		case refounded && latest == 0: // A coordinator that was founded anew has nothing to lose, and goes on as such a backup.

@@ -123,6 +123,8 @@ func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Re
 		if memory.Last, err = readUnlessArchived(ctx, a.Store, memory.InstalledVersion); memory.Last != nil {
 			memory.Last.Flows, memory.Last.Ties, memory.Last.Salts = nil, nil, nil
 		}
+	} else if err == nil && memory.Restored {
+		err = a.recallArchived(ctx, after, memory)
 	}
 	return memory, err
 }

@@ -35,6 +35,7 @@ type recovery struct {
 // Recover rebuilds the versions after `latest` in a ledger that was restored from a backup, from its archive and every
 // area's reply to a Recall. It removes the RestoredKey, unless the areas must be asked again. `last` is called just before.
 func (l Ledger) Recover(ctx context.Context, latest uint64, areas Recollections, founders []string, now clock.Source, last func(context.Context) error) error {
+	l.Store = untilItHangs(l.Store)
 	r := &recovery{Ledger: l, areas: areas, founders: founders, now: now}
 	if err := store.Read(ctx, l.Store, store.One(store.RestoreOrdersKey, &r.orders)); err != nil {
 		return err
@@ -70,7 +71,9 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	}
 	// The prepared plans cannot fill a number that is in doubt, because their run may have been refused. Nor may the latest be void.
 	if r.areas.inDoubt(latest, r.membersAfter(known)) || known.Version.Number < latest {
-		if err := r.append(ctx, appending(r.void(latest+1, known), r.repeat(latest+2, known))); err != nil {
+		change := appending(r.void(latest+1, known), r.repeat(latest+2, known))
+		change.Put = append(change.Put, store.Counter(UnheardKey, latest+2))
+		if err := r.append(ctx, change); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -410,4 +411,45 @@ func TestABackupOfAnotherFoundingNeedsAPersonsWord(t *testing.T) {
 	}
 	withVersions := p.backup(t).put(store.Entry{Key: store.ServiceKey, Value: []byte(other.Service())})
 	withVersions.ordering(refounded).wantWait(t, p.memories("a", "b"), errOtherHistory, "has versions of service")
+}
+
+// Area b has been given a backup of the same trial, or has a new store that heard of a mistaken founding.
+func TestAnAreaWithoutVersionsDoesNotVouchForAnotherFounding(t *testing.T) {
+	p, other := past{}.then(founding, two), Secret("another founding")
+	for _, b := range []*pb.Recollection{forgetful(), newStore()} {
+		b.Service = ServiceToken(other.Service())
+		wrong := p[:0].backup(t).put(store.Entry{Key: store.IdentityKey, Value: other}).put(store.Entry{Key: store.ServiceKey, Value: []byte(other.Service())})
+		wrong.wantWait(t, Recollections{"a": p.memory("a"), "b": b}, errOtherHistory, "--refounded")
+		p[:0].backup(t).wantRecovered(t, Recollections{"a": p.memory("a"), "b": b}, p)
+	}
+}
+
+// A second restore might not give the same numbers up.
+func TestARepeatIsUnheardUntilAnAreaHasInstalledIt(t *testing.T) {
+	p := past{}.then(founding, two, two)
+	restored := p[:1].backup(t)
+	restored.wantRecovered(t, Recollections{"a": p.voted("a"), "b": p.voted("b")}, p[:1], 2)
+	if unheard, err := (Ledger{Store: restored}).Unheard(t.Context()); unheard != 3 {
+		t.Errorf("got %d: %v", unheard, err)
+	}
+}
+
+// hangingShelf counts the reads that time out.
+type hangingShelf struct {
+	Shelf
+	reads *int
+}
+
+func (s hangingShelf) Get(string) (File, error) { *s.reads++; return File{}, os.ErrDeadlineExceeded }
+
+// A second such read would outlast the step, and the next step would begin with the same two.
+func TestARestoreWaitsOnlyOnceForAnArchiveThatHangs(t *testing.T) {
+	p, reads := past{}.then(founding, two, two, two, two), 0
+	restored := p[:2].backup(t).put(store.Counter(archivedKey, 1))
+	delete(restored.Memory, versionKey(1))
+	ledger, _ := Ledger{Store: Archive{Store: restored, Shelf: hangingShelf{reads: &reads}}}.Identified(t.Context())
+	err := ledger.Recover(t.Context(), 2, after(2, p.memories("a", "b")), nil, clock.Alone(time.Now), func(context.Context) error { return nil })
+	if latest, _ := ledger.Latest(t.Context()); err != nil || latest != 4 || reads != 1 {
+		t.Errorf("it has version %d after %d such reads: %v", latest, reads, err)
+	}
 }

@@ -2,6 +2,8 @@ package publish
 
 import (
 	"context"
+	"errors"
+	"os"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +16,28 @@ import (
 // An archive outlives its group's disks, so it may have versions that are newer than the backup. It
 // has them whole, whereas the other groups can give back their flows alone. A file that cannot be read
 // counts as missing here, since a recovery must not depend on the archive.
+
+// untilItHangs returns a store for one step, which has the time to wait for only one read that hangs.
+func untilItHangs(s store.Store) store.Store {
+	a, _ := s.(Archive)
+	if a.Shelf == nil {
+		return s
+	}
+	a.Shelf = &impatientShelf{Shelf: a.Shelf}
+	return a
+}
+
+type impatientShelf struct {
+	Shelf
+	last error
+}
+
+func (s *impatientShelf) Get(key string) (file File, _ error) {
+	if !errors.Is(s.last, os.ErrDeadlineExceeded) {
+		file, s.last = s.Shelf.Get(key)
+	}
+	return file, s.last
+}
 
 // fromArchive appends a version with its prices, its run and that run's key, as the archive has them. It returns
 // none if the archive does not have the version, or is not to be believed.
@@ -50,12 +74,16 @@ func sharesHistory(read shelfReader, version *pb.Version) bool {
 	return version.Number == 0 || read(versionKey(version.Number), &archived) && sameVersion(&archived, version)
 }
 
-// allows reports whether an archived version has the service's signature. If the backup cannot tell, it is enough that
-// some area took part in it, and that none rules it out.
+// allows reports whether an archived version has the service's signature, and no area can prove another. If the backup
+// cannot tell, it is enough that some area took part in it, and that none rules it out.
 func (r *recovery) allows(archived, known Base) bool {
 	version := archived.Version
 	if trusted := r.isTrusted(version.Certificate, known); trusted || r.Service != "" {
-		return trusted && isSigned(version)
+		contradicts := func(memory *pb.Recollection) bool { // The archive may be of a history that every group has since lost.
+			own := installed(memory, version.Number)
+			return differ(own, version) && r.believes(own, known)
+		}
+		return trusted && isSigned(version) && len(r.areas.that(contradicts)) == 0
 	}
 	members := slices.Concat(archived.Areas(), known.Areas())
 	for area, memory := range r.areas {
@@ -64,6 +92,24 @@ func (r *recovery) allows(archived, known Base) bool {
 		}
 	}
 	return version.Void || slices.ContainsFunc(members, func(area string) bool { return r.areas[area] != nil })
+}
+
+// recallArchived adds to a restored area's reply the certified versions that only its archive has. It may be the last copy of a tie.
+func (a Area) recallArchived(ctx context.Context, after uint64, memory *pb.Recollection) error {
+	read, err := shelfOf(ctx, a.Store)
+	number, room := max(after, memory.InstalledVersion), versionBytesPerMessage-proto.Size(memory)
+	for ; err == nil && number < after+versionsPerMessage; number++ {
+		version := &pb.Version{}
+		if !read(versionKey(number+1), version) || version.Certificate == nil || !proto.Equal(version.Certificate.Service, memory.Service) {
+			break
+		}
+		memory.InstalledVersion, memory.Prepared = number+1, nil
+		if room <= 0 && len(memory.Installed) > 0 { // The coordinator will ask again.
+			break
+		}
+		memory.Installed, room = append(memory.Installed, &pb.Holding{Version: version}), room-proto.Size(version)
+	}
+	return err
 }
 
 // archivedPlan returns an area's stored plan for a version if its archive has it, or else nil.

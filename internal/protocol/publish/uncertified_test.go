@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"slices"
 	"testing"
 
 	records "tieline/internal/gen/tieline/records/v1"
@@ -30,6 +31,10 @@ func TestAnOldBackupRecoversTheVersionsOnBothSidesOfTheUpgrade(t *testing.T) {
 	for _, secret := range []Secret{founding, drawnAtTheRestore} {
 		for has := range 3 {
 			restored := p[:has].backup(t).old(secret)
+			if has == 0 && !slices.Equal(secret, founding) { // Nothing tells it from a trial's.
+				restored.wantWait(t, p.memories("a", "b"), errOtherHistory, "--refounded")
+				restored.ordering(&records.RestoreOrders{Refounded: true})
+			}
 			if restored.wantRecovered(t, p.memories("a", "b"), p); string(restored.Memory[store.ServiceKey].Value) != founding.Service() {
 				t.Errorf("the backup of version %d continues another service", has)
 			}

@@ -15,6 +15,12 @@ import (
 	"tieline/internal/testonly/toy"
 )
 
+func (s *story) archiveAllButOne(g *group) {
+	for moved := true; moved; {
+		s.do(func() { moved, _ = s.anyReplica(g).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
+	}
+}
+
 // archivedSinceBackup commits 40 versions after a backup of some groups, and archives all but the last.
 func archivedSinceBackup(s *story, lost ...*group) (restore func()) {
 	var restores []func()
@@ -28,9 +34,7 @@ func archivedSinceBackup(s *story, lost ...*group) (restore func()) {
 	}
 	s.wantLatest(40, s.groups()...)
 	for _, g := range lost {
-		for moved := true; moved; {
-			s.do(func() { moved, _ = s.anyReplica(g).(publish.Archive).MoveOne(ctx, 1, publish.Alone) })
-		}
+		s.archiveAllButOne(g)
 	}
 	return func() {
 		for _, restore := range restores {
@@ -85,6 +89,70 @@ func TestAnArchiveThatTheAreasContradictIsNotBelieved(t *testing.T) {
 	restore()
 	s.runFor(restoreTakes + 3*time.Second)
 	s.wantLatest(1, s.groups()...)
+}
+
+// Both ends of a tie are restored with the coordinator, which is on a new machine.
+func TestARestoredCoordinatorTakesATieFromTheArchivesOfItsEnds(t *testing.T) {
+	s, far, _ := withAFarTie(t)
+	restores := []func(){s.backUp(s.coordinator)}
+	for _, g := range far {
+		g.shelf = shelf{}
+		s.elect(g, 0)
+		restores = append(restores, s.backUp(g))
+	}
+	s.commit(3, 40) // More than one step of a recovery.
+	s.wantLatest(40, s.groups()...)
+	schedule := func(number uint64) (got *pb.Schedule) {
+		s.must(func() (err error) { got, err = s.schedule(s.coordinator, number); return err })
+		return got
+	}
+	want := schedule(39)
+	for _, g := range far {
+		s.archiveAllButOne(g)
+	}
+	for _, restore := range restores {
+		restore()
+	}
+	s.runFor(restoreTakes + 10*time.Second)
+	if got := schedule(39); !proto.Equal(got, want) {
+		t.Errorf("version 39 was %v, and is now %v", want, got)
+	}
+	s.wantVoid(40)
+	s.wantLatest(42, s.groups()...)
+}
+
+// Every group was once restored without that archive, so the service has signed two versions of one number.
+// This is no newStory, whose audit knows of one history only.
+func TestAnArchiveOfALostHistoryIsNotBelieved(t *testing.T) {
+	s, _, restore := withAFarTie(t)
+	var restores []func()
+	for _, g := range s.groups() {
+		restores = append(restores, s.backUp(g))
+	}
+	s.coordinator.shelf = shelf{}
+	s.elect(s.coordinator, 0)
+	s.commit(3, 4)
+	s.archiveAllButOne(s.coordinator)
+	lost := s.coordinator.shelf
+	s.coordinator.shelf = nil
+	for _, restore := range restores {
+		restore()
+	}
+	s.runFor(restoreTakes + time.Minute)
+	run := s.submit(dayAhead(time.Minute))
+	s.wantCommitted(run, 3)
+	s.wantLatest(3, s.groups()...)
+
+	s.coordinator.shelf = lost
+	restore()
+	s.runFor(restoreTakes + 5*time.Second)
+	s.must(func() error {
+		latest, err := s.ledger().LatestBase(ctx)
+		if got := latest.Version.GetKey().GetRun(); got != run.run.Id {
+			t.Errorf("the latest version is of run %s, and the areas' of %s", got, run.run.Id)
+		}
+		return err
+	})
 }
 
 func TestAnAreaJoinsAlthoughAnArchivedVersionCannotBeRead(t *testing.T) {

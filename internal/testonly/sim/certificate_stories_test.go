@@ -137,6 +137,7 @@ func TestABackupWithoutTheSecretRecoversTheVersionsAndTheServiceGoesOn(t *testin
 	for latest := uint64(2); latest <= 3; latest++ {
 		restore()
 		s.coordinator.found(fmt.Sprint("drawn at restore ", latest))
+		s.coordinator.order(refounded) // Without a version either, nothing tells it from a trial's.
 		s.runFor(restoreTakes + 5*time.Second)
 		s.wantLatest(latest, s.groups()...)
 		s.commit(latest+1, latest+1)
