@@ -23,3 +23,16 @@ It can leak 1 MW in a search, so a search whose integers are not exact is dispat
 **Tests.** `tests/adapter/test_big_m.py` has eight forms of the row, and compares 300 random models' whole solutions before and after tightening.
 
 **Cost.** A model with an unbounded M over 1e6, or a committable PyPSA unit over 1e6 MW, is rejected. The time that the check adds was not measured.
+
+## A second reader
+
+Seven forms of one model ran on a real cluster, where the right cost is 122,420.
+
+| Form | Before | Now |
+|---|---|---|
+| Plain, an M in an equation with a slack, an M that sets a capacity by an equation, or 1e5 times 1e4 in two rows | Right | Not rerun |
+| A ranged row, `-1e9 <= gas - 1e9 on <= 0` | **141,800** | Right. The row is split, and each half is tightened. |
+| `gas <= 1e9 share` and `share <= on`, with no bound on `share` | **141,800** | Rejected by name, as it was with the bound. |
+| In watts, with its true capacity of 2e8 | **Rejected,** though 8262d353 planned it | Right. The rows with exports show the model's unit, and the limit of 1e6 is for a MW. |
+
+An M in an equation, or spread over several rows, is still neither tightened nor rejected. The check keeps such a plan valid, and the gap bound was 1,800 instead of 490.

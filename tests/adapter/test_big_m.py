@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import pytest
 from scipy import sparse
-from tieline.adapter import Area, Dispatch, Engine
+from tieline.adapter import Area, Charge, Dispatch, Engine, Request, Solver
 from tieline.adapter.big_m import BigMs, Rows
 from tieline.adapter.pypsa import PypsaSolver
 from tieline.area.alone import go_alone
@@ -19,14 +19,15 @@ from tests.cluster.rig import write_json
 BOUNDED = "Bounds\n gas_0 <= 200\n"
 
 
-def area(folder: Path, rows: str) -> AreaInputs:
+def area(folder: Path, rows: str, per_mw: int = 1) -> AreaInputs:
     """100 MW from gas cost 11,000, and from oil 20,000."""
     ties = {"t": {"from": "own", "to": "town", "limit_mw": 0}}
     write_json(folder / "grid.json", {"periods": 1, "areas": ["own", "town"], "ties": ties})
     file = {"solver": "model-file", "model_file": "own.lp", "typical_price": 50}
     write_json(folder / "areas/own.json", file | {"exports": {"t": "x_{t}"}})
     (folder / "areas/own.lp").write_text(
-        "Min\n 20 gas_0 + 9000 on_0 + 200 oil_0\nst\n b: gas_0 + oil_0 - x_0 = 100\n"
+        f"Min\n {20 / per_mw} gas_0 + 9000 on_0 + {200 / per_mw} oil_0\nst\n"
+        f" b: gas_0 + oil_0 - {per_mw} x_0 = {100 * per_mw}\n"
         f"{rows}Binary\n on_0\nEnd"
     )
     return AreaInputs.from_study(load_study(folder, only=["own"]), "own")
@@ -65,11 +66,28 @@ def test_a_unit_that_is_off_makes_nothing(tmp_path: Path, rows: str) -> None:
     [
         " most: gas_0 - 1e9 on_0 <= 0\n",
         f" most: gas_0 - 1e9 u_0 <= 0\n e: u_0 - on_0 = 0\n{BOUNDED} u_0 <= 1\n",
+        f" most: gas_0 - 1e9 u_0 <= 0\n e: u_0 - on_0 <= 0\n{BOUNDED}",
+        " most: -2e9 <= gas_0 - 1e9 on_0 <= 0\n",
     ],
 )
 def test_an_m_that_cannot_be_tightened_is_rejected_by_name(tmp_path: Path, rows: str) -> None:
     with pytest.raises(InputError, match=r"own\.json.*model_file.*row most"):
         area(tmp_path, rows)
+
+
+def test_a_model_in_watts_is_judged_in_mw(tmp_path: Path) -> None:
+    inputs = area(tmp_path, " most: gas_0 - 2e8 on_0 <= 0\n", per_mw=10**6)
+    assert go_alone(inputs).cost == pytest.approx(11_000)
+    with pytest.raises(InputError, match="row most"):
+        area(tmp_path, " most: gas_0 - 1e14 on_0 <= 0\n", per_mw=10**6)
+
+
+def test_the_m_of_a_ranged_row_is_tightened(tmp_path: Path) -> None:
+    solver = area(tmp_path, f" most: -1e9 <= gas_0 - 1e9 on_0 <= 0\n{BOUNDED}").own_solver()
+    assert isinstance(solver, Solver)
+    relaxed = solver.solve(Request([Charge([("t", 0, 1)], 0, [])], [], whole=False))
+    assert relaxed
+    assert relaxed.plan["on_{t}"] == pytest.approx(0.5)
 
 
 def test_a_dear_start_is_no_big_m(tmp_path: Path) -> None:

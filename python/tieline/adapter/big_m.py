@@ -4,7 +4,7 @@ A solver takes a millionth for zero, and that row would let a millionth of `on` 
 switch is an integer, or a variable between 0 and 1. See journal/big-m.md.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -46,10 +46,29 @@ class Rows:
         return np.where(largest > 0, largest, np.where(least < np.inf, least, 1))
 
 
+def _without_ranges(model: Rows) -> tuple[Rows, Ints]:
+    """A ranged row with a big M becomes two rows, as each limit needs its own M.
+
+    Also returns the row of `model` that each row came from.
+    """
+    entries, count = model.rows.tocoo(), len(model.row_lower)
+    is_big = np.abs(entries.data) > _BIG * model.scales()[entries.row]
+    rows = np.unique(entries.row[is_big & model.is_switch()[entries.col]])
+    width = model.row_upper[rows] - model.row_lower[rows]
+    ranged = rows[(width > 0) & (width < np.inf)]
+    origins = np.append(np.arange(count), ranged)
+    if not ranged.size:
+        return model, origins
+    lower, upper = model.row_lower[origins], model.row_upper[origins]
+    lower[ranged], upper[count:] = -np.inf, np.inf
+    return replace(model, rows=model.rows[origins], row_lower=lower, row_upper=upper), origins
+
+
 class BigMs:
     """A model's big Ms, and the least that each needs to be. Arrays are by entry of the rows."""
 
     def __init__(self, model: Rows) -> None:
+        model, self.origins = _without_ranges(model)
         self._model, self._entries = model, model.rows.tocoo()
         self._row, self._column = self._entries.row, self._entries.col
         # Each row with one limit is turned so that this is an upper one.
@@ -76,13 +95,32 @@ class BigMs:
         rows = sparse.csr_array(entries, model.rows.shape)
         return rows, model.row_lower + shift, model.row_upper + shift
 
-    def too_large(self) -> tuple[int, int] | None:
+    def too_large(self, exports: Ints) -> tuple[int, int] | None:
         """The row and the switch of an M that the bounds cannot tighten enough."""
+        sizes, model = np.abs(self._values[self._values != 0]), self._model
+        if sizes.max(initial=0) <= LARGEST_M * sizes.min(initial=np.inf):
+            return None
+        # A row such as `share - on <= 0` makes a switch of `share`, as a bound of 1 would.
+        upper = np.where(np.isclose(self._implied_bounds()[1], 1), 1, model.upper)
+        found = BigMs(replace(model, upper=upper))._too_large(exports)
+        return found and (int(self.origins[found[0]]), found[1])
+
+    def _too_large(self, exports: Ints) -> tuple[int, int] | None:
         if self._switched.any():
-            excess = self._switched & (np.abs(self._needed) > LARGEST_M * self._scale)
-            for entry in np.flatnonzero(excess):
-                return int(self._row[entry]), int(self._column[entry])
+            largest = LARGEST_M * self._scale * self._units_per_mw(exports)
+            for entry in np.flatnonzero(self._switched & (np.abs(self._needed) > largest)):
+                return int(self.origins[self._row[entry]]), int(self._column[entry])
         return None
+
+    def _units_per_mw(self, exports: Ints) -> float:
+        """1e6 for a model in watts. Exports are in MW, so the rows that hold them show it."""
+        is_export, sizes = np.isin(self._column, exports), np.abs(self._values)
+        is_amount = ~is_export & ~self._model.is_switch()[self._column]
+        of_others = np.zeros(len(self._sign))
+        np.maximum.at(of_others, self._row[is_amount], sizes[is_amount])
+        shown = is_export & (of_others[self._row] > 0)
+        ratios = sizes[shown] / of_others[self._row[shown]]
+        return max(float(ratios.min()), 1) if ratios.size else 1
 
     @cached_property
     def _needed(self) -> Floats:

@@ -34,8 +34,9 @@ class Matrix(Rows):
 
     def conditioned(self) -> Self:
         """The same model, in which a solver's tolerances are worth next to no MW."""
-        rows, row_lower, row_upper = BigMs(self).tightened()
-        up = 1 / self.scales().clip(max=1)
+        big_ms = BigMs(self)
+        rows, row_lower, row_upper = big_ms.tightened()
+        up = 1 / self.scales()[big_ms.origins].clip(max=1)
         rows = sparse.csr_array(sparse.diags_array(up) @ rows)
         return replace(self, rows=rows, row_lower=up * row_lower, row_upper=up * row_upper)
 

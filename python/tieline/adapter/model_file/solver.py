@@ -191,7 +191,9 @@ class ModelFileSolver(Solver):
 
     def _check_big_ms(self) -> None:
         named = self._named
-        if found := BigMs(named.matrix).too_large():
+        series = (named.numbered[name] for name in self._file.exports.values())
+        exports = np.array([variable for each in series for variable in each.values()], np.int64)
+        if found := BigMs(named.matrix).too_large(exports):
             row, switch = named.rows[found[0]], named.variables[found[1]]
             raise FieldError(
                 f"row {row} gives {switch} so large a coefficient that a solver cannot tell on "
