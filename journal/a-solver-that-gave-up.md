@@ -26,6 +26,15 @@ Engines gain `timed_out`, and `relative_gap` for one such as the Egret example, 
 
 These two figures are judgement, not measurement. An engine that sets `timed_out` is subject to neither.
 
+**A second reader** ran an engine that was written for the earlier manual on a real cluster. One that improves with time was published with its good plan, one that reports nothing was believed,
+and one with a limit of its own of 1.2 s was refused, naming its area. But the band from 10 to 200% was wrong at both ends.
+
+- An engine that finished at once, with the best plan and a gap of 28%, was called 51 times and refused.
+- By that rule, one that stops at its own limit with a gap over 200%, the worst case of all, was believed.
+
+So the 200% is gone, and the clock decides that too: a call of under a second has met no limit. Now the first is published, and the second refused.
+The clock alone would believe every engine with a limit of its own, which is the original fault. **The cost** is that a slower engine with a gap over 10% looks the same whether it finished or not. It is refused until it reports `timed_out`, and the log says so.
+
 ## More time alone would be slow
 
 HiGHS starts each search from nothing, while we hold the relaxation's basis. So when the first half of the time ends without a proof, the search now first solves the small problem around that relaxation (RENS), and goes on from its result.

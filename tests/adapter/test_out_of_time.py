@@ -4,6 +4,7 @@ import json
 import time
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -35,6 +36,11 @@ class NeverCloses(Valley):
         return replace(found, gap=9e3, timed_out=True) if found and request.whole else found
 
 
+@pytest.fixture
+def no_search_is_quick(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(patience, "_SHORTEST_OWN_LIMIT_S", 0)
+
+
 def task_of(kind: str, size: int) -> Task:
     targets: Any = {"targets_mw": [0] * size, "multipliers": [-60] * size}
     terms = Terms(**targets, tie_weights=[1] * size, net_weights=[0] * 8)
@@ -54,27 +60,30 @@ def answer(folder: Path, area: str, solver: str, kind: str, **fields: Any) -> Fi
 
 
 @pytest.mark.parametrize(
-    ("timed_out", "gap", "time_share", "gave_up"),
+    ("timed_out", "gap", "took_s", "gave_up"),
     [
         (True, 0.021, 0.1, True),
-        (True, 0.019, 1, False),
+        (True, 0.019, 10, False),
         (True, None, 0.1, True),
-        (False, 9, 1, False),
-        (None, None, 1, False),
-        (None, 0.05, 0.5, False),
-        (None, 0.05, 1, True),
-        (None, 0.01, 1, False),
-        (None, 0.9, 0.1, True),
+        (False, 9, 10, False),
+        (None, None, 10, False),
+        (None, 0.05, 5, False),
+        (None, 0.05, 10, True),
+        (None, 0.01, 10, False),
+        (None, 0.9, 2, True),
+        (None, 5, 2, True),
+        (None, 0.9, 0.1, False),
         (None, 1e5, 0.1, False),
-        (None, 1e5, 1, True),
+        (None, 1e5, 10, True),
     ],
 )
 def test_who_has_given_up(
-    timed_out: bool | None, gap: float | None, time_share: float, gave_up: bool
+    timed_out: bool | None, gap: float | None, took_s: float, gave_up: bool
 ) -> None:
-    assert Attempt(None, timed_out, gap).gave_up(time_share) == gave_up
+    assert Attempt(None, timed_out, gap).gave_up(took_s, 10) == gave_up
 
 
+@pytest.mark.usefixtures("no_search_is_quick")
 @pytest.mark.parametrize("kind", ["plan", "confirm"])
 @pytest.mark.parametrize("says", ["limit and gap", "limit", "gap", "share", "no plan"])
 def test_an_engine_gets_more_time_and_its_last_plan(
@@ -104,6 +113,7 @@ def test_an_engine_gets_more_time_and_its_last_plan(
     assert starts == [False, says != "no plan", says != "no plan"]
 
 
+@pytest.mark.usefixtures("no_search_is_quick")
 @pytest.mark.parametrize("can_relax", [True, False])
 @pytest.mark.parametrize("kind", ["plan", "confirm", "fix"])
 @pytest.mark.parametrize(("timed_out", "gap"), [(True, 3e3), (True, np.inf), (None, 8e3)])
@@ -123,6 +133,22 @@ def test_a_solver_that_always_gives_up_has_no_plan(
     if can_relax or kind != "fix":
         assert reply.answer.status == Answer.STATUS_SOLVER_FAILED
         assert "however long it is given" in reply.failure
+
+
+def test_an_engine_that_finishes_with_a_weak_bound_is_called_once(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    plan, calls = Harbour.plan, list[Call]()
+
+    def weak(self: Harbour, call: Call) -> Result | None:
+        calls.append(call)
+        found = plan(self, call)
+        return found and replace(found, bound=0, timed_out=None)
+
+    monkeypatch.setattr(Harbour, "plan", weak)
+    monkeypatch.setattr(patience, "time", SimpleNamespace(monotonic=lambda: 0.0))
+    assert answer(ENGINES, "harbour", "harbour:Harbour", "plan").plan_json
+    assert len(calls) == 1
 
 
 @pytest.mark.parametrize("first", [{"timed_out": True}, IDLE | {"timed_out": True}])
@@ -170,8 +196,8 @@ def test_a_built_in_search_goes_on_while_it_is_cut_short_and_far_from_its_bound(
 ) -> None:
     gave_up, verdicts = Attempt.gave_up, list[bool]()
 
-    def noted(self: Attempt[Any], time_share: float) -> bool:
-        verdicts.append(gave_up(self, time_share))
+    def noted(self: Attempt[Any], took_s: float, limit_s: float) -> bool:
+        verdicts.append(gave_up(self, took_s, limit_s))
         return verdicts[-1]
 
     monkeypatch.setattr(patience, "WIDEST_GAP", -np.inf)

@@ -20,9 +20,9 @@ Found = TypeVar("Found")
 WIDEST_GAP = 0.02  # at which a plan from a search that ran out of time is used
 # An engine that does not say why it stopped ran out of time if it took this share of its limit.
 _ALL_THE_TIME = 0.9
-# So it did if its gap is wider than anybody's tolerance, since it may have a limit of its own.
-# But a gap far beyond its whole cost is how a heuristic says that it proves nothing.
-_WIDEST_TOLERANCE, _NO_PROOF = 0.1, 2.0
+# Before that it may have met a limit of its own, if its gap is wider than anybody's tolerance.
+# But nobody's limit is under a second, so a quicker search has finished, with a weak bound.
+_WIDEST_TOLERANCE, _SHORTEST_OWN_LIMIT_S = 0.1, 1.0
 # Only an engine that does not use its time gets this far before the deadline.
 _LONGEST_LIMIT_S = 86_400.0
 
@@ -35,12 +35,11 @@ class Attempt(Generic[Found]):
     timed_out: bool | None  # None if the engine does not say
     gap: float | None  # from `relative_gap`, or None if it is unknown
 
-    def gave_up(self, time_share: float) -> bool:
-        """`time_share` is how much of its time limit the search took."""
+    def gave_up(self, took_s: float, limit_s: float) -> bool:
         if self.gap is None or math.isnan(self.gap):
             return bool(self.timed_out)
-        if self.timed_out is None and time_share < _ALL_THE_TIME:
-            return _WIDEST_TOLERANCE < self.gap < _NO_PROOF
+        if self.timed_out is None and took_s < _ALL_THE_TIME * limit_s:
+            return self.gap > _WIDEST_TOLERANCE and took_s >= _SHORTEST_OWN_LIMIT_S
         return self.timed_out is not False and self.gap > WIDEST_GAP
 
 
@@ -59,10 +58,12 @@ def until_good(search: Callable[[float, Found | None], Attempt[Found]], limit_s:
         except OutOfTimeError:
             outcome = "no plan"
         else:
-            if not attempt.gave_up((time.monotonic() - began_s) / limit_s):
+            if not attempt.gave_up(time.monotonic() - began_s, limit_s):
                 return attempt.found
             start, gap = attempt.found, attempt.gap
             outcome = "an unknown gap" if gap is None else f"a gap of {gap:.1%}"
+            if attempt.timed_out is None:
+                outcome += " (if its bound is merely weak, it must report timed_out as false)"
         if limit_s >= _LONGEST_LIMIT_S:
             raise EngineError(
                 f"the solver stops with {outcome} however long it is given. It must use the call's "
