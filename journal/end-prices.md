@@ -39,6 +39,17 @@ shares no code with the product judged every price at 1%. Of 566 runs, 545 publi
 The 16 are one run with market flows. The rehearsal silenced its areas at a limit of 8 s of processor time, between the agreement and the appraisal.
 With a higher limit all were right. An earlier sweep of 452 runs had no wrong or unknown price. Held areas, rolls, outages, what-ifs and restores are judged in the random chains.
 
+That sweep ran at dfb565a5.
+
+| Other runs | Commit | Result |
+|---|---|---|
+| 39 seeds of all kinds, as the first trial | Before 8229c047 | No wrong price. One silenced run had unknown ones. Kept plans have since been appraised in their own call. |
+| 452 small runs | Between 8229c047 and f093fa31 | All right. |
+| The simulator | f093fa31 | Seven tests failed. Its audit took a neighbour's new end price for a change to a held tie. It now compares the flows and the held area's own ends. |
+| 4 random chains with failing leaders, 41 runs | dfb565a5 | All right. |
+| 24 random chains, 247 runs, with 7 holds and 8 restores | 656c8161 | All right. |
+| A real cluster of four networks in quarter-hours, one at 7 s a call and one integer-only: cold, intraday, a what-if and a hold | 656c8161 | All 190 right. |
+
 At full size, in rehearsals of one run each on a busy machine. The seconds are too noisy to compare, except where floors decide them.
 
 | Study | Rounds before | After | Seconds before | After | Processor seconds before | After | Change in cost |
@@ -79,3 +90,15 @@ The method went from 9,717 lines to 9,282.
 - An area that falls silent after the agreement has the duals of its plan published. They are right, but at a step they can be far from its neighbours'. With market flows, or an own solver, there are none, and its prices are unknown.
 - Where ends differ on a free tie, the flows are not the best for the commitments. That is W17, which this only makes visible. A scarce hour that a slow area oversupplies can have 1,000 at one end and 51 at the other.
 - `check --prices` solves a plain linear programme for each area, which took 34 s at full size. So it is not the default.
+
+## A second reader
+
+On real clusters of three small areas in quarter-hours, the independent checker found all 876 prices of 21 versions right, and none unknown. The runs were cold, intraday, kept and rolled. They had an integer-only area,
+one at 3 s a call, a tie on outage, shedding, holds, and a worker or a leader killed during a run of three rounds. The nodes, the CSV and the Python client had the figures of `schedule.json`. A price of zero can be printed as `-0.0`.
+
+| Changed test | Verdict |
+|---|---|
+| Held areas, in the simulator and on a cluster | As strict for what a hold promises. The cluster's test now judges the prices too. |
+| NaN in `end_prices`, the list of fields that cross a border, and the two new checks of leaks | As strict. |
+| Counts of rounds that leave out the appraisal | As strict for the negotiation. The appraisal has tests of its own limit. |
+| Requests within the accepted limits | Weaker by the stated 1 MW. The half for engines had no successor, and is now `test_an_engine_is_offered_at_most_a_mw_beyond_a_full_tie`. |

@@ -10,8 +10,11 @@ import numpy as np
 import pytest
 from tieline.area.engines.own.appraisal import searched_prices
 from tieline.area.engines.own.model import OwnModel
+from tieline.area.engines.own.planner import OwnPlanner
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.tasks.engine_prices import EnginePrices
 from tieline.study import Study, load_study
+from tieline.v1.border_pb2 import Task
 
 from bench.rehearsal import Rehearsal, Setting, rehearse
 from tests.adapter.example import patch_file
@@ -201,3 +204,17 @@ def test_a_solver_is_asked_only_within_half_a_mw_of_its_plan(
     prices = searched_prices(model, on, at_mw, np.array([[-1e5, 400, 1e5]]))
     assert np.abs(found - at_mw).max() <= 0.5 + 1e-6
     assert prices == pytest.approx(np.full((1, 3), 400), rel=0.005)
+
+
+@pytest.mark.parametrize("gives_prices", [True, False])
+def test_an_engine_is_offered_at_most_a_mw_beyond_a_full_tie(
+    gives_prices: bool, tmp_path: Path
+) -> None:
+    inputs = AreaInputs.from_study(valleys(tmp_path, 1, 400, 50), "a")
+    planner, at_mw = OwnPlanner(inputs), np.full((1, 3), -100.0)
+    planner.plan = call = Mock(side_effect=InterruptedError)  # type: ignore[method-assign]
+    task = Task(proposed_prices=[-1e5, 400, 1e5], typical_price=50)
+    earlier = None if gives_prices else np.full((1, 3), np.nan)
+    with pytest.raises(InterruptedError):
+        EnginePrices(inputs, planner).in_another_call(task, Mock(series={}), at_mw, 60, earlier)
+    assert call.call_args.args[0].edges_mw.min() >= (-100 if gives_prices else -101) - 1e-9
