@@ -7,6 +7,10 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
 )
 
 // A transfer, between members or to a backup file, is one gzip stream: a Log,
@@ -46,10 +50,12 @@ func readTransfer(r io.Reader, database io.Writer) (Log, error) {
 // CheckTransfer reads a transfer, and checks it as Receive would, in a temporary file in a folder.
 // If it is sound, each of `then` may look at it.
 func CheckTransfer(r io.Reader, folder string, then ...func(Image) error) error {
+	removeAbandoned(folder)
 	file, err := os.CreateTemp(folder, unchecked)
 	if err != nil {
 		return err
 	}
+	_ = syscall.Flock(int(file.Fd()), syscall.LOCK_SH) // Where there are no locks, nothing counts as abandoned.
 	log, err := readTransfer(r, file)
 	var image Image
 	if err == nil {
@@ -60,7 +66,28 @@ func CheckTransfer(r io.Reader, folder string, then ...func(Image) error) error 
 			err = look(image)
 		}
 	}
-	return errors.Join(err, file.Close(), os.Remove(file.Name()))
+	return errors.Join(err, os.Remove(file.Name()), file.Close())
+}
+
+// removeAbandoned deletes the copies that killed checks have left, each of which can be as large as the store.
+// One that is in use is locked before anything is written to it.
+func removeAbandoned(folder string) {
+	files, _ := os.ReadDir(folder) // The check itself says what is wrong with the folder.
+	for _, entry := range files {
+		number, named := strings.CutPrefix(entry.Name(), unchecked)
+		if _, err := strconv.ParseUint(number, 10, 32); !named || err != nil {
+			continue
+		}
+		if info, err := entry.Info(); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+			continue
+		}
+		if file, err := os.OpenFile(filepath.Join(folder, entry.Name()), os.O_RDWR, 0); err == nil {
+			if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+				_ = os.Remove(file.Name())
+			}
+			_ = file.Close()
+		}
+	}
 }
 
 // Receive reads and checks a transfer, for Install.
