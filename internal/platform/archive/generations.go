@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -118,10 +119,21 @@ func (g Generations) Earlier() (paths []string, err error) {
 // Prune deletes the earlier backups but for the newest `keep`.
 func (g Generations) Prune(keep int) error {
 	earlier, err := g.Earlier()
+	// Those that are dated in the future were written by a fast clock, before it was set right.
+	future, _ := slices.BinarySearch(earlier, string(g)+g.now().Add(time.Minute).UTC().Format(generationSuffix))
+	earlier = slices.Concat(earlier[future:], earlier[:future])
 	for _, path := range earlier[:max(0, len(earlier)-keep)] {
 		if failed := os.Remove(path); !errors.Is(failed, fs.ErrNotExist) {
 			err = errors.Join(err, failed)
 		}
 	}
 	return err
+}
+
+// now allows for a file server whose clock is ahead of ours.
+func (g Generations) now() time.Time {
+	if newest, err := os.Stat(string(g)); err == nil && time.Until(newest.ModTime()) > 0 {
+		return newest.ModTime()
+	}
+	return time.Now()
 }

@@ -87,6 +87,15 @@ func TestPruningTakesOnlyTheOldestOfItsOwnGenerations(t *testing.T) {
 	expectContents(t, g, errors.Join(err, g.Prune(5), g.Prune(1)), "third", "second", "sum", "another")
 }
 
+func TestABackupFromAFastClockDoesNotOutliveLaterOnes(t *testing.T) {
+	g, nextMonth := Generations(filepath.Join(t.TempDir(), "backup")), time.Now().AddDate(0, 1, 0)
+	err := errors.Join(add(g, "", "first", nil), os.Chtimes(string(g), nextMonth, nextMonth))
+	for _, text := range []string{"second", "third"} {
+		err = errors.Join(err, add(g, "", text, nil), g.Prune(1))
+	}
+	expectContents(t, g, err, "third", "second")
+}
+
 func TestEarlierBackupsDoNotFillTheStoresDisk(t *testing.T) {
 	g, dataDir := Generations(filepath.Join(t.TempDir(), "backup")), t.TempDir()
 	database := filepath.Join(dataDir, "db") // It is sparse.
