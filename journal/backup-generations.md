@@ -20,3 +20,12 @@ Then the earlier file gets a second name by a hard link, and the new one is rena
 The first two backups to a name are exempt from that, since one may be a rescue from a full disk. A job that never looks at the exit status will one day stop making backups, where it used to destroy them.
 
 **Gain.** The comparison is gone, with its second pass over both files. Both cases of `test_a_backup_with_a_plan_that_the_archive_has_lost_outlives_the_next` restore the earlier backup and read the plan.
+
+## A second reader
+
+Real processes wrote to one name: through a link, five at once, four at once with `--keep`, and sixty times with a signal at a random moment. No earlier backup was lost. Two things were wrong.
+
+- A killed backup left its checked copy of the store beside `data_dir`, for ever: 24 copies after those sixty. Each copy is now locked while in use, and the next check removes the others.
+- A backup from a clock that was a month fast counted as the newest, so `--keep 1` kept it and deleted each later one. Those that are dated in the future now go first.
+
+A gateway of three also took 33 revisions with 3 MiB of random bytes each, through five kills of one or all replicas, while 49 backups were taken. None failed, and the log's folder stayed under 38 MB.

@@ -90,3 +90,26 @@ The runbook now says to copy a local cluster's whole folder.
 
 **`tests/upgrade`** failed four of twelve in its first run. Two were the wrong guess above. In two, the Python code had been changed under the running test, and they passed afterwards.
 A later run failed one, and was stopped, while the benchmark's 51 nodes shared its three cores. Without those it passed all twelve, and then the thirteenth.
+
+## A second reader
+
+A model that had written none of this followed the runbook with the three old builds, on studies of two to four small areas. It compared versions, plans, exports, reports, runs, audit entries, outages and scenarios
+with what the old build had said, and then ran again. Nothing stored differed, but for fields and CSV columns that were added, eb95a54's single outage shown as a list, and one computed bound by 1 in 23,444.
+
+| Old build | What the store had, or what was done |
+|---|---|
+| 8262d353 | A running timetable, a held area, one that had left, outages of units and ties, a revision, a private patch, groups of one. Its backups were restored by either build, before and after the upgrade. Its command and Python client worked with the new nodes. |
+| 8262d353, eb95a54 | Engine classes, and with the first an LP file. Void versions. A horizon from noon with undated files, and a curve that is now rejected: runs are refused, with the file's name, until it is corrected. |
+| 5489f1a | A day-ahead slot that rolled just after the upgrade. Groups of three without their archives, and then with eight rounds of random kills. Its backups, on new machines and after a mistaken `init`. |
+
+**Found, and left.**
+
+- A rejected file cannot be loaded "before it is edited", so the first `load` needs `--replace`. The runbook now says so, and `tests/upgrade` checks it.
+- A lone coordinator that is started on its disk of 5489f1a, after newer versions, draws a second identity. It serves no wrong version. But a backup of *that* disk is then refused for good, even with `--refounded`,
+  so it takes one from before the mistake. Taking the name from the note would mend it, and would make the note [a source again](one-identity.md).
+- The advice to roll with the old release, if a needed archive is lost, cannot be followed once the other parties have upgraded. With the default `keep`, this takes 1,000 versions without a roll.
+
+**The tests that changed.** Those of mixed builds, roll-backs, landmarks, the mark in memory and the question to the ends tested only what was deleted. Those of L31, W13a and B75 are stricter, and those of B19 and H33 check the same behaviour without a skip. Two are weaker, and neither loses confirmed data in ordinary use.
+
+- P197 now allows a refusal, which changes nothing and ends when the archive is mounted.
+- A trial's log can win only if somebody puts its disk, with the same authorities, into a group that is older than identities, just for the first start. The group's own disks are then in `before-upgrade`.

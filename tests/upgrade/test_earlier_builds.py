@@ -137,3 +137,18 @@ def kill_at(step: str, replicas: list[Node]) -> None:
     for process in started:
         process.kill()
     eventually(lambda: not processes.find(replicas))
+
+
+@pytest.mark.xdist_group("8262d353")
+def test_an_edit_before_the_first_load_undoes_no_old_revision(tmp_path: Path) -> None:
+    with unpacked("8262d353", tmp_path) as old:
+        east = old.study / "areas/east.json"
+        write_json(east, json.loads(east.read_bytes()) | {"reserves": 7})
+        assert "--replace areas/east.json" in old("up", old.study).stderr
+        assert old("load").status == 2
+        with Gateway(old.cluster.endpoint("east")) as gateway:
+            assert json.loads(gateway.area().json)["reserves"] == [9] * FORECAST
+            assert old("load", "--replace", "areas/east.json").status == 0
+            assert json.loads(gateway.area().json)["reserves"] == 7
+        (kept,) = old.folder.glob("credentials/areas/east/revision-*.json")
+        assert json.loads(kept.read_bytes())["reserves"] == [9] * FORECAST
