@@ -91,7 +91,8 @@ Two things stay as they were:
 
 Nothing was found by: restores of the coordinator, of a gateway and of both, twice in a row, and with four kills meanwhile; a coordinator killed during three runs; a mistaken `init` and its backup;
 a backup of a store that was still unreconciled; an area that was away; two that had left and been expelled; `--give-up` and `--believe` where they were not needed;
-and backups of eb95a54 on a new machine, with versions on both sides of the upgrade. An area that joins was checked in the existing tests only.
+and backups of eb95a54 on a new machine, with versions on both sides of the upgrade. Nor by two areas that joined after the backup, of which one was then expelled while it was down.
+With these fixes, at 51e1adf9, a whole `make faults-restores` kept all 24 promises: 6 restores, 37 faults and 51 versions.
 
 | Former expected failure | Verdict on its replacement |
 |---|---|
