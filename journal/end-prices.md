@@ -102,3 +102,7 @@ one at 3 s a call, a tie on outage, shedding, holds, and a worker or a leader ki
 | NaN in `end_prices`, the list of fields that cross a border, and the two new checks of leaks | As strict. |
 | Counts of rounds that leave out the appraisal | As strict for the negotiation. The appraisal has tests of its own limit. |
 | Requests within the accepted limits | Weaker by the stated 1 MW. The half for engines had no successor, and is now `test_an_engine_is_offered_at_most_a_mw_beyond_a_full_tie`. |
+
+**A PyPSA area's price was sometimes unknown,** which failed `test_a_day_of_runs_matches_pypsas_central_solve` once in two runs. Its store and lines couple its prices. The search went on narrowing the steps of a price that it had found,
+so the next move of another pushed that one outside them, and they lost each other in turn until the twelfth request. A price that is found now keeps 1% of room on each side. On that study, searches with an unknown price
+fell from 47 of 300 to none, and none took over 6 requests. Room of 2 or 5% did as well. On four unseen seeds they fell from 13 of 120 to none.

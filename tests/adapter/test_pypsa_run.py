@@ -5,11 +5,14 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from tieline.area.engines.own.appraisal import searched_prices
 from tieline.area.engines.own.conformance import examine
+from tieline.area.engines.own.model import OwnModel
 from tieline.area.model.inputs import AreaInputs
 from tieline.generate import Networks, Settings
 from tieline.reference.audit import audit
 from tieline.reference.prices import wrong_prices
+from tieline.solvers.relaxation import prices_only
 from tieline.study import load_study, read_result
 
 from tests.cluster.rig import NORTH, Rig
@@ -64,3 +67,17 @@ def test_it_takes_part_with_reactances_on_its_ties(tmp_path: Path) -> None:
     rig.assert_right_prices(out)
     assert verdict.violations == ()
     assert verdict.physical_error_mw is not None
+
+
+def test_prices_that_a_store_and_lines_couple_are_all_found(tmp_path: Path) -> None:
+    settings = Settings(
+        3, (6, 9), periods=8, period_minutes=180, seed=3, networks=Networks.ALL, buses=4
+    )
+    study = load_study(MixedStudy(tmp_path, settings, count=1).folder, WHAT_IF)
+    model = OwnModel(AreaInputs.from_study(study, NORTH))
+    usual = np.full(model.terms.shape, 120.0)
+    plan = model.solve(prices_only(-usual, 0), model.nothing_fixed(), integral=True)
+    random = np.random.default_rng(0)
+    for _ in range(30):
+        proposed = usual * random.normal(1, 0.2, 8)
+        assert np.isfinite(searched_prices(model, plan.on > 0.5, plan.exports_mw, proposed)).all()

@@ -18,6 +18,7 @@ from tieline.solvers.relaxation import prices_only
 _UNIT, _MOST_LEVEL = 0.01, 14.0
 _ACCURACY = 0.005  # the widest range that counts as one price, as a share of it
 _MOST_REQUESTS = 12
+_ROOM = 2  # on each side of a price that is found, in multiples of the accuracy
 _UNLIMITED_MW = 1e6
 
 
@@ -45,9 +46,14 @@ def searched_prices(model: OwnModel, on: Bools, exports_mw: Floats, proposed: Fl
         ranges = np.array([_range(*pair) for pair in zip(ladders, shares, strict=True)])
         most, least = proposed + unit * np.sinh(ranges.T)
         prices = proposed.clip(least, most)
-        known = most - least <= _ACCURACY * np.maximum(np.abs(prices), typical / 5)
+        allowed = _ACCURACY * np.maximum(np.abs(prices), typical / 5)
+        known = most - least <= allowed
         if (known | np.isinf(ranges).any(axis=1)).all():
             break
+        # A store or a line couples prices, so one that is found still moves with the others' steps.
+        # It keeps room for that, or the search would lose it and begin again, and so on in turn.
+        around = prices[known, None] + _ROOM * np.outer(allowed[known], [1, -1])
+        ranges[known] = np.arcsinh((around - proposed[known, None]) / unit[known, None])
     # A solver that stopped short of its optimum may have stopped at any step.
     is_optimal = answer.gap <= _ACCURACY * _UNIT * typical
     return np.where(known & np.isfinite(prices) & is_optimal, prices, np.nan).reshape(shape)
