@@ -15,7 +15,7 @@ missing were rules about what a figure is shown *as*.
 | The page derives no price. | It made two ends out of the middle and the spread, and hid spreads under 3%. |
 | A warning comes before the confirmation, and is worked out again while the dialog is open. | The coordinator's warnings, after submission. |
 | Logged out means no data. | The data stayed until a replica had confirmed the log-out. |
-| Progress is stored even if the checkpoint is not. | One write for both. |
+| A checkpoint is small enough to be stored every few seconds. | Checkpoints that failed, and the progress with them. |
 
 ## Comparing a version with the present
 
@@ -52,10 +52,12 @@ written at 1 MiB a second at most, and fail beyond the store's 16 MiB, which a r
 alone does not cause it, since each answer leads to a checkpoint.
 
 In the simulator, with checkpoints of 32 MiB, clients still saw round 1 three seconds after round 20 had been ordered.
-Progress now has a key of its own, which is written when it is 2 s behind, or 10 s for a what-if. The checkpoint keeps its
-own copy, because a new leader that resumed from a later history would repeat lines of the trace. A run whose checkpoints
-keep up makes no extra write. The first version cost a round trip before a refusal, which a test caught: the new key was
-missing from the leader's prefetch. The 40-area run itself was not repeated, and its checkpoints still fail.
+Our first design (8cdfef68) gave progress a key of its own, written when it was 2 s behind. **It lost:** `make faults-copies` saw a what-if go from
+round 12 back to 11 after a failover, since clients had seen progress that no checkpoint had. The API promises that `round` never falls.
+
+The real cause was the checkpoints' size, and [they now stay under 4 MB](small-checkpoints.md). So the key is deleted, and clients again see only
+what a checkpoint has. In the simulator, with checkpoints of 4 MiB, that is at most 5 s old. A run whose checkpoints fail twice in a row says so instead of showing progress.
+The 40-area run itself was not repeated.
 
 ## The tests
 

@@ -105,7 +105,6 @@ func (l *Leader) Tick() {
 	}
 	l.admit()
 	l.saveWhatIf()
-	l.reportProgress()
 	if !l.Host.Now().Before(l.nextAgenda) {
 		l.announce()
 	}

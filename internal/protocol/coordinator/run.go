@@ -84,7 +84,8 @@ type run struct {
 	unsaved bool
 	saved   time.Time
 	saving  machine.Periodic
-	reporting
+	// checkpointFailing is set from a checkpoint that could not be stored until one is.
+	checkpointFailing bool
 }
 
 func newRun(record *pb.Run) *run {
@@ -358,21 +359,24 @@ func missedDeadline(progress *pb.Progress, stuck string) string {
 
 // save checkpoints the run if it has moved on and a checkpoint is due. It returns how much it is writing.
 func (l *Leader) save(r *run, interval time.Duration) (bytes int) {
-	if !r.unsaved || r.storing || !r.saving.Due(l.Host.Now()) {
+	if !r.unsaved || !r.saving.Due(l.Host.Now()) {
 		return 0
 	}
 	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier, Held: r.held}
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
 	progress, page := r.progress, nextPage(r.progress.GetHistory(), r.pagedLines)
 	checkpoint.PagedLines, r.unsaved = max(r.pagedLines, lastLine(page)), false
-	stored := r.beginStoring(l.Host.Now())
+	failedBefore := r.checkpointFailing
 	r.saving.Start(l.Host, interval, l.guarded(r, func(ctx context.Context) func() {
 		err := l.Ledger.Save(ctx, r.Id, checkpoint, progress, page)
 		if err != nil {
 			l.Log.Warn("cannot save a checkpoint", "run", r.Id, "error", err)
-			return func() { stored(err); r.unsaved = true }
+			if failedBefore { // One failure is usual in a failover.
+				_ = l.Ledger.NoteUnsaved(ctx, r.Id) // The next failure tries again.
+			}
+			return func() { r.unsaved, r.checkpointFailing = true, true }
 		}
-		return func() { stored(nil); r.pagedLines = checkpoint.PagedLines }
+		return func() { r.pagedLines, r.checkpointFailing = checkpoint.PagedLines, false }
 	}))
 	return len(checkpoint.Negotiation)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -92,14 +91,12 @@ func TestAGridWhoseVersionCouldNotBeStoredIsRefused(t *testing.T) {
 	}
 }
 
-func TestACheckpointThatCannotBeStoredIsReported(t *testing.T) {
+func TestACheckpointThatCannotBeStoredIsInTheMetrics(t *testing.T) {
 	r := newRun(&pb.Run{Request: &pb.SubmitRunRequest{WhatIf: true}, Progress: &pb.Progress{}})
 	l := &Leader{runs: []*run{r}}
-	for _, err := range []error{store.ErrTooLarge, nil} {
-		r.beginStoring(time.Time{})(err)
-		r.beginReporting(time.Time{}, r.toReport())(nil) // Progress may still be stored.
-		if failing := err != nil; r.reported.CheckpointFailing != failing || (l.Stats().Unsaved == 1) != failing {
-			t.Errorf("after %v: clients see %v, and the metrics %+v", err, r.reported, l.Stats())
+	for _, r.checkpointFailing = range []bool{true, false} {
+		if (l.Stats().Unsaved == 1) != r.checkpointFailing {
+			t.Errorf("with a failure (%t), the metrics are %+v", r.checkpointFailing, l.Stats())
 		}
 	}
 }

@@ -146,7 +146,7 @@ func (l Ledger) Run(ctx context.Context, id string) (*pb.Run, error) {
 func (l Ledger) record(ctx context.Context, id string) (*records.Run, error) {
 	var record *records.Run
 	var progress *pb.Progress
-	err := store.Read(ctx, l.Store, append(latestProgress(id, &progress), store.One(runPrefix+id, &record))...)
+	err := store.Read(ctx, l.Store, store.One(runPrefix+id, &record), store.One(progressKey(id), &progress))
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +164,7 @@ func (l Ledger) runsByID(ctx context.Context, ids []string) ([]*pb.Run, error) {
 	found, progress := make([]*records.Run, len(ids)), make([]*pb.Progress, len(ids))
 	var queries []store.Query
 	for i, id := range ids {
-		queries = append(append(queries, store.One(runPrefix+id, &found[i])), latestProgress(id, &progress[i])...)
+		queries = append(queries, store.One(runPrefix+id, &found[i]), store.One(progressKey(id), &progress[i]))
 	}
 	if err := store.Read(ctx, l.Store, queries...); err != nil {
 		return nil, err
@@ -190,7 +190,7 @@ func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
 	for i, record := range found {
 		runs[i] = record.Run
 		if record.Run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
-			progresses = append(progresses, latestProgress(record.Run.Id, &record.Run.Progress)...)
+			progresses = append(progresses, store.One(progressKey(record.Run.Id), &record.Run.Progress))
 		}
 	}
 	if err := store.Read(ctx, l.Store, progresses...); err != nil {
@@ -254,9 +254,6 @@ func workQueries(ids []string) (found []storedWork, queries []store.Query) {
 // ForResuming returns a ledger that answers Undecided and Resume for the runs from one snapshot. See store.Prefetch.
 func (l Ledger) ForResuming(ctx context.Context, ids []string) (_ Ledger, err error) {
 	_, queries := workQueries(ids)
-	for _, id := range ids {
-		queries = append(queries, latestProgress(id, new(*pb.Progress))...)
-	}
 	l.Store, err = store.Prefetch(ctx, l.Store, queries...)
 	return l, err
 }

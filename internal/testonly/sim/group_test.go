@@ -170,6 +170,9 @@ func (r replica) Write(_ context.Context, change store.Change) (bool, error) {
 	if err := r.reach(); err != nil {
 		return false, err
 	}
+	if slices.ContainsFunc(change.Put, func(entry store.Entry) bool { return len(entry.Value) > store.MaxChangeBytes }) {
+		return false, store.ErrTooLarge
+	}
 	if w.chance(w.weather.storeErrors) { // It times out, and takes effect all the same.
 		w.after(w.upTo(pick(&w.scheduler, 0, 10*ms, time.Second)), nil, func() {
 			if r.refusal() == nil {

@@ -11,33 +11,52 @@ import (
 	"tieline/internal/protocol/coordinator"
 )
 
-// bulky is a negotiation whose checkpoints are far too large, and so are tried about once in half a minute.
-type bulky struct{ coordinator.Negotiation }
-
-func (b bulky) Checkpoint() []byte {
-	return append(b.Negotiation.Checkpoint(), bytes.Repeat([]byte(" "), 2*store.MaxChangeBytes)...)
+// bulky is a negotiation whose checkpoints are padded.
+type bulky struct {
+	coordinator.Negotiation
+	padding int
 }
 
-func TestALargeRunShowsItsProgressBetweenItsCheckpoints(t *testing.T) {
-	for name, c := range map[string]struct {
-		request func(time.Duration) *pb.SubmitRunRequest
-		within  time.Duration
-	}{"publishing": {dayAhead, 3 * time.Second}, "what-if": {whatIf, 11 * time.Second}} {
-		t.Run(name, func(t *testing.T) {
-			s := newStory(t, 1000)
-			plain := s.method.New
-			s.method.New = func(problem method.Problem) coordinator.Negotiation { return bulky{plain(problem)} }
-			s.kill(s.coordinator.leader()) // The next leader has this method.
-			submitted := s.submit(c.request(time.Hour))
-			s.until(ordersRound(20), carryOn)
-			s.runUntil(c.within, func() bool { return false })
-			s.do(func() {
-				run, err := s.ledger().Run(ctx, submitted.run.Id)
-				if err != nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED || run.Progress.GetRound() < 20 {
-					t.Errorf("%v after round 20, the run is %v in round %d (%v)", c.within, run.GetOutcome(), run.GetProgress().GetRound(), err)
-				}
-				s.cancel(submitted)
-			})
+func (b bulky) Checkpoint() []byte {
+	return append(b.Negotiation.Checkpoint(), bytes.Repeat([]byte(" "), b.padding)...)
+}
+
+// withBulkyRun returns a story whose one run has reached round 20, and a look at that run's progress.
+func withBulkyRun(t *testing.T, request *pb.SubmitRunRequest, padding int) (*story, func() *pb.Progress) {
+	s := newStory(t, 100_000)
+	plain := s.method.New
+	s.method.New = func(problem method.Problem) coordinator.Negotiation { return bulky{plain(problem), padding} }
+	s.kill(s.coordinator.leader()) // The next leader has this method.
+	submitted := s.submit(request)
+	s.until(ordersRound(20), carryOn)
+	t.Cleanup(func() { s.do(func() { s.cancel(submitted) }) })
+	return s, func() (progress *pb.Progress) {
+		s.do(func() {
+			run, err := s.ledger().Run(ctx, submitted.run.Id)
+			if err != nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
+				t.Errorf("the run is %v (%v)", run.GetOutcome(), err)
+			}
+			progress = run.GetProgress()
 		})
+		return progress
+	}
+}
+
+func never() bool { return false }
+
+func TestARunWithTheLargestCheckpointsShowsItsProgress(t *testing.T) {
+	s, progress := withBulkyRun(t, dayAhead(time.Hour), 4<<20)
+	s.runUntil(5*time.Second, never)
+	if now := progress(); now.GetRound() < 20 || now.GetCheckpointFailing() {
+		t.Errorf("5 s after round 20, clients see round %d", now.GetRound())
+	}
+}
+
+// A failover would take back any progress that was shown.
+func TestARunWhoseCheckpointsFailSaysSoAndShowsNoProgress(t *testing.T) {
+	s, progress := withBulkyRun(t, dayAhead(time.Hour), store.MaxChangeBytes)
+	s.runUntil(20*time.Second, never)
+	if now := progress(); now.GetRound() > 0 || !now.GetCheckpointFailing() {
+		t.Errorf("clients see round %d, and a failure: %t", now.GetRound(), now.GetCheckpointFailing())
 	}
 }
