@@ -448,6 +448,33 @@ Runs 122 and 123 failed only in the scenes that set up known issues. The one new
 After d02f3475, b48114d0 undid the fix of [H35](bug-h35-restore-after-areas-left.md), which changed how a restored coordinator recovers. Only run 128 has that change.
 The recorder was not run as in run 15, which has failed P65 at every commit. No other `make faults*` target was run, and nothing at full size.
 
+## The tenth check
+
+A tenth reader, who wrote none of the code, repeated the check after end prices, certificates, the migration and the new `load` were merged, and added P252 to P272 to the list. The runs were made one at a time on four cores,
+with three areas of 6 to 10 units and 8 periods. The witness noted no wake-up or sync of over 0.5 s. Some small Go tests ran on the same cores during run 129.
+
+The recorder now sends `Tieline-Protocol: 4`. It compares the end prices of every read of a version, at the coordinator and the gateways, and those of kept periods and held ends with the version before.
+The review's own checker of prices judges each result. With every price of run 130 raised by 5%, it called 1,021 of 1,272 wrong.
+
+| | Commit | The recorder's options | Faults | Versions | Calls | Prices right | Verdict |
+|---|---|---|---|---|---|---|---|
+| 129 | 663bde7b | `--timed --events --hold --workers 1 --seconds 200 --seed 801` | 140 | 5 | 9,700 | 153 | **Failed:** P65. One what-if was late. |
+| 130 | 663bde7b | `--day priced-shortage --events --seconds 220 --seed 802` | 181 | 45 | 11,639 | 1,272 | **Failed:** P30, by the recorder's mistake. |
+| 131 | 663bde7b | `--bids-only --hold --seconds 200 --seed 803` | 165 | 14 | 9,792 | 382 | All kept. |
+| 132 | 663bde7b | As run 130, with the recorder corrected | 194 | 28 | 10,972 | 892 | All kept. |
+
+No price was wrong or unknown. Another 101 were not judged, because one end was held. All 14,752 reads gave their version's end prices.
+
+- **Run 129** failed [as this kind always has](#one-worker-that-is-mostly-down), and was not repeated. The what-if was in round 17 after its 150 s. All three workers ran at once for about 31 s of those, in spells of at most 8 s,
+  and most spells began with a solver to load. 22 of the 26 slots, of 8 s each, were refused too, which no promise forbids.
+- **Run 130.** The recorder cancelled five booked outages with a bare `--over`, and each command exited 2, as [the manual](../docs/outages.md) says. The reader had not yet made the recorder follow L6. It now gives `--from`.
+  Its rule for W3 stayed as it was, which is stricter than the manual, and no result broke it.
+- **Backups.** During run 131, a script began 102 backups from random replicas, and killed 39 of them. The other 63 succeeded. After each command, every earlier backup was there byte for byte, or the last four with `--keep 3`. None was restored.
+- **Two tests that 51e1adf9 changed** now give `--refounded` for an old backup with neither a secret nor a version. Both are as strict, since they keep every assertion, and both fail before and after if the rule for old backups is removed.
+  The unit test is stricter, since it alone fails under the earlier rule. Neither notices, before or after, if `checkBackup` no longer takes the areas' name for the service, nor does any other test of its package.
+
+These runs had no restore, upgrade, own solver, conflict of loads or cut link, and nothing at full size. So of the new promises they judged only P252, part of P253 and part of P265.
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
