@@ -462,8 +462,9 @@ The review's own checker of prices judges each result. With every price of run 1
 | 130 | 663bde7b | `--day priced-shortage --events --seconds 220 --seed 802` | 181 | 45 | 11,639 | 1,272 | **Failed:** P30, by the recorder's mistake. |
 | 131 | 663bde7b | `--bids-only --hold --seconds 200 --seed 803` | 165 | 14 | 9,792 | 382 | All kept. |
 | 132 | 663bde7b | As run 130, with the recorder corrected | 194 | 28 | 10,972 | 892 | All kept. |
+| 133 | 58942e4e | `--timed --events --seconds 150 --seed 804` | 114 | 15 | 6,910 | 404 | All kept. |
 
-No price was wrong or unknown. Another 101 were not judged, because one end was held. All 14,752 reads gave their version's end prices.
+No price was wrong or unknown. Another 101 were not judged, because one end was held. All 17,051 reads gave their version's end prices.
 
 - **Run 129** failed [as this kind always has](#one-worker-that-is-mostly-down), and was not repeated. The what-if was in round 17 after its 150 s. All three workers ran at once for about 31 s of those, in spells of at most 8 s,
   and most spells began with a solver to load. 22 of the 26 slots, of 8 s each, were refused too, which no promise forbids.
