@@ -21,7 +21,8 @@ type liar struct {
 }
 
 func TestSchedulesWithALyingReplica(t *testing.T) {
-	simulateAll(t, *schedules/20, simulate, lyingReplica)
+	// Only about one schedule in 300 exposes a gateway that asks a single replica.
+	simulateAll(t, *schedules/2, simulate, lyingReplica)
 }
 
 func lyingReplica(s *schedule) {
