@@ -56,7 +56,9 @@ Our first design (8cdfef68) gave progress a key of its own, written when it was 
 round 12 back to 11 after a failover, since clients had seen progress that no checkpoint had. The API promises that `round` never falls.
 
 The real cause was the checkpoints' size, and [they now stay under 4 MB](small-checkpoints.md). So the key is deleted, and clients again see only
-what a checkpoint has. In the simulator, with checkpoints of 4 MiB, that is at most 5 s old. A run whose checkpoints fail twice in a row says so instead of showing progress.
+what a checkpoint has. In the simulator, with checkpoints of 4 MiB, that is at most 5 s old for a publishing run. **For a what-if it is 33 s, where the first design had 11.**
+A run whose checkpoints are rejected twice in a row says so instead of showing progress. One whose writes time out shows only in the metric.
+A second reader also found, by reading, that a cancellation can record a round that is one checkpoint behind. That is older, and is not fixed.
 The 40-area run itself was not repeated.
 
 ## The tests

@@ -33,6 +33,7 @@ Each ran once, with seed 1, on three or four cores of its own.
 | `make faults-copies` | 9ecf4f6e | 101 | 38 | **Failed** *resumes*: a what-if's round fell from 12 to 11 in a failover. [The cause](a-page-that-does-not-mislead.md#a-large-run-that-seemed-to-stand-still) was new, and is fixed. |
 | `make faults-copies` | 58942e4e | 101 | 33 | All kept, after that fix. |
 | `make faults-bids` | de00ab1a | 91 | 44 | All kept. |
+| `make faults-flips` | 9ecf4f6e | 286 | 196 | All kept. |
 
 The other targets had not ended, or not begun, when this was written. Three earlier runs have no verdict: a `make faults-flips` and a day that were interrupted, and the
 short run of `make test` at a69aa145, which committed nothing for two minutes on seven cores that the rest of the suite had overloaded.
