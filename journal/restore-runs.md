@@ -34,8 +34,12 @@ Each ran once, with seed 1, on three or four cores of its own.
 | `make faults-copies` | 58942e4e | 101 | 33 | All kept, after that fix. |
 | `make faults-bids` | de00ab1a | 91 | 44 | All kept. |
 | `make faults-flips` | 9ecf4f6e | 286 | 196 | All kept. |
+| `make faults` | 663bde7b | | | All kept. |
+| `make faults-events` | 663bde7b | 376 | 179 | **Failed** *prompt* once: a reply took 5.5 s in the first minute. Not diagnosed. |
+| `make faults-loops` | 0c82522c | | 23 | **Failed** *available*, *survives*, *prompt*, *atomic* and *one outcome*. The whole suite shared its cores from its sixth minute, so it proves nothing and must be repeated. |
+| `make chains` | 4ec50b3c | | 1,505 | 199 of 200 passed. **Seed 133 failed:** a run beyond the end of a tie's limits was rejected where the chain did not expect that. Not diagnosed. |
 
-The other targets had not ended, or not begun, when this was written. Three earlier runs have no verdict: a `make faults-flips` and a day that were interrupted, and the
+The other targets, and `make planted`, were not run to their end. Three earlier runs have no verdict: a `make faults-flips` and a day that were interrupted, and the
 short run of `make test` at a69aa145, which committed nothing for two minutes on seven cores that the rest of the suite had overloaded.
 
 The fix to *resumes* shifted the simulator's random numbers, and a planted bug then went uncaught. Only 17 of 5,000 schedules with a lying replica expose it, and the test had 500. It now has 5,000.

@@ -102,7 +102,7 @@ func patiently[T any](path string, read func() (T, error)) (T, error) {
 		case <-timeout:
 		}
 	}
-	return none, fmt.Errorf("%s could not be read within %s: %w", path, readPatience, os.ErrDeadlineExceeded)
+	return none, fmt.Errorf("%s could not be read within %s: %w", path, readPatience, publish.ErrShelfHangs)
 }
 
 func (f Folder) read(key string) (publish.File, error) {

@@ -19,6 +19,9 @@ const (
 	oldOwnerKey = "archive-owner"
 )
 
+// ErrShelfHangs means that a shelf did not answer in time.
+var ErrShelfHangs = errors.New("i/o timeout")
+
 // Shelf is durable storage that all of a group's replicas share. See archive.Folder.
 type Shelf interface {
 	// Put never replaces a file. It returns fs.ErrExist for a key that has one.

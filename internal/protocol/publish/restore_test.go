@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -440,7 +439,7 @@ type hangingShelf struct {
 	reads *int
 }
 
-func (s hangingShelf) Get(string) (File, error) { *s.reads++; return File{}, os.ErrDeadlineExceeded }
+func (s hangingShelf) Get(string) (File, error) { *s.reads++; return File{}, ErrShelfHangs }
 
 // A second such read would outlast the step, and the next step would begin with the same two.
 func TestARestoreWaitsOnlyOnceForAnArchiveThatHangs(t *testing.T) {

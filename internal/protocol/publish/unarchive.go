@@ -3,7 +3,6 @@ package publish
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -33,7 +32,7 @@ type impatientShelf struct {
 }
 
 func (s *impatientShelf) Get(key string) (file File, _ error) {
-	if !errors.Is(s.last, os.ErrDeadlineExceeded) {
+	if !errors.Is(s.last, ErrShelfHangs) {
 		file, s.last = s.Shelf.Get(key)
 	}
 	return file, s.last
