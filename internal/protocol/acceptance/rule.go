@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
 )
 
 const (
@@ -79,6 +80,9 @@ func malformed(brief *pb.Brief) string {
 
 func wellFormed(tie *pb.Tie, periods int) bool {
 	if len(tie.LimitMw) != periods || len(tie.ReverseLimitMw) != periods || len(tie.RampMw) != 0 && len(tie.RampMw) != periods {
+		return false
+	}
+	if !(0 <= tie.LossFactor && tie.LossFactor <= publish.LargestLossFactor) {
 		return false
 	}
 	for period, limit := range tie.LimitMw {

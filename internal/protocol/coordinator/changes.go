@@ -61,7 +61,8 @@ func changedTies(planned, today *pb.Grid) (changed []*pb.Tie) {
 
 // sameOtherwise compares what else binds a tie's flow. A run sets the ramps of a tie that closes: see liftRamps.
 func sameOtherwise(tie, was *pb.Tie) bool {
-	return tie.GetReactance() == was.GetReactance() && (slices.Equal(tie.RampMw, was.RampMw) || slices.Contains(tie.LimitMw, 0))
+	return tie.GetReactance() == was.GetReactance() && tie.LossFactor == was.LossFactor &&
+		(slices.Equal(tie.RampMw, was.RampMw) || slices.Contains(tie.LimitMw, 0))
 }
 
 func tieNamed(grid *pb.Grid, name string) *pb.Tie {

@@ -76,6 +76,10 @@ func checkTie(tie *pb.Tie, grid *pb.Grid) error {
 		return errors.New("reactance: is only for AC ties")
 	case tie.Reactance != nil && !(finite(*tie.Reactance) && math.Abs(*tie.Reactance) >= smallestReactance):
 		return errors.New("reactance: must be a finite number, and not zero")
+	case !(0 <= tie.LossFactor && tie.LossFactor <= publish.LargestLossFactor):
+		return fmt.Errorf("loss_factor: must be from 0 to %g", publish.LargestLossFactor)
+	case tie.LossFactor != 0 && tie.Reactance != nil:
+		return errors.New("loss_factor: is only for ties without a reactance")
 	}
 	if err := checkSeries("limit_mw", tie.LimitMw, grid); err != nil {
 		return err

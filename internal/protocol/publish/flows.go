@@ -10,6 +10,9 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
+// LargestLossFactor is the study files' limit too.
+const LargestLossFactor = 0.2
+
 // ToleranceMW is how far an area's plan may be from an agreed flow. The two ends of a tie are then
 // within twice that of each other, which is the promise. The excess is for rounding.
 const ToleranceMW = 0.25 + 1e-9

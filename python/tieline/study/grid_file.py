@@ -55,6 +55,7 @@ class Tie(Model):
     # ties cannot be held. Give it for AC ties that form loops, if the schedule must hold for the
     # physical flows. See journal/loop-law.md.
     reactance: Number | None = None  # with one, the flow obeys Kirchhoff's laws
+    loss_factor: Annotated[Number, Field(ge=0, le=0.2)] = 0.0
 
     _states_reverse_limit: bool = PrivateAttr(default=True)
     _lists: tuple[str, ...] = PrivateAttr(default=())
@@ -86,6 +87,8 @@ class Tie(Model):
             raise FieldError("is only for AC ties", "reactance")
         if self.reactance is not None and abs(self.reactance) < SMALLEST_REACTANCE:
             raise FieldError("must not be zero", "reactance")
+        if self.reactance is not None and self.loss_factor:
+            raise FieldError("is only for ties without a reactance", "loss_factor")
         # One limit may be negative: it forces a flow the other way.
         empty = self.limit_mw < -self.reverse_limit_mw
         forbid(empty, "and reverse_limit_mw leave no possible flow", "limit_mw")
@@ -102,6 +105,7 @@ class Tie(Model):
             ramp_mw=None if self.ramp_mw is None else self.ramp_mw.tolist(),
             flow_t0_mw=self.flow_t0_mw,
             reactance=self.reactance,
+            loss_factor=self.loss_factor,
         )
 
     def patch_message(self, name: str, change: dict[str, Any]) -> coordinator_pb2.TiePatch:

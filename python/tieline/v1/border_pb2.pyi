@@ -99,6 +99,7 @@ class Tie(_message.Message):
     RAMP_MW_FIELD_NUMBER: _builtins.int
     FLOW_T0_MW_FIELD_NUMBER: _builtins.int
     REACTANCE_FIELD_NUMBER: _builtins.int
+    LOSS_FACTOR_FIELD_NUMBER: _builtins.int
     name: _builtins.str
     from_area: _builtins.str
     to_area: _builtins.str
@@ -106,6 +107,8 @@ class Tie(_message.Message):
     flow_t0_mw: _builtins.float
     reactance: _builtins.float
     """If set, the tie obeys Kirchhoff's laws, and is open in a period where both of its limits are 0."""
+    loss_factor: _builtins.float
+    """From 0 to 0.2. The flow is measured at the tie's middle, and each end supplies loss_factor * |flow| / 2."""
     @_builtins.property
     def limit_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """One number a period. The flow lies in [-reverse_limit_mw, limit_mw]."""
@@ -128,10 +131,11 @@ class Tie(_message.Message):
         ramp_mw: _abc.Iterable[_builtins.float] | None = ...,
         flow_t0_mw: _builtins.float | None = ...,
         reactance: _builtins.float | None = ...,
+        loss_factor: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw", "_reactance", b"_reactance", "flow_t0_mw", b"flow_t0_mw", "reactance", b"reactance"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw", "_reactance", b"_reactance", "flow_t0_mw", b"flow_t0_mw", "from_area", b"from_area", "kind", b"kind", "limit_mw", b"limit_mw", "name", b"name", "ramp_mw", b"ramp_mw", "reactance", b"reactance", "reverse_limit_mw", b"reverse_limit_mw", "to_area", b"to_area"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw", "_reactance", b"_reactance", "flow_t0_mw", b"flow_t0_mw", "from_area", b"from_area", "kind", b"kind", "limit_mw", b"limit_mw", "loss_factor", b"loss_factor", "name", b"name", "ramp_mw", b"ramp_mw", "reactance", b"reactance", "reverse_limit_mw", b"reverse_limit_mw", "to_area", b"to_area"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__flow_t0_mw: _TypeAlias = _typing.Literal["flow_t0_mw"]  # noqa: Y015
     _WhichOneofArgType__flow_t0_mw: _TypeAlias = _typing.Literal["_flow_t0_mw", b"_flow_t0_mw"]  # noqa: Y015

@@ -45,6 +45,7 @@ class Grid(_message.Message):
     LISTED_SERIES_FIELD_NUMBER: _builtins.int
     DAY_FIELD_NUMBER: _builtins.int
     KEPT_TIES_FIELD_NUMBER: _builtins.int
+    LIMITS_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
     @_builtins.property
@@ -99,6 +100,10 @@ class Grid(_message.Message):
     def kept_ties(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """Only in `next_grid`: the closed ties that the run lists only for the periods that it keeps. An area need not accept them."""
 
+    @_builtins.property
+    def limits(self) -> _containers.RepeatedCompositeFieldContainer[Global___Limit]:
+        """Sorted by name."""
+
     def __init__(
         self,
         *,
@@ -117,14 +122,99 @@ class Grid(_message.Message):
         listed_series: _abc.Iterable[Global___TieSeries] | None = ...,
         day: _duration_pb2.Duration | None = ...,
         kept_ties: _abc.Iterable[_builtins.str] | None = ...,
+        limits: _abc.Iterable[Global___Limit] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "forgotten_outages", b"forgotten_outages", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "kept_ties", b"kept_ties", "leaving_areas", b"leaving_areas", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "kept_ties", b"kept_ties", "leaving_areas", b"leaving_areas", "limits", b"limits", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Grid: _TypeAlias = Grid  # noqa: Y015
+
+@_typing.final
+class Limit(_message.Message):
+    """Limit bounds a weighted sum of ties' flows and areas' net exports from above. Unlike a tie's, each of its
+    series is either one number, which always holds, or a list.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    @_typing.final
+    class Weight(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        NAME_FIELD_NUMBER: _builtins.int
+        SERIES_FIELD_NUMBER: _builtins.int
+        name: _builtins.str
+        """A tie or an area."""
+        @_builtins.property
+        def series(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+        def __init__(
+            self,
+            *,
+            name: _builtins.str = ...,
+            series: _abc.Iterable[_builtins.float] | None = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["name", b"name", "series", b"series"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    NAME_FIELD_NUMBER: _builtins.int
+    TIES_FIELD_NUMBER: _builtins.int
+    NET_EXPORTS_FIELD_NUMBER: _builtins.int
+    LIMIT_MW_FIELD_NUMBER: _builtins.int
+    name: _builtins.str
+    @_builtins.property
+    def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Limit.Weight]:
+        """Each is sorted by name."""
+
+    @_builtins.property
+    def net_exports(self) -> _containers.RepeatedCompositeFieldContainer[Global___Limit.Weight]: ...
+    @_builtins.property
+    def limit_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def __init__(
+        self,
+        *,
+        name: _builtins.str = ...,
+        ties: _abc.Iterable[Global___Limit.Weight] | None = ...,
+        net_exports: _abc.Iterable[Global___Limit.Weight] | None = ...,
+        limit_mw: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["limit_mw", b"limit_mw", "name", b"name", "net_exports", b"net_exports", "ties", b"ties"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Limit: _TypeAlias = Limit  # noqa: Y015
+
+@_typing.final
+class ShadowPrice(_message.Message):
+    """ShadowPrice is what one more MW of a limit would save in an hour, in every period. NaN stands for one that is not known."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LIMIT_FIELD_NUMBER: _builtins.int
+    PER_MWH_FIELD_NUMBER: _builtins.int
+    limit: _builtins.str
+    @_builtins.property
+    def per_mwh(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
+    def __init__(
+        self,
+        *,
+        limit: _builtins.str = ...,
+        per_mwh: _abc.Iterable[_builtins.float] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["limit", b"limit", "per_mwh", b"per_mwh"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ShadowPrice: _TypeAlias = ShadowPrice  # noqa: Y015
 
 @_typing.final
 class TieSeries(_message.Message):
@@ -134,18 +224,22 @@ class TieSeries(_message.Message):
 
     TIE_FIELD_NUMBER: _builtins.int
     FIELD_FIELD_NUMBER: _builtins.int
+    LIMIT_FIELD_NUMBER: _builtins.int
     tie: _builtins.str
     field: _builtins.str
     """`limit_mw`, `reverse_limit_mw` or `ramp_mw`."""
+    limit: _builtins.str
+    """In place of `tie`, for a series of a Limit. `field` may then also be `ties.<tie>` or `net_exports.<area>`."""
     def __init__(
         self,
         *,
         tie: _builtins.str = ...,
         field: _builtins.str = ...,
+        limit: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["field", b"field", "tie", b"tie"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["field", b"field", "limit", b"limit", "tie", b"tie"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -231,6 +325,7 @@ class GridPatch(_message.Message):
     TIES_FIELD_NUMBER: _builtins.int
     LISTED_SERIES_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
+    LIMITS_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___TiePatch]: ...
     @_builtins.property
@@ -243,20 +338,57 @@ class GridPatch(_message.Message):
         `start` that the grid had when the patch was loaded.
         """
 
+    @_builtins.property
+    def limits(self) -> _containers.RepeatedCompositeFieldContainer[Global___LimitPatch]: ...
     def __init__(
         self,
         *,
         ties: _abc.Iterable[Global___TiePatch] | None = ...,
         listed_series: _abc.Iterable[Global___TieSeries] | None = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
+        limits: _abc.Iterable[Global___LimitPatch] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["listed_series", b"listed_series", "start", b"start", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "listed_series", b"listed_series", "start", b"start", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___GridPatch: _TypeAlias = GridPatch  # noqa: Y015
+
+@_typing.final
+class LimitPatch(_message.Message):
+    """LimitPatch changes, adds or removes one limit."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LIMIT_FIELD_NUMBER: _builtins.int
+    REMOVE_FIELD_NUMBER: _builtins.int
+    REMOVE_TIES_FIELD_NUMBER: _builtins.int
+    REMOVE_NET_EXPORTS_FIELD_NUMBER: _builtins.int
+    remove: _builtins.bool
+    remove_ties: _builtins.bool
+    """All the weights of one kind are removed, as by a null."""
+    remove_net_exports: _builtins.bool
+    @_builtins.property
+    def limit(self) -> Global___Limit:
+        """The limit's name, and the series that the patch sets. A weight without numbers is removed."""
+
+    def __init__(
+        self,
+        *,
+        limit: Global___Limit | None = ...,
+        remove: _builtins.bool = ...,
+        remove_ties: _builtins.bool = ...,
+        remove_net_exports: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["limit", b"limit"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["limit", b"limit", "remove", b"remove", "remove_net_exports", b"remove_net_exports", "remove_ties", b"remove_ties"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___LimitPatch: _TypeAlias = LimitPatch  # noqa: Y015
 
 @_typing.final
 class TiePatch(_message.Message):
@@ -303,6 +435,7 @@ class Schedule(_message.Message):
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     ABSENT_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
+    SHADOW_PRICES_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     period_minutes: _builtins.float
     absent: _builtins.bool
@@ -317,6 +450,10 @@ class Schedule(_message.Message):
     def held(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The areas whose solvers were down, and which kept their plans and flows of the version before."""
 
+    @_builtins.property
+    def shadow_prices(self) -> _containers.RepeatedCompositeFieldContainer[Global___ShadowPrice]:
+        """Only at the coordinator. An area gets those of the limits on nothing but its own ties and net export."""
+
     def __init__(
         self,
         *,
@@ -326,10 +463,11 @@ class Schedule(_message.Message):
         period_minutes: _builtins.float = ...,
         absent: _builtins.bool = ...,
         held: _abc.Iterable[_builtins.str] | None = ...,
+        shadow_prices: _abc.Iterable[Global___ShadowPrice] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "held", b"held", "period_minutes", b"period_minutes", "start", b"start", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "held", b"held", "period_minutes", b"period_minutes", "shadow_prices", b"shadow_prices", "start", b"start", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -594,6 +732,7 @@ class Run(_message.Message):
     SUBMITTED_BY_FIELD_NUMBER: _builtins.int
     CANCELLED_BY_FIELD_NUMBER: _builtins.int
     GRID_REVISION_FIELD_NUMBER: _builtins.int
+    SHADOW_PRICES_FIELD_NUMBER: _builtins.int
     id: _builtins.str
     outcome: Global___Run.Outcome.ValueType
     refusal: Global___Run.Refusal.ValueType
@@ -657,6 +796,10 @@ class Run(_message.Message):
     def warnings(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """What the run does that its submitter may not expect, such as dropping the scenario in force."""
 
+    @_builtins.property
+    def shadow_prices(self) -> _containers.RepeatedCompositeFieldContainer[Global___ShadowPrice]:
+        """As in a Schedule. ListRuns leaves them out."""
+
     def __init__(
         self,
         *,
@@ -686,10 +829,11 @@ class Run(_message.Message):
         submitted_by: _builtins.str = ...,
         cancelled_by: _builtins.str = ...,
         grid_revision: _builtins.int = ...,
+        shadow_prices: _abc.Iterable[Global___ShadowPrice] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "decided", b"decided", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "shadow_prices", b"shadow_prices", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -462,7 +462,9 @@ type Tie struct {
 	RampMw   []float64 `protobuf:"fixed64,7,rep,packed,name=ramp_mw,json=rampMw,proto3" json:"ramp_mw,omitempty"`
 	FlowT0Mw *float64  `protobuf:"fixed64,8,opt,name=flow_t0_mw,json=flowT0Mw,proto3,oneof" json:"flow_t0_mw,omitempty"`
 	// If set, the tie obeys Kirchhoff's laws, and is open in a period where both of its limits are 0.
-	Reactance     *float64 `protobuf:"fixed64,9,opt,name=reactance,proto3,oneof" json:"reactance,omitempty"`
+	Reactance *float64 `protobuf:"fixed64,9,opt,name=reactance,proto3,oneof" json:"reactance,omitempty"`
+	// From 0 to 0.2. The flow is measured at the tie's middle, and each end supplies loss_factor * |flow| / 2.
+	LossFactor    float64 `protobuf:"fixed64,10,opt,name=loss_factor,json=lossFactor,proto3" json:"loss_factor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +558,13 @@ func (x *Tie) GetFlowT0Mw() float64 {
 func (x *Tie) GetReactance() float64 {
 	if x != nil && x.Reactance != nil {
 		return *x.Reactance
+	}
+	return 0
+}
+
+func (x *Tie) GetLossFactor() float64 {
+	if x != nil {
+		return x.LossFactor
 	}
 	return 0
 }
@@ -4476,7 +4485,7 @@ var File_tieline_v1_border_proto protoreflect.FileDescriptor
 const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"\x17tieline/v1/border.proto\x12\n" +
-	"tieline.v1\"\xf4\x02\n" +
+	"tieline.v1\"\x95\x03\n" +
 	"\x03Tie\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
@@ -4487,7 +4496,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aramp_mw\x18\a \x03(\x01R\x06rampMw\x12!\n" +
 	"\n" +
 	"flow_t0_mw\x18\b \x01(\x01H\x00R\bflowT0Mw\x88\x01\x01\x12!\n" +
-	"\treactance\x18\t \x01(\x01H\x01R\treactance\x88\x01\x01\"8\n" +
+	"\treactance\x18\t \x01(\x01H\x01R\treactance\x88\x01\x01\x12\x1f\n" +
+	"\vloss_factor\x18\n" +
+	" \x01(\x01R\n" +
+	"lossFactor\"8\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aKIND_AC\x10\x01\x12\r\n" +

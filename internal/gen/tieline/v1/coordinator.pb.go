@@ -83,7 +83,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Run_Outcome int32
@@ -136,7 +136,7 @@ func (x Run_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Outcome.Descriptor instead.
 func (Run_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Run_Refusal int32
@@ -215,7 +215,7 @@ func (x Run_Refusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Refusal.Descriptor instead.
 func (Run_Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11, 1}
 }
 
 type Slot_Kind int32
@@ -264,7 +264,7 @@ func (x Slot_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_Kind.Descriptor instead.
 func (Slot_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Slot_State int32
@@ -321,7 +321,7 @@ func (x Slot_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_State.Descriptor instead.
 func (Slot_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14, 1}
 }
 
 // Grid is grid.json, with every series written out.
@@ -354,7 +354,9 @@ type Grid struct {
 	// Only in a run's own copy of the grid: the timetable's `day`.
 	Day *durationpb.Duration `protobuf:"bytes,71,opt,name=day,proto3" json:"day,omitempty"`
 	// Only in `next_grid`: the closed ties that the run lists only for the periods that it keeps. An area need not accept them.
-	KeptTies      []string `protobuf:"bytes,80,rep,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
+	KeptTies []string `protobuf:"bytes,80,rep,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
+	// Sorted by name.
+	Limits        []*Limit `protobuf:"bytes,90,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,19 +496,152 @@ func (x *Grid) GetKeptTies() []string {
 	return nil
 }
 
+func (x *Grid) GetLimits() []*Limit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// Limit bounds a weighted sum of ties' flows and areas' net exports from above. Unlike a tie's, each of its
+// series is either one number, which always holds, or a list.
+type Limit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Each is sorted by name.
+	Ties          []*Limit_Weight `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
+	NetExports    []*Limit_Weight `protobuf:"bytes,3,rep,name=net_exports,json=netExports,proto3" json:"net_exports,omitempty"`
+	LimitMw       []float64       `protobuf:"fixed64,4,rep,packed,name=limit_mw,json=limitMw,proto3" json:"limit_mw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Limit) Reset() {
+	*x = Limit{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Limit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Limit) ProtoMessage() {}
+
+func (x *Limit) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Limit.ProtoReflect.Descriptor instead.
+func (*Limit) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Limit) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Limit) GetTies() []*Limit_Weight {
+	if x != nil {
+		return x.Ties
+	}
+	return nil
+}
+
+func (x *Limit) GetNetExports() []*Limit_Weight {
+	if x != nil {
+		return x.NetExports
+	}
+	return nil
+}
+
+func (x *Limit) GetLimitMw() []float64 {
+	if x != nil {
+		return x.LimitMw
+	}
+	return nil
+}
+
+// ShadowPrice is what one more MW of a limit would save in an hour, in every period. NaN stands for one that is not known.
+type ShadowPrice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Limit         string                 `protobuf:"bytes,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	PerMwh        []float64              `protobuf:"fixed64,2,rep,packed,name=per_mwh,json=perMwh,proto3" json:"per_mwh,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShadowPrice) Reset() {
+	*x = ShadowPrice{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShadowPrice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShadowPrice) ProtoMessage() {}
+
+func (x *ShadowPrice) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShadowPrice.ProtoReflect.Descriptor instead.
+func (*ShadowPrice) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShadowPrice) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *ShadowPrice) GetPerMwh() []float64 {
+	if x != nil {
+		return x.PerMwh
+	}
+	return nil
+}
+
 // TieSeries names one of a tie's series.
 type TieSeries struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tie   string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
 	// `limit_mw`, `reverse_limit_mw` or `ramp_mw`.
-	Field         string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	Field string `protobuf:"bytes,2,opt,name=field,proto3" json:"field,omitempty"`
+	// In place of `tie`, for a series of a Limit. `field` may then also be `ties.<tie>` or `net_exports.<area>`.
+	Limit         string `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TieSeries) Reset() {
 	*x = TieSeries{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +653,7 @@ func (x *TieSeries) String() string {
 func (*TieSeries) ProtoMessage() {}
 
 func (x *TieSeries) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[1]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +666,7 @@ func (x *TieSeries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TieSeries.ProtoReflect.Descriptor instead.
 func (*TieSeries) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TieSeries) GetTie() string {
@@ -544,6 +679,13 @@ func (x *TieSeries) GetTie() string {
 func (x *TieSeries) GetField() string {
 	if x != nil {
 		return x.Field
+	}
+	return ""
+}
+
+func (x *TieSeries) GetLimit() string {
+	if x != nil {
+		return x.Limit
 	}
 	return ""
 }
@@ -561,7 +703,7 @@ type SeriesEnd struct {
 
 func (x *SeriesEnd) Reset() {
 	*x = SeriesEnd{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +715,7 @@ func (x *SeriesEnd) String() string {
 func (*SeriesEnd) ProtoMessage() {}
 
 func (x *SeriesEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[2]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +728,7 @@ func (x *SeriesEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeriesEnd.ProtoReflect.Descriptor instead.
 func (*SeriesEnd) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SeriesEnd) GetScenario() string {
@@ -629,7 +771,7 @@ type TieOutage struct {
 
 func (x *TieOutage) Reset() {
 	*x = TieOutage{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +783,7 @@ func (x *TieOutage) String() string {
 func (*TieOutage) ProtoMessage() {}
 
 func (x *TieOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[3]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +796,7 @@ func (x *TieOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TieOutage.ProtoReflect.Descriptor instead.
 func (*TieOutage) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TieOutage) GetTie() string {
@@ -708,13 +850,14 @@ type GridPatch struct {
 	// The scenario is refused while the grid has another `start`. Without this, a patch that has lists is for the
 	// `start` that the grid had when the patch was loaded.
 	Start         *timestamppb.Timestamp `protobuf:"bytes,71,opt,name=start,proto3" json:"start,omitempty"`
+	Limits        []*LimitPatch          `protobuf:"bytes,90,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GridPatch) Reset() {
 	*x = GridPatch{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +869,7 @@ func (x *GridPatch) String() string {
 func (*GridPatch) ProtoMessage() {}
 
 func (x *GridPatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[4]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +882,7 @@ func (x *GridPatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GridPatch.ProtoReflect.Descriptor instead.
 func (*GridPatch) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GridPatch) GetTies() []*TiePatch {
@@ -763,6 +906,84 @@ func (x *GridPatch) GetStart() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *GridPatch) GetLimits() []*LimitPatch {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// LimitPatch changes, adds or removes one limit.
+type LimitPatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The limit's name, and the series that the patch sets. A weight without numbers is removed.
+	Limit  *Limit `protobuf:"bytes,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	Remove bool   `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	// All the weights of one kind are removed, as by a null.
+	RemoveTies       bool `protobuf:"varint,3,opt,name=remove_ties,json=removeTies,proto3" json:"remove_ties,omitempty"`
+	RemoveNetExports bool `protobuf:"varint,4,opt,name=remove_net_exports,json=removeNetExports,proto3" json:"remove_net_exports,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LimitPatch) Reset() {
+	*x = LimitPatch{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitPatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitPatch) ProtoMessage() {}
+
+func (x *LimitPatch) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitPatch.ProtoReflect.Descriptor instead.
+func (*LimitPatch) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LimitPatch) GetLimit() *Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return nil
+}
+
+func (x *LimitPatch) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+func (x *LimitPatch) GetRemoveTies() bool {
+	if x != nil {
+		return x.RemoveTies
+	}
+	return false
+}
+
+func (x *LimitPatch) GetRemoveNetExports() bool {
+	if x != nil {
+		return x.RemoveNetExports
+	}
+	return false
+}
+
 // TiePatch changes, adds or removes one tie.
 type TiePatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -777,7 +998,7 @@ type TiePatch struct {
 
 func (x *TiePatch) Reset() {
 	*x = TiePatch{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +1010,7 @@ func (x *TiePatch) String() string {
 func (*TiePatch) ProtoMessage() {}
 
 func (x *TiePatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[5]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +1023,7 @@ func (x *TiePatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TiePatch.ProtoReflect.Descriptor instead.
 func (*TiePatch) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TiePatch) GetTie() *Tie {
@@ -837,14 +1058,16 @@ type Schedule struct {
 	// At a gateway: the area had yet to join or had left, and has no plan for this version.
 	Absent bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
 	// The areas whose solvers were down, and which kept their plans and flows of the version before.
-	Held          []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
+	Held []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
+	// Only at the coordinator. An area gets those of the limits on nothing but its own ties and net export.
+	ShadowPrices  []*ShadowPrice `protobuf:"bytes,90,rep,name=shadow_prices,json=shadowPrices,proto3" json:"shadow_prices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1079,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[6]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1092,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Schedule) GetVersion() uint64 {
@@ -914,6 +1137,13 @@ func (x *Schedule) GetHeld() []string {
 	return nil
 }
 
+func (x *Schedule) GetShadowPrices() []*ShadowPrice {
+	if x != nil {
+		return x.ShadowPrices
+	}
+	return nil
+}
+
 // Progress is where an unfinished run stands.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -937,7 +1167,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1179,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[7]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1192,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetStage() Progress_Stage {
@@ -1067,14 +1297,16 @@ type Run struct {
 	// Who cancelled the run, or deleted its scenario.
 	CancelledBy string `protobuf:"bytes,51,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
 	// The revision of the grid and its outages that the run used last, as the audit log numbers them.
-	GridRevision  uint64 `protobuf:"varint,52,opt,name=grid_revision,json=gridRevision,proto3" json:"grid_revision,omitempty"`
+	GridRevision uint64 `protobuf:"varint,52,opt,name=grid_revision,json=gridRevision,proto3" json:"grid_revision,omitempty"`
+	// As in a Schedule. ListRuns leaves them out.
+	ShadowPrices  []*ShadowPrice `protobuf:"bytes,90,rep,name=shadow_prices,json=shadowPrices,proto3" json:"shadow_prices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1318,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[8]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1331,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Run) GetId() string {
@@ -1284,6 +1516,13 @@ func (x *Run) GetGridRevision() uint64 {
 	return 0
 }
 
+func (x *Run) GetShadowPrices() []*ShadowPrice {
+	if x != nil {
+		return x.ShadowPrices
+	}
+	return nil
+}
+
 // Improvement says how long a run that has an agreement goes on looking for a cheaper one. What is
 // left unset has its default.
 type Improvement struct {
@@ -1303,7 +1542,7 @@ type Improvement struct {
 
 func (x *Improvement) Reset() {
 	*x = Improvement{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1554,7 @@ func (x *Improvement) String() string {
 func (*Improvement) ProtoMessage() {}
 
 func (x *Improvement) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[9]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1567,7 @@ func (x *Improvement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Improvement.ProtoReflect.Descriptor instead.
 func (*Improvement) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Improvement) GetGoodEnough() isImprovement_GoodEnough {
@@ -1407,7 +1646,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1658,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1671,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Timetable) GetDayAheadCloses() *durationpb.Duration {
@@ -1503,7 +1742,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1754,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1767,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Slot) GetKind() Slot_Kind {
@@ -1592,7 +1831,7 @@ type LoadGridRequest struct {
 
 func (x *LoadGridRequest) Reset() {
 	*x = LoadGridRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1843,7 @@ func (x *LoadGridRequest) String() string {
 func (*LoadGridRequest) ProtoMessage() {}
 
 func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1856,7 @@ func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridRequest.ProtoReflect.Descriptor instead.
 func (*LoadGridRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LoadGridRequest) GetScenario() string {
@@ -1649,7 +1888,7 @@ type LoadGridResponse struct {
 
 func (x *LoadGridResponse) Reset() {
 	*x = LoadGridResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1900,7 @@ func (x *LoadGridResponse) String() string {
 func (*LoadGridResponse) ProtoMessage() {}
 
 func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1913,7 @@ func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridResponse.ProtoReflect.Descriptor instead.
 func (*LoadGridResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 type CheckInputRequest struct {
@@ -1690,7 +1929,7 @@ type CheckInputRequest struct {
 
 func (x *CheckInputRequest) Reset() {
 	*x = CheckInputRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1941,7 @@ func (x *CheckInputRequest) String() string {
 func (*CheckInputRequest) ProtoMessage() {}
 
 func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1954,7 @@ func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInputRequest.ProtoReflect.Descriptor instead.
 func (*CheckInputRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckInputRequest) GetGrid() *Grid {
@@ -1747,7 +1986,7 @@ type CheckInputResponse struct {
 
 func (x *CheckInputResponse) Reset() {
 	*x = CheckInputResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1998,7 @@ func (x *CheckInputResponse) String() string {
 func (*CheckInputResponse) ProtoMessage() {}
 
 func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +2011,7 @@ func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInputResponse.ProtoReflect.Descriptor instead.
 func (*CheckInputResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 type LoadScenarioRequest struct {
@@ -1787,7 +2026,7 @@ type LoadScenarioRequest struct {
 
 func (x *LoadScenarioRequest) Reset() {
 	*x = LoadScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2038,7 @@ func (x *LoadScenarioRequest) String() string {
 func (*LoadScenarioRequest) ProtoMessage() {}
 
 func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2051,7 @@ func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioRequest.ProtoReflect.Descriptor instead.
 func (*LoadScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LoadScenarioRequest) GetScenario() string {
@@ -1844,7 +2083,7 @@ type LoadScenarioResponse struct {
 
 func (x *LoadScenarioResponse) Reset() {
 	*x = LoadScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2095,7 @@ func (x *LoadScenarioResponse) String() string {
 func (*LoadScenarioResponse) ProtoMessage() {}
 
 func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2108,7 @@ func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioResponse.ProtoReflect.Descriptor instead.
 func (*LoadScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 type DeleteScenarioRequest struct {
@@ -1882,7 +2121,7 @@ type DeleteScenarioRequest struct {
 
 func (x *DeleteScenarioRequest) Reset() {
 	*x = DeleteScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2133,7 @@ func (x *DeleteScenarioRequest) String() string {
 func (*DeleteScenarioRequest) ProtoMessage() {}
 
 func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2146,7 @@ func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioRequest.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteScenarioRequest) GetScenario() string {
@@ -1932,7 +2171,7 @@ type DeleteScenarioResponse struct {
 
 func (x *DeleteScenarioResponse) Reset() {
 	*x = DeleteScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2183,7 @@ func (x *DeleteScenarioResponse) String() string {
 func (*DeleteScenarioResponse) ProtoMessage() {}
 
 func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2196,7 @@ func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioResponse.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 type ListScenariosRequest struct {
@@ -1968,7 +2207,7 @@ type ListScenariosRequest struct {
 
 func (x *ListScenariosRequest) Reset() {
 	*x = ListScenariosRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2219,7 @@ func (x *ListScenariosRequest) String() string {
 func (*ListScenariosRequest) ProtoMessage() {}
 
 func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2232,7 @@ func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosRequest.ProtoReflect.Descriptor instead.
 func (*ListScenariosRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 type ListScenariosResponse struct {
@@ -2014,7 +2253,7 @@ type ListScenariosResponse struct {
 
 func (x *ListScenariosResponse) Reset() {
 	*x = ListScenariosResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2265,7 @@ func (x *ListScenariosResponse) String() string {
 func (*ListScenariosResponse) ProtoMessage() {}
 
 func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2278,7 @@ func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosResponse.ProtoReflect.Descriptor instead.
 func (*ListScenariosResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListScenariosResponse) GetScenarios() []string {
@@ -2093,7 +2332,7 @@ type ChangeTieOutagesRequest struct {
 
 func (x *ChangeTieOutagesRequest) Reset() {
 	*x = ChangeTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2344,7 @@ func (x *ChangeTieOutagesRequest) String() string {
 func (*ChangeTieOutagesRequest) ProtoMessage() {}
 
 func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2357,7 @@ func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeTieOutagesRequest) GetRemove() []*TieOutage {
@@ -2164,7 +2403,7 @@ type ChangeTieOutagesResponse struct {
 
 func (x *ChangeTieOutagesResponse) Reset() {
 	*x = ChangeTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2415,7 @@ func (x *ChangeTieOutagesResponse) String() string {
 func (*ChangeTieOutagesResponse) ProtoMessage() {}
 
 func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2428,7 @@ func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 type ListTieOutagesRequest struct {
@@ -2204,7 +2443,7 @@ type ListTieOutagesRequest struct {
 
 func (x *ListTieOutagesRequest) Reset() {
 	*x = ListTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2455,7 @@ func (x *ListTieOutagesRequest) String() string {
 func (*ListTieOutagesRequest) ProtoMessage() {}
 
 func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2468,7 @@ func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTieOutagesRequest) GetWithNextGrid() bool {
@@ -2276,7 +2515,7 @@ type ListTieOutagesResponse struct {
 
 func (x *ListTieOutagesResponse) Reset() {
 	*x = ListTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2527,7 @@ func (x *ListTieOutagesResponse) String() string {
 func (*ListTieOutagesResponse) ProtoMessage() {}
 
 func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2540,7 @@ func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTieOutagesResponse) GetOutages() []*TieOutage {
@@ -2404,7 +2643,7 @@ type ConfirmFilesRequest struct {
 
 func (x *ConfirmFilesRequest) Reset() {
 	*x = ConfirmFilesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2655,7 @@ func (x *ConfirmFilesRequest) String() string {
 func (*ConfirmFilesRequest) ProtoMessage() {}
 
 func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2668,7 @@ func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ConfirmFilesRequest) GetTicket() *Ticket {
@@ -2447,7 +2686,7 @@ type ConfirmFilesResponse struct {
 
 func (x *ConfirmFilesResponse) Reset() {
 	*x = ConfirmFilesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2698,7 @@ func (x *ConfirmFilesResponse) String() string {
 func (*ConfirmFilesResponse) ProtoMessage() {}
 
 func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2711,7 @@ func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 type SubmitRunRequest struct {
@@ -2520,7 +2759,7 @@ type SubmitRunRequest struct {
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2771,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2784,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -2634,7 +2873,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2885,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2898,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -2679,7 +2918,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2930,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2943,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -2730,7 +2969,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2981,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2994,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -2774,7 +3013,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +3025,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +3038,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetTraceRequest) GetRun() string {
@@ -2824,7 +3063,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +3075,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +3088,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetTraceResponse) GetRun() *Run {
@@ -2890,7 +3129,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +3141,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3154,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -2934,7 +3173,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3185,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3198,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -2978,7 +3217,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3229,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3242,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -3022,7 +3261,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3273,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3286,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -3067,7 +3306,7 @@ type GetScheduleRequest struct {
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3318,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3331,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -3111,7 +3350,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3362,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3375,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -3157,7 +3396,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3408,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3421,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -3207,7 +3446,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3458,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3471,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
 }
 
 type GetTimetableRequest struct {
@@ -3247,7 +3486,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3498,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3511,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -3302,7 +3541,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3553,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3566,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -3359,7 +3598,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3610,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3623,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{47}
 }
 
 type GetStatusResponse struct {
@@ -3414,7 +3653,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3665,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3678,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -3547,7 +3786,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3798,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3811,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StoreHealth) GetUsedBytes() uint64 {
@@ -3624,6 +3863,59 @@ func (x *StoreHealth) GetArchiveTrouble() string {
 	return ""
 }
 
+type Limit_Weight struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A tie or an area.
+	Name          string    `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Series        []float64 `protobuf:"fixed64,2,rep,packed,name=series,proto3" json:"series,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Limit_Weight) Reset() {
+	*x = Limit_Weight{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Limit_Weight) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Limit_Weight) ProtoMessage() {}
+
+func (x *Limit_Weight) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Limit_Weight.ProtoReflect.Descriptor instead.
+func (*Limit_Weight) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Limit_Weight) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Limit_Weight) GetSeries() []float64 {
+	if x != nil {
+		return x.Series
+	}
+	return nil
+}
+
 // Sample is where a run stood when a round ended.
 type Progress_Sample struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3656,7 +3948,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3960,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3973,7 @@ func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Sample.ProtoReflect.Descriptor instead.
 func (*Progress_Sample) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{7, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *Progress_Sample) GetRound() uint32 {
@@ -3788,7 +4080,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +4092,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +4105,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -3842,7 +4134,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xa1\x05\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xcc\x05\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -3860,10 +4152,24 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"tiesBefore\x12:\n" +
 	"\rlisted_series\x18F \x03(\v2\x15.tieline.v1.TieSeriesR\flistedSeries\x12+\n" +
 	"\x03day\x18G \x01(\v2\x19.google.protobuf.DurationR\x03day\x12\x1b\n" +
-	"\tkept_ties\x18P \x03(\tR\bkeptTiesJ\x04\b4\x105\"3\n" +
+	"\tkept_ties\x18P \x03(\tR\bkeptTies\x12)\n" +
+	"\x06limits\x18Z \x03(\v2\x11.tieline.v1.LimitR\x06limitsJ\x04\b4\x105\"\xd5\x01\n" +
+	"\x05Limit\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x04ties\x18\x02 \x03(\v2\x18.tieline.v1.Limit.WeightR\x04ties\x129\n" +
+	"\vnet_exports\x18\x03 \x03(\v2\x18.tieline.v1.Limit.WeightR\n" +
+	"netExports\x12\x19\n" +
+	"\blimit_mw\x18\x04 \x03(\x01R\alimitMw\x1a4\n" +
+	"\x06Weight\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06series\x18\x02 \x03(\x01R\x06series\"<\n" +
+	"\vShadowPrice\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\tR\x05limit\x12\x17\n" +
+	"\aper_mwh\x18\x02 \x03(\x01R\x06perMwh\"I\n" +
 	"\tTieSeries\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x14\n" +
-	"\x05field\x18\x02 \x01(\tR\x05field\"\x84\x01\n" +
+	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\tR\x05limit\"\x84\x01\n" +
 	"\tSeriesEnd\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12-\n" +
 	"\x06series\x18\x02 \x01(\v2\x15.tieline.v1.TieSeriesR\x06series\x12,\n" +
@@ -3876,22 +4182,31 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"fromPeriod\x12!\n" +
 	"\funtil_period\x18\x05 \x01(\rR\vuntilPeriod\x12\x1b\n" +
 	"\x06booked\x18\x06 \x01(\bH\x00R\x06booked\x88\x01\x01B\t\n" +
-	"\a_booked\"\xa3\x01\n" +
+	"\a_booked\"\xd3\x01\n" +
 	"\tGridPatch\x12(\n" +
 	"\x04ties\x18\x01 \x03(\v2\x14.tieline.v1.TiePatchR\x04ties\x12:\n" +
 	"\rlisted_series\x18F \x03(\v2\x15.tieline.v1.TieSeriesR\flistedSeries\x120\n" +
-	"\x05start\x18G \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"]\n" +
+	"\x05start\x18G \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12.\n" +
+	"\x06limits\x18Z \x03(\v2\x16.tieline.v1.LimitPatchR\x06limits\"\x9c\x01\n" +
+	"\n" +
+	"LimitPatch\x12'\n" +
+	"\x05limit\x18\x01 \x01(\v2\x11.tieline.v1.LimitR\x05limit\x12\x16\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x1f\n" +
+	"\vremove_ties\x18\x03 \x01(\bR\n" +
+	"removeTies\x12,\n" +
+	"\x12remove_net_exports\x18\x04 \x01(\bR\x10removeNetExports\"]\n" +
 	"\bTiePatch\x12!\n" +
 	"\x03tie\x18\x01 \x01(\v2\x0f.tieline.v1.TieR\x03tie\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\"\xd1\x01\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\"\x8f\x02\n" +
 	"\bSchedule\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12\x16\n" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x12\n" +
-	"\x04held\x18\x14 \x03(\tR\x04held\"\xba\a\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\x12<\n" +
+	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"\xba\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -3934,7 +4249,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tSTAGE_FIX\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xa3\v\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xe1\v\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -3963,7 +4278,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bwarnings\x18\x19 \x03(\tR\bwarnings\x12!\n" +
 	"\fsubmitted_by\x182 \x01(\tR\vsubmittedBy\x12!\n" +
 	"\fcancelled_by\x183 \x01(\tR\vcancelledBy\x12#\n" +
-	"\rgrid_revision\x184 \x01(\x04R\fgridRevision\"e\n" +
+	"\rgrid_revision\x184 \x01(\x04R\fgridRevision\x12<\n" +
+	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"e\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x15\n" +
@@ -4192,7 +4508,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),              // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                 // 1: tieline.v1.Run.Outcome
@@ -4200,183 +4516,194 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Slot_Kind)(0),                   // 3: tieline.v1.Slot.Kind
 	(Slot_State)(0),                  // 4: tieline.v1.Slot.State
 	(*Grid)(nil),                     // 5: tieline.v1.Grid
-	(*TieSeries)(nil),                // 6: tieline.v1.TieSeries
-	(*SeriesEnd)(nil),                // 7: tieline.v1.SeriesEnd
-	(*TieOutage)(nil),                // 8: tieline.v1.TieOutage
-	(*GridPatch)(nil),                // 9: tieline.v1.GridPatch
-	(*TiePatch)(nil),                 // 10: tieline.v1.TiePatch
-	(*Schedule)(nil),                 // 11: tieline.v1.Schedule
-	(*Progress)(nil),                 // 12: tieline.v1.Progress
-	(*Run)(nil),                      // 13: tieline.v1.Run
-	(*Improvement)(nil),              // 14: tieline.v1.Improvement
-	(*Timetable)(nil),                // 15: tieline.v1.Timetable
-	(*Slot)(nil),                     // 16: tieline.v1.Slot
-	(*LoadGridRequest)(nil),          // 17: tieline.v1.LoadGridRequest
-	(*LoadGridResponse)(nil),         // 18: tieline.v1.LoadGridResponse
-	(*CheckInputRequest)(nil),        // 19: tieline.v1.CheckInputRequest
-	(*CheckInputResponse)(nil),       // 20: tieline.v1.CheckInputResponse
-	(*LoadScenarioRequest)(nil),      // 21: tieline.v1.LoadScenarioRequest
-	(*LoadScenarioResponse)(nil),     // 22: tieline.v1.LoadScenarioResponse
-	(*DeleteScenarioRequest)(nil),    // 23: tieline.v1.DeleteScenarioRequest
-	(*DeleteScenarioResponse)(nil),   // 24: tieline.v1.DeleteScenarioResponse
-	(*ListScenariosRequest)(nil),     // 25: tieline.v1.ListScenariosRequest
-	(*ListScenariosResponse)(nil),    // 26: tieline.v1.ListScenariosResponse
-	(*ChangeTieOutagesRequest)(nil),  // 27: tieline.v1.ChangeTieOutagesRequest
-	(*ChangeTieOutagesResponse)(nil), // 28: tieline.v1.ChangeTieOutagesResponse
-	(*ListTieOutagesRequest)(nil),    // 29: tieline.v1.ListTieOutagesRequest
-	(*ListTieOutagesResponse)(nil),   // 30: tieline.v1.ListTieOutagesResponse
-	(*ConfirmFilesRequest)(nil),      // 31: tieline.v1.ConfirmFilesRequest
-	(*ConfirmFilesResponse)(nil),     // 32: tieline.v1.ConfirmFilesResponse
-	(*SubmitRunRequest)(nil),         // 33: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),        // 34: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),            // 35: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),           // 36: tieline.v1.GetRunResponse
-	(*GetTraceRequest)(nil),          // 37: tieline.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),         // 38: tieline.v1.GetTraceResponse
-	(*ListRunsRequest)(nil),          // 39: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),         // 40: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),         // 41: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),        // 42: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),       // 43: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),      // 44: tieline.v1.GetScheduleResponse
-	(*SetTimetableRequest)(nil),      // 45: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),     // 46: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),      // 47: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),     // 48: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),         // 49: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 50: tieline.v1.GetStatusResponse
-	(*StoreHealth)(nil),              // 51: tieline.v1.StoreHealth
-	nil,                              // 52: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),          // 53: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil),   // 54: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                      // 55: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),    // 56: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 57: google.protobuf.Duration
-	(*Flow)(nil),                     // 58: tieline.v1.Flow
-	(*Ticket)(nil),                   // 59: tieline.v1.Ticket
-	(*Expiry)(nil),                   // 60: tieline.v1.Expiry
-	(*ListAuditRequest)(nil),         // 61: tieline.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),        // 62: tieline.v1.ListAuditResponse
+	(*Limit)(nil),                    // 6: tieline.v1.Limit
+	(*ShadowPrice)(nil),              // 7: tieline.v1.ShadowPrice
+	(*TieSeries)(nil),                // 8: tieline.v1.TieSeries
+	(*SeriesEnd)(nil),                // 9: tieline.v1.SeriesEnd
+	(*TieOutage)(nil),                // 10: tieline.v1.TieOutage
+	(*GridPatch)(nil),                // 11: tieline.v1.GridPatch
+	(*LimitPatch)(nil),               // 12: tieline.v1.LimitPatch
+	(*TiePatch)(nil),                 // 13: tieline.v1.TiePatch
+	(*Schedule)(nil),                 // 14: tieline.v1.Schedule
+	(*Progress)(nil),                 // 15: tieline.v1.Progress
+	(*Run)(nil),                      // 16: tieline.v1.Run
+	(*Improvement)(nil),              // 17: tieline.v1.Improvement
+	(*Timetable)(nil),                // 18: tieline.v1.Timetable
+	(*Slot)(nil),                     // 19: tieline.v1.Slot
+	(*LoadGridRequest)(nil),          // 20: tieline.v1.LoadGridRequest
+	(*LoadGridResponse)(nil),         // 21: tieline.v1.LoadGridResponse
+	(*CheckInputRequest)(nil),        // 22: tieline.v1.CheckInputRequest
+	(*CheckInputResponse)(nil),       // 23: tieline.v1.CheckInputResponse
+	(*LoadScenarioRequest)(nil),      // 24: tieline.v1.LoadScenarioRequest
+	(*LoadScenarioResponse)(nil),     // 25: tieline.v1.LoadScenarioResponse
+	(*DeleteScenarioRequest)(nil),    // 26: tieline.v1.DeleteScenarioRequest
+	(*DeleteScenarioResponse)(nil),   // 27: tieline.v1.DeleteScenarioResponse
+	(*ListScenariosRequest)(nil),     // 28: tieline.v1.ListScenariosRequest
+	(*ListScenariosResponse)(nil),    // 29: tieline.v1.ListScenariosResponse
+	(*ChangeTieOutagesRequest)(nil),  // 30: tieline.v1.ChangeTieOutagesRequest
+	(*ChangeTieOutagesResponse)(nil), // 31: tieline.v1.ChangeTieOutagesResponse
+	(*ListTieOutagesRequest)(nil),    // 32: tieline.v1.ListTieOutagesRequest
+	(*ListTieOutagesResponse)(nil),   // 33: tieline.v1.ListTieOutagesResponse
+	(*ConfirmFilesRequest)(nil),      // 34: tieline.v1.ConfirmFilesRequest
+	(*ConfirmFilesResponse)(nil),     // 35: tieline.v1.ConfirmFilesResponse
+	(*SubmitRunRequest)(nil),         // 36: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),        // 37: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),            // 38: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),           // 39: tieline.v1.GetRunResponse
+	(*GetTraceRequest)(nil),          // 40: tieline.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),         // 41: tieline.v1.GetTraceResponse
+	(*ListRunsRequest)(nil),          // 42: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),         // 43: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),         // 44: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),        // 45: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),       // 46: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),      // 47: tieline.v1.GetScheduleResponse
+	(*SetTimetableRequest)(nil),      // 48: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),     // 49: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),      // 50: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),     // 51: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),         // 52: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 53: tieline.v1.GetStatusResponse
+	(*StoreHealth)(nil),              // 54: tieline.v1.StoreHealth
+	(*Limit_Weight)(nil),             // 55: tieline.v1.Limit.Weight
+	nil,                              // 56: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),          // 57: tieline.v1.Progress.Sample
+	(*GetStatusResponse_Link)(nil),   // 58: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                      // 59: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),    // 60: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 61: google.protobuf.Duration
+	(*Flow)(nil),                     // 62: tieline.v1.Flow
+	(*Ticket)(nil),                   // 63: tieline.v1.Ticket
+	(*Expiry)(nil),                   // 64: tieline.v1.Expiry
+	(*ListAuditRequest)(nil),         // 65: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),        // 66: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	55, // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	56, // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
-	8,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
-	8,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
-	8,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
-	55, // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
-	6,  // 6: tieline.v1.Grid.listed_series:type_name -> tieline.v1.TieSeries
-	57, // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
-	6,  // 8: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
-	56, // 9: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
-	56, // 10: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	56, // 11: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
-	10, // 12: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	6,  // 13: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
-	56, // 14: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
-	55, // 15: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	58, // 16: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	56, // 17: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
-	0,  // 18: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	52, // 19: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	53, // 20: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	33, // 21: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	56, // 22: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	56, // 23: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	56, // 24: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	12, // 25: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,  // 26: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,  // 27: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	58, // 28: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	56, // 29: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
-	16, // 30: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	57, // 31: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	57, // 32: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	57, // 33: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	57, // 34: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	57, // 35: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
-	14, // 36: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
-	3,  // 37: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	56, // 38: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	56, // 39: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
-	4,  // 40: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
-	5,  // 41: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	59, // 42: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
-	5,  // 43: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
-	33, // 44: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
-	9,  // 45: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	59, // 46: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	59, // 47: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	8,  // 48: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	8,  // 49: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	8,  // 50: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
-	59, // 51: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
-	8,  // 52: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	56, // 53: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	5,  // 54: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
-	7,  // 55: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
-	59, // 56: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	57, // 57: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	56, // 58: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	14, // 59: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	13, // 60: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	57, // 61: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	13, // 62: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	13, // 63: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	53, // 64: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	13, // 65: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	13, // 66: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	11, // 67: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	15, // 68: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	59, // 69: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	15, // 70: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	16, // 71: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	16, // 72: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	54, // 73: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	60, // 74: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	51, // 75: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	0,  // 76: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	17, // 77: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	19, // 78: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	21, // 79: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	23, // 80: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	25, // 81: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	27, // 82: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	29, // 83: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	31, // 84: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	33, // 85: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	35, // 86: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	37, // 87: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	39, // 88: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	41, // 89: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	43, // 90: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	45, // 91: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	47, // 92: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	61, // 93: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	49, // 94: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	18, // 95: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	20, // 96: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	22, // 97: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	24, // 98: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	26, // 99: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	28, // 100: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	30, // 101: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	32, // 102: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	34, // 103: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	36, // 104: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	38, // 105: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	40, // 106: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	42, // 107: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	44, // 108: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	46, // 109: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	48, // 110: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	62, // 111: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	50, // 112: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	95, // [95:113] is the sub-list for method output_type
-	77, // [77:95] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	59,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	60,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	10,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
+	10,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
+	10,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
+	59,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
+	8,   // 6: tieline.v1.Grid.listed_series:type_name -> tieline.v1.TieSeries
+	61,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
+	6,   // 8: tieline.v1.Grid.limits:type_name -> tieline.v1.Limit
+	55,  // 9: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
+	55,  // 10: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
+	8,   // 11: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
+	60,  // 12: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
+	60,  // 13: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	60,  // 14: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	13,  // 15: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
+	8,   // 16: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
+	60,  // 17: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
+	12,  // 18: tieline.v1.GridPatch.limits:type_name -> tieline.v1.LimitPatch
+	6,   // 19: tieline.v1.LimitPatch.limit:type_name -> tieline.v1.Limit
+	59,  // 20: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	62,  // 21: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	60,  // 22: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	7,   // 23: tieline.v1.Schedule.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	0,   // 24: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
+	56,  // 25: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	57,  // 26: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	36,  // 27: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	60,  // 28: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	60,  // 29: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	60,  // 30: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	15,  // 31: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,   // 32: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,   // 33: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	62,  // 34: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	60,  // 35: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	19,  // 36: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	7,   // 37: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	61,  // 38: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	61,  // 39: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	61,  // 40: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	61,  // 41: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	61,  // 42: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	17,  // 43: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
+	3,   // 44: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	60,  // 45: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	60,  // 46: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,   // 47: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,   // 48: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	63,  // 49: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	5,   // 50: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
+	36,  // 51: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
+	11,  // 52: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	63,  // 53: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	63,  // 54: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 55: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	10,  // 56: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	10,  // 57: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
+	63,  // 58: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 59: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	60,  // 60: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	5,   // 61: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
+	9,   // 62: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
+	63,  // 63: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	61,  // 64: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	60,  // 65: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	17,  // 66: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	16,  // 67: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	61,  // 68: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	16,  // 69: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	16,  // 70: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	57,  // 71: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	16,  // 72: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	16,  // 73: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	14,  // 74: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	18,  // 75: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	63,  // 76: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	18,  // 77: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	19,  // 78: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	19,  // 79: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	58,  // 80: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	64,  // 81: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	54,  // 82: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	0,   // 83: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	20,  // 84: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	22,  // 85: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	24,  // 86: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	26,  // 87: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	28,  // 88: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	30,  // 89: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	32,  // 90: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	34,  // 91: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	36,  // 92: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	38,  // 93: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	40,  // 94: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	42,  // 95: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	44,  // 96: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	46,  // 97: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	48,  // 98: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	50,  // 99: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	65,  // 100: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	52,  // 101: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	21,  // 102: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	23,  // 103: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	25,  // 104: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	27,  // 105: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	29,  // 106: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	31,  // 107: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	33,  // 108: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	35,  // 109: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	37,  // 110: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	39,  // 111: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	41,  // 112: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	43,  // 113: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	45,  // 114: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	47,  // 115: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	49,  // 116: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	51,  // 117: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	66,  // 118: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	53,  // 119: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	102, // [102:120] is the sub-list for method output_type
+	84,  // [84:102] is the sub-list for method input_type
+	84,  // [84:84] is the sub-list for extension type_name
+	84,  // [84:84] is the sub-list for extension extendee
+	0,   // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -4388,21 +4715,21 @@ func file_tieline_v1_coordinator_proto_init() {
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_ticket_proto_init()
 	file_tieline_v1_trust_proto_init()
-	file_tieline_v1_coordinator_proto_msgTypes[3].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[9].OneofWrappers = []any{
+	file_tieline_v1_coordinator_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[12].OneofWrappers = []any{
 		(*Improvement_Gap)(nil),
 		(*Improvement_GapShare)(nil),
 	}
-	file_tieline_v1_coordinator_proto_msgTypes[22].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[46].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[48].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[49].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   50,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -241,7 +241,8 @@ type Basis struct {
 	Scenario      string     `protobuf:"bytes,10,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	PhysicalFlows []*v1.Flow `protobuf:"bytes,40,rep,name=physical_flows,json=physicalFlows,proto3" json:"physical_flows,omitempty"`
 	// Unset if a restore rebuilt the version, and in most from before format 4.
-	Carried       *Carried `protobuf:"bytes,42,opt,name=carried,proto3" json:"carried,omitempty"`
+	Carried       *Carried          `protobuf:"bytes,42,opt,name=carried,proto3" json:"carried,omitempty"`
+	ShadowPrices  []*v1.ShadowPrice `protobuf:"bytes,90,rep,name=shadow_prices,json=shadowPrices,proto3" json:"shadow_prices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +315,13 @@ func (x *Basis) GetPhysicalFlows() []*v1.Flow {
 func (x *Basis) GetCarried() *Carried {
 	if x != nil {
 		return x.Carried
+	}
+	return nil
+}
+
+func (x *Basis) GetShadowPrices() []*v1.ShadowPrice {
+	if x != nil {
+		return x.ShadowPrices
 	}
 	return nil
 }
@@ -1174,7 +1182,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03keyJ\x04\b\x15\x10\x18\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x89\x02\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xc7\x02\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -1183,7 +1191,8 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\bscenario\x18\n" +
 	" \x01(\tR\bscenario\x127\n" +
 	"\x0ephysical_flows\x18( \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x125\n" +
-	"\acarried\x18* \x01(\v2\x1b.tieline.records.v1.CarriedR\acarriedJ\x04\b)\x10*\"\xd1\x01\n" +
+	"\acarried\x18* \x01(\v2\x1b.tieline.records.v1.CarriedR\acarried\x12<\n" +
+	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPricesJ\x04\b)\x10*\"\xd1\x01\n" +
 	"\aCarried\x12\x16\n" +
 	"\x06rolled\x18\x01 \x01(\bR\x06rolled\x123\n" +
 	"\x04ties\x18\x02 \x03(\v2\x1f.tieline.records.v1.Carried.TieR\x04ties\x12\x18\n" +
@@ -1290,13 +1299,14 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*v1.Grid)(nil),               // 21: tieline.v1.Grid
 	(*v1.Price)(nil),              // 22: tieline.v1.Price
 	(*v1.Flow)(nil),               // 23: tieline.v1.Flow
-	(*v1.Progress)(nil),           // 24: tieline.v1.Progress
-	(*v1.Certificate)(nil),        // 25: tieline.v1.Certificate
-	(*v1.Token)(nil),              // 26: tieline.v1.Token
-	(*v1.Progress_Sample)(nil),    // 27: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 28: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 29: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 30: tieline.v1.Holding
+	(*v1.ShadowPrice)(nil),        // 24: tieline.v1.ShadowPrice
+	(*v1.Progress)(nil),           // 25: tieline.v1.Progress
+	(*v1.Certificate)(nil),        // 26: tieline.v1.Certificate
+	(*v1.Token)(nil),              // 27: tieline.v1.Token
+	(*v1.Progress_Sample)(nil),    // 28: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 29: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 30: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 31: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	17, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
@@ -1307,24 +1317,25 @@ var file_tieline_records_v1_records_proto_depIdxs = []int32{
 	22, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
 	23, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
 	5,  // 7: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	16, // 8: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	18, // 9: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	23, // 10: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	4,  // 11: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	24, // 12: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	25, // 13: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
-	26, // 14: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
-	24, // 15: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	27, // 16: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	20, // 17: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	28, // 18: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	29, // 19: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	30, // 20: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	24, // 8: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	16, // 9: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	18, // 10: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	23, // 11: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	4,  // 12: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	25, // 13: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	26, // 14: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
+	27, // 15: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
+	25, // 16: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	28, // 17: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	20, // 18: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	29, // 19: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	30, // 20: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	31, // 21: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
