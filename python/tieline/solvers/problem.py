@@ -5,7 +5,8 @@ intraday run the whole past, are already folded in. Numbers such as (15) are equ
 pglib-uc's MODEL.pdf.
 """
 
-from dataclasses import dataclass, replace
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
 
 import numpy as np
@@ -60,6 +61,10 @@ class Unit:
     # A period, after 0, in which it stops whatever its shut-down limit and its ramp. The fields
     # above keep it on until then and off for its minimum down time, and count the stop.
     trips_at: int | None = None
+    # [period]: caps output plus reserve. It lies between the minimum and the maximum, since
+    # `must_be_off` covers the periods in which less is available.
+    available_mw: Floats | None = None
+    cost_factor: Floats | None = None  # [period]: multiplies `curve_cost`, and is not negative
 
 
 @dataclass(frozen=True)
@@ -94,6 +99,43 @@ class Relief:
 
 
 @dataclass(frozen=True)
+class Quantity:
+    """A variable of a component in each period. Its limits are finite."""
+
+    minimum: Floats
+    maximum: Floats
+    price: float = 0.0  # of one for a period
+    supply_mw: float = 0.0  # what one adds to the balance at the component's bus
+    reserve_mw: float = 0.0  # and to the area's reserve
+
+
+@dataclass(frozen=True)
+class Rule:
+    """Bounds, in each period, a weighted sum of a component's quantities then and a period before.
+
+    In period 0 the terms of `before` are left out: the limits allow for them.
+    """
+
+    now: Mapping[str, Floats | float]
+    before: Mapping[str, float] = field(default_factory=dict)
+    minimum: Floats | float = -np.inf
+    maximum: Floats | float = np.inf
+
+
+@dataclass(frozen=True)
+class Component:
+    """Anything linear at a bus, such as a store. It can keep its rules whatever the rest does.
+
+    Solvers know only this form, so a new kind of component needs no change to them.
+    """
+
+    name: str
+    bus: int
+    quantities: Mapping[str, Quantity]
+    rules: tuple[Rule, ...]
+
+
+@dataclass(frozen=True)
 class Line:
     """A line of the area's DC network."""
 
@@ -114,6 +156,7 @@ class TieEnd:
     ramp_mw: Floats | None
     initial_mw: float | None  # the export in the period before 0, if it is known
     reactance: float = 0.0  # zero for a controllable tie; only a central solve uses it
+    loss_share: float = 0.0  # an export x takes x + loss_share * abs(x) from the bus
 
     def conducts(self) -> Bools:
         """The periods in which the tie obeys Kirchhoff's laws, and is in service."""
@@ -146,6 +189,7 @@ class AreaProblem:
     reliefs: tuple[Relief, ...] = ()
     # If there are any, every table of terms or of exports has their rows after those of the ties.
     market_flows: MarketFlows | None = None
+    components: tuple[Component, ...] = ()
 
 
 def without_costs(problem: AreaProblem) -> AreaProblem:
@@ -159,4 +203,8 @@ def without_costs(problem: AreaProblem) -> AreaProblem:
         for unit in problem.units
     )
     reliefs = tuple(replace(relief, price=0.0) for relief in problem.reliefs)
-    return replace(problem, units=units, reliefs=reliefs)
+    components = tuple(
+        replace(each, quantities={n: replace(q, price=0.0) for n, q in each.quantities.items()})
+        for each in problem.components
+    )
+    return replace(problem, units=units, reliefs=reliefs, components=components)
