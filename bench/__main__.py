@@ -14,6 +14,7 @@ COMMANDS = {
     "disclosure": ("disclosure", "what an area's answers reveal about its private model"),
     "rehearse": ("rehearse", "one run of the method alone, on a simulated clock"),
     "main-job": ("main_job", "one cold run on a fresh cluster, and intraday runs after it"),
+    "targets": ("targets", "the main job at each size that has a target, over many seeds"),
     "load": ("load.command", "runs beside what-ifs, a flood of calls or open pages"),
     "failover": ("failover", "what the death of a node costs a run"),
     "upgrade": ("upgrade", "the upgrade of a cluster that has a day of versions"),

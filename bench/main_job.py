@@ -24,11 +24,13 @@ import psutil
 
 GENERATE_OPTIONS = (
     *("areas", "generators", "ties", "periods", "period-minutes"),
-    *("seed", "fleet", "networks", "day"),
+    *("seed", "fleet", "networks", "buses", "day", "updates"),
 )
+GENERATE_FLAGS = ("storage", "contingencies", "losses", "flow-based")
 UP_OPTIONS = ("replicas", "workers", "solver", "improve-for")
 INVALID, BAD_INPUT, REFUSED = 1, 2, 3
 LEAST_WAIT_S = 0.25  # a shorter pause between rounds is the service's, whoever is still solving
+SETTLING_S = 5  # after the last request, before a cluster counts as idle
 
 
 class Job(NamedTuple):
@@ -55,6 +57,8 @@ def add_options(parser: argparse.ArgumentParser) -> None:
         "--intraday", action="append", default=[], metavar="SCENARIO", help="then time this update"
     )
     parser.add_argument("--from-period", default="12", metavar="K", help="for --intraday")
+    parser.add_argument("--idle", type=float, metavar="SECONDS", help="then watch it do nothing")
+    parser.add_argument("--commands", action="store_true", help="time the other commands too")
     parser.add_argument(
         "--keep", type=new_folder, help="keep study/, cluster/ and result/ in a new folder"
     )
@@ -67,6 +71,8 @@ def add_shared_options(parser: argparse.ArgumentParser) -> None:
     add_checker_option(parser)
     for name in GENERATE_OPTIONS:
         parser.add_argument(f"--{name}", help="as for `tieline generate`")
+    for name in GENERATE_FLAGS:
+        parser.add_argument(f"--{name}", action="store_true", help="as for `tieline generate`")
     for name in UP_OPTIONS:
         parser.add_argument(f"--{name}", help="as for `tieline up`")
     parser.add_argument("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
@@ -80,7 +86,7 @@ def new_folder(path: str) -> Path:
 
 def study_of(arguments: argparse.Namespace, folder: Path) -> Path:
     """The study that was named, or else one that is generated in the folder."""
-    options = given(arguments, GENERATE_OPTIONS)
+    options = given(arguments, GENERATE_OPTIONS + GENERATE_FLAGS)
     if arguments.study and options:
         print("--study cannot be combined with the options for generating one", file=sys.stderr)
         sys.exit(BAD_INPUT)
@@ -115,7 +121,11 @@ def up_options(arguments: argparse.Namespace) -> list[str]:
 
 def given(arguments: argparse.Namespace, names: tuple[str, ...]) -> list[str]:
     values = {name: getattr(arguments, name.replace("-", "_")) for name in names}
-    return [f"--{name}={value}" for name, value in values.items() if value]
+    return [
+        f"--{name}" if value is True else f"--{name}={value}"
+        for name, value in values.items()
+        if value
+    ]
 
 
 def tieline(*words: object, may_end_with: int = 0) -> str:
@@ -125,6 +135,12 @@ def tieline(*words: object, may_end_with: int = 0) -> str:
     if done.returncode not in (0, may_end_with):
         sys.exit(done.returncode)
     return done.stdout
+
+
+def seconds_of(*words: object) -> float:
+    started = time.monotonic()
+    tieline(*words)
+    return time.monotonic() - started
 
 
 @contextmanager
@@ -213,47 +229,147 @@ def peak_memory_mb(cluster: Path) -> dict[str, float]:
     return peaks
 
 
+def calls_by_kind(jobs: list[Job]) -> dict[str, dict[str, float]]:
+    """How many calls of each kind there were, when, and how long they took."""
+    kinds: dict[str, list[Job]] = {}
+    for job in sorted(jobs, key=lambda job: job.taken_s):
+        kinds.setdefault(job.kind, []).append(job)
+    start_s = min((job.taken_s for job in jobs), default=0)
+    return {
+        kind: {
+            "calls": len(calls),
+            "from_s": calls[0].taken_s - start_s,
+            "until_s": max(job.handed_in_s for job in calls) - start_s,
+            "total_s": sum(job.solving_s for job in calls),
+            "longest_s": max(job.solving_s for job in calls),
+        }
+        for kind, calls in kinds.items()
+    }
+
+
+def processor_s(cluster: Path) -> dict[str, float]:
+    """What the nodes of each role have used so far, and the solvers that the workers started."""
+    children: dict[int, list[psutil.Process]] = {}
+    for process in psutil.process_iter(["ppid"]):
+        children.setdefault(process.info["ppid"], []).append(process)
+
+    def with_descendants_s(process: psutil.Process) -> float:
+        try:
+            own_s: float = sum(process.cpu_times()[:4])  # includes the children that have ended
+        except psutil.NoSuchProcess:
+            return 0
+        return own_s + sum(map(with_descendants_s, children.get(process.pid, [])))
+
+    used = dict.fromkeys(("solver", "worker", "gateway", "coordinator"), 0.0)
+    for node in json.loads((cluster / "cluster.json").read_text())["nodes"]:
+        process = psutil.Process(node["pid"])
+        own_s = sum(process.cpu_times()[:2])
+        used[node["role"]] += own_s
+        used["solver"] += with_descendants_s(process) - own_s
+    return used
+
+
 def coordinator_processor_s(cluster: Path) -> float:
-    """What all of the coordinator's replicas have used so far."""
-    nodes = json.loads((cluster / "cluster.json").read_text())["nodes"]
-    pids = (node["pid"] for node in nodes if node["role"] == "coordinator")
-    return sum(sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids)
+    return processor_s(cluster)["coordinator"]
+
+
+@contextmanager
+def metered(cluster: Path) -> Iterator[dict[str, float]]:
+    """Afterwards the dictionary has each role's processor time during the block."""
+    before, used = processor_s(cluster), dict[str, float]()
+    yield used
+    used |= {role: now - before[role] for role, now in processor_s(cluster).items()}
+
+
+def idle_cores(cluster: Path, seconds: float) -> float:
+    time.sleep(SETTLING_S)
+    with metered(cluster) as used:
+        time.sleep(seconds)
+    return sum(used.values()) / seconds
+
+
+def time_commands(study: Path, folder: Path) -> dict[str, float]:
+    cluster = "--dir", folder / "cluster"
+    return {
+        "validate_seconds": seconds_of("validate", study),
+        "load_seconds": seconds_of("load", *cluster),
+        "check_seconds": seconds_of("check", study, folder / "result"),
+        "export_seconds": seconds_of("export", *cluster, "--out", folder / "flows.csv"),
+        "status_seconds": seconds_of("status", *cluster),
+    }
+
+
+def run_update(
+    arguments: argparse.Namespace, checks: Checks, base: Path, result: Path, scenario: str, now: str
+) -> dict[str, Any]:
+    """Times and checks an intraday run from this period. `base` has the latest version."""
+    cluster, past = result.parents[2] / "cluster", ("--from-period", now)
+    options = "--dir", cluster, "--deadline", arguments.deadline, *past, "--json"
+    with metered(cluster) as used:
+        run = json.loads(tieline("run", *options, "--scenario", scenario, "--out", result))
+    return {name: run[name] for name in ("seconds", "rounds", "gap_bound")} | {
+        "cost": checks.cost(result, scenario, *past, "--base", base),
+        "processor_seconds": sum(used.values()),
+        "processor_seconds_by_role": used,
+        "calls": calls_by_kind([job for job in logged_jobs(cluster) if job.run == run["run"]]),
+    }
 
 
 def measure_intraday(
     arguments: argparse.Namespace, checks: Checks, folder: Path, scenario: str
 ) -> dict[str, Any]:
-    """Times one update. A run on the study's own data comes first, to undo any update before it."""
+    """Times one update. A run on the study's own data first undoes any update before it."""
     base, result = (folder / "intraday" / scenario / name for name in ("base", "result"))
-    now = "--from-period", arguments.from_period
-    options = "--dir", folder / "cluster", "--deadline", arguments.deadline, *now, "--json"
-    tieline("run", *options, "--out", base)
-    run = json.loads(tieline("run", *options, "--scenario", scenario, "--out", result))
-    checks.cost(base, "", *now, "--base", folder / "result")
-    cost = checks.cost(result, scenario, *now, "--base", base)
-    return {name: run[name] for name in ("seconds", "rounds", "gap_bound")} | {"cost": cost}
+    if scenario == arguments.intraday[0]:
+        base = folder / "result"
+    else:
+        run_update(arguments, checks, folder / "result", base, "", arguments.from_period)
+    return run_update(arguments, checks, base, result, scenario, arguments.from_period)
+
+
+def measure_chain(arguments: argparse.Namespace, checks: Checks, folder: Path) -> Iterator[Any]:
+    """Times the generated chain of updates, each of which is named after its first period."""
+    base = folder / "result"
+    for scenario in sorted(path.name for path in checks.study.glob("scenarios/update-*-from-*")):
+        result = folder / "intraday" / scenario / "result"
+        yield run_update(arguments, checks, base, result, scenario, scenario.rpartition("-")[2])
+        if base.parent != folder and not arguments.keep:  # a day of large results fills a disk
+            shutil.rmtree(base)
+        base = result
 
 
 def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
     study, cluster, result = study_of(arguments, folder), folder / "cluster", folder / "result"
     checks = Checks(study, arguments.checker)
+    started = time.monotonic()
     with running(study, cluster, *up_options(arguments)):
+        others = {"up_seconds": time.monotonic() - started}
         options = "--dir", cluster, "--deadline", arguments.deadline, "--json"
-        started, used_s = time.monotonic(), coordinator_processor_s(cluster)
-        run = json.loads(tieline("run", *options, "--out", result, may_end_with=REFUSED))
-        command_seconds = time.monotonic() - started
-        used_s = coordinator_processor_s(cluster) - used_s
+        with metered(cluster) as used:
+            started = time.monotonic()
+            run = json.loads(tieline("run", *options, "--out", result, may_end_with=REFUSED))
+            command_seconds = time.monotonic() - started
+        committed = run["outcome"] == "committed"
         intraday = {
             scenario: measure_intraday(arguments, checks, folder, scenario)
             for scenario in arguments.intraday
-            if run["outcome"] == "committed"
+            if committed
         }
+        chain = (
+            list(measure_chain(arguments, checks, folder))
+            if committed and arguments.updates
+            else []
+        )
         more = [json.loads(tieline("run", *options))["version"] for _ in range(arguments.more_runs)]
-        memory = peak_memory_mb(cluster)
+        others |= peak_memory_mb(cluster)
+        if arguments.commands and committed:
+            others |= time_commands(study, folder)
+        if arguments.idle:
+            others["idle_cores"] = idle_cores(cluster, arguments.idle)
         for version in more:
             tieline("schedule", "--dir", cluster, "--version", version, "--out", folder / "later")
             checks.cost(folder / "later")
-    cost = checks.cost(result) if run["outcome"] == "committed" else None
+    cost = checks.cost(result) if committed else None
     jobs = [job for job in logged_jobs(cluster) if job.run == run["run"]]
     solving_s, waiting_s = critical_path_s(jobs)
     service_percent = 100 * (1 - (solving_s + waiting_s) / run["seconds"])
@@ -273,11 +389,16 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
         "waiting_seconds": waiting_s,
         "service_percent": service_percent if solving_s else None,
         "command_seconds": command_seconds,
-        "coordinator_ms_a_round": 1000 * used_s / max(run["rounds"], 1),
-        **memory,
+        "processor_seconds": sum(used.values()),
+        "coordinator_ms_a_round": 1000 * used["coordinator"] / max(run["rounds"], 1),
+        **others,
         **{f"{scenario}_seconds": update["seconds"] for scenario, update in intraday.items()},
         "solves_by_area": run["solves"],
+        "processor_seconds_by_role": used,
+        "calls": calls_by_kind(jobs),
         "intraday": intraday,
+        "slowest_update_seconds": max((update["seconds"] for update in chain), default=None),
+        "updates": dict(enumerate(chain, 1)),
     }
 
 
@@ -290,6 +411,10 @@ def main(arguments: argparse.Namespace) -> int:
         for name, value in figures.items():
             if value not in (None, []) and not isinstance(value, dict):
                 print(f"{name:<16}", f"{value:.2f}" if isinstance(value, float) else value)
+    return exit_status(figures)
+
+
+def exit_status(figures: dict[str, Any]) -> int:
     if figures["outcome"] != "committed":
         return REFUSED
     return 0 if figures["valid"] else INVALID

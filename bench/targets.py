@@ -1,0 +1,86 @@
+"""The main job at each size that has a target, over many seeds. See README.md."""
+
+import argparse
+import json
+from statistics import median
+from typing import Any
+
+from bench import main_job
+
+_QUARTER_HOURS = {"periods": 192, "period_minutes": 15}
+_CONTINENT = _QUARTER_HOURS | {"areas": 60, "ties": 150, "networks": "all", "buses": 100}
+_FEATURES = dict.fromkeys(("storage", "contingencies", "losses", "flow_based"), True)
+_SLOW_AREAS = "northmarch", "dunmere-2", "isenvale-4"
+CASES: dict[str, dict[str, Any]] = {
+    "hours": {"periods": 48},
+    "quarter-hours": _QUARTER_HOURS,
+    "large-networks": {"periods": 48, "networks": "all", "buses": 1000},
+    "continent": _CONTINENT,
+    "continent-real": _CONTINENT | _FEATURES,
+    "continent-slow": _CONTINENT | {"solve_floor": [f"{area}=40" for area in _SLOW_AREAS]},
+}
+DAYS = "ordinary", "scarce", "solar", "ordinary", "ordinary"
+COLUMNS = "Cold s", "Core-s", "Rounds", "Gap %", "Update s", "Gap %"
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("case", choices=CASES)
+    parser.add_argument("--count", type=int, default=3, help="the number of studies")
+    main_job.add_options(parser)
+    parser.set_defaults(seed="30000", fleet="pglib")
+
+
+def main(arguments: argparse.Namespace) -> int:
+    rows, status = [], 0
+    if not arguments.json:
+        print(f"{'':<16}", *(f"{name:>9}" for name in COLUMNS))
+    for seed in range(int(arguments.seed), int(arguments.seed) + arguments.count):
+        job = _job(arguments, seed)
+        with main_job.workspace(arguments.keep and arguments.keep / str(seed)) as folder:
+            figures = main_job.measure(job, folder)
+        label, failure = f"{seed} {job.day}", figures["reason"] or "; ".join(figures["faults"])
+        status = status or main_job.exit_status(figures)
+        if arguments.json:
+            print(json.dumps({"seed": seed, "day": job.day} | figures), flush=True)
+        elif failure:
+            print(f"{label:<16} failed: {failure}", flush=True)
+        else:
+            rows.append(_row(figures))
+            _print(label, rows[-1])
+    if rows:
+        columns = list(zip(*rows, strict=True))
+        _print(f"median of {len(rows)}", [median(column) for column in columns])
+        _print("worst", [max(column) for column in columns])
+    return status
+
+
+def _job(arguments: argparse.Namespace, seed: int) -> argparse.Namespace:
+    """The options of one main job. Those that were given replace the case's."""
+    case = CASES[arguments.case] | {"day": DAYS[seed % len(DAYS)]}
+    chosen = {name: value for name, value in vars(arguments).items() if value or name not in case}
+    job = argparse.Namespace(**case | chosen | {"seed": str(seed)})
+    job.from_period = str(int(job.periods) // 4)
+    if not job.updates and not job.intraday:
+        if job.day == "ordinary":
+            job.intraday = ["wind-forecast"]
+        else:  # such a day has no scenarios of its own
+            job.updates = "1"
+    return job
+
+
+def _row(figures: dict[str, Any]) -> list[float]:
+    updates = [*figures["intraday"].values(), *figures["updates"].values()]
+    return [
+        *(figures[name] for name in ("seconds", "processor_seconds", "rounds")),
+        _gap_percent(figures),
+        max(update["seconds"] for update in updates),
+        max(map(_gap_percent, updates)),
+    ]
+
+
+def _gap_percent(run: dict[str, Any]) -> float:
+    return float("inf") if run["gap_bound"] is None else 100 * run["gap_bound"] / abs(run["cost"])
+
+
+def _print(label: str, row: list[float]) -> None:
+    print(f"{label:<16}", *(f"{value:9.4g}" for value in row), flush=True)
