@@ -48,6 +48,8 @@ class Terms:
     # The marginal costs are to be published. An objective that is within a solver's usual tolerance
     # can leave some of them several percent off.
     exact_prices: bool = False
+    # [tie, period]: 1 where a tie with losses may only export, and -1 where it may only import.
+    directions: Floats | None = None
 
     @property
     def pin_prices(self) -> Floats:
@@ -85,7 +87,7 @@ class Solution:
     """An optimum of the relaxation. If every `on` is 0 or 1, it is a plan."""
 
     objective: float  # cost, shortfall and terms together
-    cost: float  # production, start-ups and reliefs alone
+    cost: float  # production, start-ups, reliefs and components alone
     exports_mw: Floats  # [tie, period], within the ties' limits and ramps
     # [tie, period]: what one more MW of export would cost: the price at the tie's bus, without
     # the rent of the tie's limits or ramps.
@@ -96,6 +98,8 @@ class Solution:
     renewable_mw: Floats  # [renewable, period]
     shortfall_mw: Floats  # [period]: all imbalance and missing reserve that no relief covers
     relief_mw: Floats = field(default_factory=lambda: np.zeros((0, 0)))  # [relief, period]
+    quantities: Floats = field(default_factory=lambda: np.zeros((0, 0)))  # [quantity, period]
+    burnt_mw: Floats | None = None  # [tie, period], beyond the true losses; None without losses
     # If the solver can tell: the commitment that each unit would choose at this optimum's prices
     # if nothing were fixed, [unit, period], and what it would gain by that, [unit].
     best_responses: Callable[[], tuple[Bools, Floats]] | None = None

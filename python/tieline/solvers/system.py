@@ -6,6 +6,8 @@ import numpy as np
 
 from tieline.common.arrays import Floats, Ints
 from tieline.solvers.builder import Builder
+from tieline.solvers.components import add_components, quantities
+from tieline.solvers.lossy_ends import LossyEnds
 from tieline.solvers.network import add_network
 from tieline.solvers.problem import AreaProblem, Need, Relief, Renewable, TieEnd
 from tieline.solvers.program import Optimum
@@ -28,6 +30,13 @@ class System:
 
         self._renewables = self._add_injections(builder, problem.renewables, sign=1)
         self.exports = self._add_injections(builder, problem.ties, sign=-1)
+        self.losses = LossyEnds(builder, problem.ties, self.exports, self.balances)
+        self.quantities = add_components(builder, problem.components, problem.periods)
+        for variables, (bus, each) in zip(
+            self.quantities, quantities(problem.components), strict=True
+        ):
+            builder.add(self.balances[bus], variables, each.supply_mw)
+            builder.add(self.reserves, variables, each.reserve_mw)
         self._reliefs = [self._add_relief(builder, relief) for relief in problem.reliefs]
         for exports, tie in zip(self.exports, problem.ties, strict=True):
             if tie.ramp_mw is not None:
@@ -45,6 +54,7 @@ class System:
     def marginal_cost(self, optimum: Optimum) -> Floats:
         """Return what one more MW of export would cost, [tie, period]."""
         cost = optimum.duals[self.balances[[tie.bus for tie in self.problem.ties]]]
+        cost = self.losses.marginal_cost(cost, optimum)
         if flows := self.problem.market_flows:
             duals = optimum.duals[self._market_rows]
             return np.vstack([cost - flows.by_tie.T @ duals, duals])

@@ -57,7 +57,15 @@ class Appraiser:
         """The ties' own limits and ramps, and any market flows, are no part of the area's costs."""
         if self._last is None or not np.array_equal(self._last[0], exports_mw):
             ties = tuple(
-                TieEnd(tie.name, tie.bus, mw - REACH_MW, mw + REACH_MW, None, None)
+                TieEnd(
+                    tie.name,
+                    tie.bus,
+                    mw - REACH_MW,
+                    mw + REACH_MW,
+                    None,
+                    None,
+                    loss_share=tie.loss_share,
+                )
                 for tie, mw in zip(self._problem.ties, exports_mw, strict=True)
             )
             problem = replace(self._problem, ties=ties, market_flows=None)

@@ -64,6 +64,7 @@ class Coupling:
         if self._market:
             terms, rest = terms.split(len(self.problem.ties))
             on_market.append(self._market.curves(rest, ample_mw))
+        self._tie_terms = terms
         self._curves_but_lines = Curves.stack(
             self._sources.curves(terms),
             Curves.table(demand_mw[:, None], [-price, price], -ample_mw, ample_mw, demand_mw),
@@ -156,17 +157,18 @@ class Coupling:
             self._watch(self._lines.only(kept))
 
     def cost(self) -> float:
-        """Return what the terms, the reliefs and the shortfall add."""
+        """Return what the terms, the sources and the shortfall add."""
         return self._curves.cost(self.vertex.values)
 
     def exports_mw(self) -> Floats:
         values, sources = self.vertex.values, self._sources
-        exports_mw = np.clip(sources.by_tie(values), *sources.export_limits_mw)
+        exports_mw = sources.exports_mw(values)
         return np.vstack([exports_mw, self._of_market_flows(values[len(sources) :])])
 
     def marginal_cost(self, duals: Floats) -> Floats:
-        prices = self._sources.by_tie(self.variable_prices(self.without_tie_duals(duals)))
-        return np.vstack([-prices, self._of_market_flows(duals)])
+        prices = self.variable_prices(self.without_tie_duals(duals))
+        cost = self._sources.marginal_cost(self.vertex.values, prices, self._tie_terms)
+        return np.vstack([cost, self._of_market_flows(duals)])
 
     def _of_market_flows(self, by_row: Floats) -> Floats:
         return by_row[self._first_market : self._first_line].reshape(-1, self._periods)
@@ -175,7 +177,7 @@ class Coupling:
         """The rows of net export only carry a penalty, and the coordinator prices the ties' ramps.
         So their duals are no cost of the area's."""
         duals = duals.copy()
-        duals[2 * self._periods : self._first_market] = 0
+        duals[2 * self._periods :][: self._sources.tie_row_count] = 0
         return duals
 
     def renewable_mw(self) -> Floats:
@@ -183,6 +185,15 @@ class Coupling:
 
     def relief_mw(self) -> Floats:
         return self._sources.relief_mw(self.vertex.values)
+
+    def quantities(self) -> Floats:
+        return self._sources.quantities(self.vertex.values)
+
+    def burnt_mw(self) -> Floats | None:
+        return self._sources.burnt_mw(self.vertex.values)
+
+    def own_cost(self) -> float:
+        return self._sources.own_cost(self.vertex.values)
 
     def shortfall_mw(self) -> Floats:
         """Return imbalance, missing reserve and what overloads count as, [period]."""
@@ -212,10 +223,8 @@ class Coupling:
         self._matrix = Sparse.of(
             len(rows),
             len(sources) + len(rows),
-            self.feed.times_block(
-                Block(sources.place, np.arange(len(sources.place)), sources.sign)
-            ),
-            sources.relief_rows,
+            self.feed.times_block(sources.injections),
+            *sources.need_rows,
             *(block.moved(down=2 * periods) for block in sources.own_rows),
             *([market.by_sources.moved(down=self._first_market)] if market else []),
             Block.filled(rows, len(sources) + rows, -1),

@@ -44,8 +44,8 @@ class HybridRelaxation:
         return twin
 
     def _choose(self, terms: Terms) -> None:
-        """The first terms decide for good."""
-        has_many_units = len(self._problem.units) > _FEW_UNITS
-        if not self._has_chosen and has_many_units and self._exact.is_congested(terms):
+        """The first terms decide for good. The first-order method takes no components."""
+        may_suit = len(self._problem.units) > _FEW_UNITS and not self._problem.components
+        if not self._has_chosen and may_suit and self._exact.is_congested(terms):
             self._rough = FirstOrderRelaxation(self._problem)
         self._has_chosen = True

@@ -1,4 +1,4 @@
-"""An area's network as seen from its *sites*: the buses with a unit, a renewable or a tie.
+"""An area's network as seen from its *sites*: the buses with anything but load.
 
 In a real network most buses have only load, so the solver keeps prices and supplies for the sites
 alone. A MW that enters at a site is taken to serve all the loads, in proportion to their shares.
@@ -21,6 +21,7 @@ class Network:
 
     def __init__(self, problem: AreaProblem) -> None:
         buses = [unit.bus for unit in problem.units] + [farm.bus for farm in problem.renewables]
+        buses += [each.bus for each in problem.components]
         self.sites = np.unique(buses + [tie.bus for tie in problem.ties] or [0])  # their buses
         self.limits_mw = np.reshape(
             [each.limit_mw for each in problem.lines], (-1, problem.periods)
@@ -47,6 +48,7 @@ class Network:
             units=tuple(replace(each, bus=site[each.bus]) for each in problem.units),
             renewables=tuple(replace(each, bus=site[each.bus]) for each in problem.renewables),
             ties=tuple(replace(each, bus=site[each.bus]) for each in problem.ties),
+            components=tuple(replace(each, bus=site[each.bus]) for each in problem.components),
             market_flows=flows and replace(flows, by_bus=flows.by_bus[:, self.sites]),
         )
 

@@ -18,6 +18,7 @@ from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.predictor import Predictor
 from tieline.solvers.columns.start_cost import last_stop_decides, start_cost
 from tieline.solvers.columns.unit_dp import cheapest_schedules
+from tieline.solvers.losses import without_burning
 from tieline.solvers.money import money_unit, typical_price
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
@@ -97,14 +98,17 @@ class ColumnRelaxation:
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         """Minimise cost plus terms."""
+        solution = self._relaxed(terms, fixings)
+        return without_burning(solution, terms, self.twin()._relaxed)
+
+    def _relaxed(self, terms: Terms, fixings: Fixings) -> Solution:
         self._best = self._optimise(terms, fixings)
         coupling, mixture = self._coupling, self._master.mixture
         cost = float(mixture.cost.sum()) - self._overcharge(mixture.on)
-        relief_mw, tariffs = coupling.relief_mw(), [each.price for each in self._problem.reliefs]
         on, prices = mixture.on.copy(), coupling.prices(coupling.vertex.duals)
         return Solution(
             objective=cost + coupling.cost(),
-            cost=cost + float(np.dot(tariffs, relief_mw.sum(axis=1))),
+            cost=cost + coupling.own_cost(),
             exports_mw=coupling.exports_mw(),
             marginal_cost=coupling.marginal_cost(coupling.vertex.duals),
             on=on,
@@ -112,7 +116,9 @@ class ColumnRelaxation:
             reserve_mw=mixture.reserve_mw.copy(),
             renewable_mw=coupling.renewable_mw(),
             shortfall_mw=coupling.shortfall_mw(),
-            relief_mw=relief_mw,
+            relief_mw=coupling.relief_mw(),
+            quantities=coupling.quantities(),
+            burnt_mw=coupling.burnt_mw(),
             best_responses=partial(self._best_responses, on, prices, self._mixture_values(prices)),
         )
 

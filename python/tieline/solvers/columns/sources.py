@@ -1,14 +1,17 @@
-"""Ties, renewables and reliefs: what covers demand or reserve, other than a unit."""
+"""Ties, renewables, components and reliefs: what covers demand or reserve, other than a unit."""
 
 from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
 
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Floats, Ints
+from tieline.solvers.columns.component_rows import ComponentRows
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import sum_rows_by_index
 from tieline.solvers.columns.sparse import Block
+from tieline.solvers.components import quantities
+from tieline.solvers.losses import export_prices, loss_shares
 from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
 from tieline.solvers.problem import AreaProblem, Renewable, TieEnd
 from tieline.solvers.relaxation import Terms
@@ -17,75 +20,150 @@ from tieline.solvers.relaxation import Terms
 class Sources:
     """Their variables, and the rows that only they appear in.
 
-    variables  exports [tie, period]; then renewables, [site, period], a site for each bus with any;
-               then reliefs, [relief, period]
-    own rows   net export [period]; then the ties' ramps
+    variables  exports [lane, period]; renewables [site, period], a site for each bus with any;
+               the components' [quantity, period]; reliefs [relief, period]
+    own rows   net export [period]; the ties' ramps; the components' rules
+
+    Each tie has a *lane*. If it has losses that one only exports, and a second imports. Each bears
+    the terms on its own side of zero, so losses take no rows, and the terms discourage burning.
     """
 
     def __init__(self, problem: AreaProblem) -> None:
         self._periods = periods = problem.periods
-        self.export_limits_mw = _limits(problem.ties, periods)
+        self._ties, self._shares = len(problem.ties), loss_shares(problem.ties)
+        self._lossy = lossy = np.flatnonzero(self._shares)
+        self._tie = np.append(np.arange(self._ties), lossy)  # of each lane
+        self._lane_limits_mw = limits_mw = _limits(problem.ties, periods)[:, self._tie]
+        limits_mw[:, lossy] = limits_mw[:, lossy].clip(min=0)
+        limits_mw[:, self._ties :] = limits_mw[:, self._ties :].clip(max=0)
         self._renewable_limits_mw = _limits(problem.renewables, periods)
         sites, self._site = np.unique([r.bus for r in problem.renewables], return_inverse=True)
         self._site_limits_mw = np.array(
             [sum_rows_by_index(self._site, each, len(sites)) for each in self._renewable_limits_mw]
         )
-        bus = np.append([tie.bus for tie in problem.ties], sites).astype(np.int64)
-        # Where each export and renewable enters a flat [bus, period], and which way.
-        self.place = (bus[:, None] * periods + np.arange(periods)).ravel()
-        self._exports = len(problem.ties) * periods
-        self.sign = np.where(np.arange(len(self.place)) < self._exports, -1.0, 1.0)
+        self._components = ComponentRows(problem.components, periods)
+        placed = quantities(problem.components)
+        entries = [
+            *((tie.bus, -1 - tie.loss_share) for tie in problem.ties),
+            *((tie.bus, -1 + tie.loss_share) for tie in problem.ties if tie.loss_share),
+            *((bus, 1) for bus in sites),
+            *((bus, each.supply_mw) for bus, each in placed),
+        ]
+        bus, sign = np.array(entries, float).reshape(-1, 2).T
+        # Where each variable but the reliefs enters a flat [bus, period], and with what factor.
+        self.place, self.sign = _cells(bus.astype(np.int64), periods), sign.repeat(periods)
+        enters = np.flatnonzero(self.sign)
+        self.injections = Block(self.place[enters], enters, self.sign[enters])
+        self._exports = len(self._tie) * periods
+        self._first_quantity = self._exports + len(sites) * periods
 
         # Relief of demand is spread like the load, so it enters no bus and loads no line.
         reliefs = problem.reliefs
         self._most_relief_mw = np.reshape([each.maximum_mw for each in reliefs], (-1, periods))
         self._relief_prices = np.repeat([float(each.price) for each in reliefs], periods)
         needs = np.array([each.need for each in reliefs], np.int64)
-        rows = (needs[:, None] * periods + np.arange(periods)).ravel()
-        self.relief_rows = Block.filled(rows, len(self.place) + np.arange(len(rows)), 1)
+        rows = _cells(needs, periods)
+        reserve_mw = np.repeat([float(each.reserve_mw) for _, each in placed], periods)
+        holds = np.flatnonzero(reserve_mw)
+        self._largest_factors = np.abs([self.sign[self._first_quantity :], reserve_mw]).max(axis=0)
+        self.need_rows = (  # what enters the balance or the reserve, but no bus
+            Block.filled(rows, len(self.place) + np.arange(len(rows)), 1),
+            Block(periods + holds % periods, self._first_quantity + holds, reserve_mw[holds]),
+        )
 
         exports = np.arange(self._exports)
-        ramp_rows, self._ramp_limits_mw = _ramps(problem.ties, periods)
+        ramp_rows, self._ramp_limits_mw = _ramps(problem.ties, self._tie, periods)
         self.own_rows = [Block.filled(exports % periods, exports, 1)]
         self.own_rows += [block.moved(down=periods) for block in ramp_rows]
-        self.own_row_count = periods + self._ramp_limits_mw.shape[1]
+        self.tie_row_count = periods + self._ramp_limits_mw.shape[1]
+        self.own_rows.append(self._components.rows.moved(self.tie_row_count, self._first_quantity))
+        self.own_row_count = self.tie_row_count + self._components.row_limits.shape[1]
 
     def __len__(self) -> int:
         return len(self.place) + self._most_relief_mw.size
 
     def most_mw(self) -> float:
         """Return a bound on what they all move in any period."""
-        limits_mw = np.concatenate([self.export_limits_mw, self._site_limits_mw], axis=1)
+        components = self._components.limits * self._largest_factors
+        by_quantity = components.reshape(2, -1, self._periods)
+        limits_mw = np.hstack([self._lane_limits_mw, self._site_limits_mw, by_quantity])
         return float((np.abs(limits_mw).sum(axis=(0, 1)) + self._most_relief_mw.sum(axis=0)).max())
 
     def curves(self, terms: Terms) -> Curves:
         """Return the curves of the variables."""
-        limits_mw, weights = self.export_limits_mw, terms.tie_weights
+        low, high = self._components.limits
         return Curves.stack(
-            _steps(terms, limits_mw)
-            or penalty_curves(
-                terms.targets_mw, limits_mw, weights, terms.pin_price, terms.multipliers
-            ),
+            self._lane_curves(terms),
             Curves.linear(*self._site_limits_mw),
+            Curves.linear(low, high, self._components.prices),
             Curves.linear(0 * self._most_relief_mw, self._most_relief_mw, self._relief_prices),
         )
+
+    def _lane_curves(self, terms: Terms) -> Curves:
+        limits_mw, lossy = self._lane_limits_mw, self._lossy
+        if not len(lossy):
+            return _export_curves(terms, slice(None), limits_mw)
+        if terms.directions is not None:
+            limits_mw = limits_mw.copy()
+            outward, inward = limits_mw[:, lossy], limits_mw[:, self._ties :]
+            limits_mw[1, lossy] = np.where(terms.directions[lossy] < 0, outward[0], outward[1])
+            inward[0] = np.where(terms.directions[lossy] > 0, inward[1], inward[0])
+        curves = _export_curves(terms, self._tie, limits_mw)
+        idle_mw = np.zeros((2, len(lossy), self._periods))
+        counted_twice = _export_curves(terms, lossy, idle_mw).cost(idle_mw[0].ravel())
+        return replace(curves, constant=curves.constant - counted_twice)
 
     def row_curves(self, terms: Terms) -> Curves:
         """Return the curves of the levels of the own rows."""
         targets_mw = terms.targets_mw.sum(axis=0)
         # Out of reach, or the net export would take the rents of the ties' limits.
-        limits_mw = self.export_limits_mw.sum(axis=1) + np.array([[-1], [1]])
+        limits_mw = self._lane_limits_mw.sum(axis=1) + np.array([[-1], [1]])
         return Curves.stack(
             penalty_curves(targets_mw, limits_mw, terms.net_weights, 0, np.zeros(self._periods)),
             Curves.linear(*self._ramp_limits_mw),
+            Curves.linear(*self._components.row_limits),
         )
 
-    def by_tie(self, by_variable: Floats) -> Floats:
-        return by_variable[: self._exports].reshape(-1, self._periods)
+    @property
+    def lanes(self) -> int:
+        return len(self._tie)
+
+    def exports_mw(self, values: Floats) -> Floats:
+        exports_mw, inward_mw = self._lanes_mw(values)
+        exports_mw[self._lossy] += inward_mw
+        return exports_mw
+
+    def burnt_mw(self, values: Floats) -> Floats | None:
+        if not len(self._lossy):
+            return None
+        both_ways_mw, inward_mw = self._lanes_mw(values)
+        both_ways_mw[self._lossy] = np.minimum(both_ways_mw[self._lossy], -inward_mw)
+        return 2 * self._shares * both_ways_mw
+
+    def _lanes_mw(self, values: Floats) -> list[Floats]:
+        lanes_mw = values[: self._exports].reshape(-1, self._periods).clip(*self._lane_limits_mw)
+        return np.split(lanes_mw, [self._ties])
+
+    def marginal_cost(self, values: Floats, own_prices: Floats, terms: Terms) -> Floats:
+        """Return [tie, period], from what one more of each variable is worth to the area."""
+        cost = -own_prices[: self._ties * self._periods].reshape(-1, self._periods)
+        if not len(self._lossy):
+            return cost
+        paid = terms.tie_weights * terms.targets_mw - terms.multipliers
+        return export_prices(cost / (1 + self._shares), self._shares, self.exports_mw(values), paid)
+
+    def quantities(self, values: Floats) -> Floats:
+        own = values[self._first_quantity : len(self.place)]
+        return np.clip(own, *self._components.limits).reshape(-1, self._periods)
+
+    def own_cost(self, values: Floats) -> float:
+        """Return what the components and the reliefs cost."""
+        of_components = self._components.prices @ self.quantities(values).ravel()
+        return float(of_components + self._relief_prices @ self.relief_mw(values).ravel())
 
     def renewable_mw(self, values: Floats) -> Floats:
         """Share each site's output among its renewables, in proportion to their ranges."""
-        site_mw = values[self._exports : len(self.place)].reshape(-1, self._periods)
+        site_mw = values[self._exports : self._first_quantity].reshape(-1, self._periods)
         low, high = self._site_limits_mw
         used = np.divide(site_mw - low, high - low, out=np.zeros_like(low), where=high > low)
         low, high = self._renewable_limits_mw
@@ -96,13 +174,18 @@ class Sources:
         return np.clip(used_mw, 0, self._most_relief_mw)
 
 
+def _cells(rows: Ints, periods: int) -> Ints:
+    """Return the places of these rows of a flat [row, period]."""
+    return (rows[:, None] * periods + np.arange(periods)).ravel()
+
+
 def _limits(items: Sequence[Renewable | TieEnd], periods: int) -> Floats:
     """Return [(minimum, maximum), item, period]."""
     limits = [[item.minimum_mw for item in items], [item.maximum_mw for item in items]]
     return np.array(limits, dtype=np.float64).reshape(2, len(items), periods)
 
 
-def _ramps(ties: Sequence[TieEnd], periods: int) -> tuple[list[Block], Floats]:
+def _ramps(ties: Sequence[TieEnd], lane_ties: Ints, periods: int) -> tuple[list[Block], Floats]:
     """Return the rows of the changes in the ties' exports, and their limits."""
     limits_mw = np.full((2, len(ties), periods), np.nan)
     for index, tie in enumerate(ties):
@@ -110,23 +193,23 @@ def _ramps(ties: Sequence[TieEnd], periods: int) -> tuple[list[Block], Floats]:
             limits_mw[:, index] = -tie.ramp_mw, tie.ramp_mw
             limits_mw[:, index, 0] += np.nan if tie.initial_mw is None else tie.initial_mw
     exports = np.flatnonzero(~np.isnan(limits_mw[0]))
-    later = np.flatnonzero(exports % periods)
-    rows = [
-        Block.filled(np.arange(len(exports)), exports, 1),
-        Block.filled(later, exports[later] - 1, -1),
-    ]
+    lane_exports = _cells(lane_ties, periods)
+    ramped = np.flatnonzero(np.isin(lane_exports, exports))
+    row, later = np.searchsorted(exports, lane_exports[ramped]), ramped % periods > 0
+    rows = [Block.filled(row, ramped, 1), Block.filled(row[later], ramped[later] - 1, -1)]
     return rows, limits_mw.reshape(2, -1)[:, exports]
 
 
-def _steps(terms: Terms, limits_mw: Floats) -> Curves | None:
-    """Return the terms on the exports, if they are given as steps."""
-    if terms.step_edges_mw is None or terms.step_slopes is None or not terms.targets_mw.size:
-        return None
-    kinks_mw = np.concatenate(terms.step_edges_mw)[:, 1:-1]
-    slopes = terms.multipliers.reshape(-1, 1) + np.concatenate(terms.step_slopes)
-    curves = Curves.table(kinks_mw, slopes, limits_mw[0], limits_mw[1], terms.targets_mw)
-    at_targets = float(np.vdot(terms.multipliers, terms.targets_mw))
-    return replace(curves, constant=curves.constant + at_targets)
+def _export_curves(terms: Terms, ties: Ints | slice, limits_mw: Floats) -> Curves:
+    """Return the terms on these ties."""
+    targets_mw, multipliers = terms.targets_mw[ties], terms.multipliers[ties]
+    if terms.step_edges_mw is None or terms.step_slopes is None or not targets_mw.size:
+        weights, pin_prices = terms.tie_weights[ties], terms.pin_prices[ties]
+        return penalty_curves(targets_mw, limits_mw, weights, pin_prices, multipliers)
+    kinks_mw = np.concatenate(terms.step_edges_mw[ties])[:, 1:-1]
+    slopes = multipliers.reshape(-1, 1) + np.concatenate(terms.step_slopes[ties])
+    curves = Curves.table(kinks_mw, slopes, limits_mw[0], limits_mw[1], targets_mw)
+    return replace(curves, constant=curves.constant + float(np.vdot(multipliers, targets_mw)))
 
 
 def penalty_curves(

@@ -30,6 +30,8 @@ def add_output(builder: Builder, unit: Unit, status: Status) -> Output:
     periods = len(status.on)
     widths_mw = np.diff(unit.curve_mw)[:, None]
     slopes = np.diff(unit.curve_cost)[:, None] / widths_mw
+    if unit.cost_factor is not None:
+        slopes = slopes * unit.cost_factor
     output = Output(
         segments=builder.variables((len(slopes), periods), 0, widths_mw, slopes),
         reserve=builder.variables(periods, 0, headroom(unit).full_mw),
@@ -59,6 +61,11 @@ def _limit_output_plus_reserve(
     ):
         start_cuts_mw = _fading(start_cut_mw, unit.ramp_up_mw, max(unit.min_up_periods - 1, 1))
         _limit(builder, status, loaded, room.full_mw, start_cuts_mw, stop_cut_mw)
+    if unit.available_mw is not None:
+        derated = unit.available_mw < unit.maximum_mw
+        rows = builder.rows(int(derated.sum()), upper=0)
+        builder.add(rows, loaded[:, derated])
+        builder.add(rows, status.on[derated], unit.minimum_mw - unit.available_mw[derated])
 
 
 def _limit_output_before_a_stop(

@@ -7,6 +7,7 @@ import numpy as np
 
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.builder import Builder
+from tieline.solvers.losses import without_burning
 from tieline.solvers.money import money_unit, typical_price
 from tieline.solvers.penalty import Penalty
 from tieline.solvers.plain.fleet import Fleet
@@ -36,13 +37,16 @@ class PlainRelaxation:
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         """Minimise cost plus terms, with `on` anywhere between 0 and 1."""
+        return without_burning(self._relaxed(terms, fixings), terms, self._relaxed)
+
+    def _relaxed(self, terms: Terms, fixings: Fixings) -> Solution:
         with self._posed(terms, fixings):
             return self._read(self._program.solve())
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return a proven lower bound on cost + sum(multipliers * x), with nothing fixed."""
         nothing_fixed = self._fleet.switching.nothing_fixed()
-        return self.solve(prices_only(multipliers, shortfall_price), nothing_fixed).objective
+        return self._relaxed(prices_only(multipliers, shortfall_price), nothing_fixed).objective
 
     def commit(
         self,
@@ -57,12 +61,14 @@ class PlainRelaxation:
         For the plan that goes with the commitment, pass it to `solve` as fixings.
         """
         with self._posed(terms, fixings):
-            return search(self._program, self._fleet.switching, Effort(time_limit_s, gap), start)
+            effort, directions = Effort(time_limit_s, gap), self._system.losses.is_outward
+            return search(self._program, self._fleet.switching, effort, start, directions)
 
     @contextmanager
     def _posed(self, terms: Terms, fixings: Fixings) -> Iterator[None]:
         """Shortfall makes up for anything else, so only the fixings can be infeasible."""
         self._penalty.apply(self._program, terms)
+        self._system.losses.direct(self._program, terms.directions)
         try:
             self._fleet.switching.fix(self._program, fixings)
             yield
@@ -82,4 +88,6 @@ class PlainRelaxation:
             renewable_mw=system.renewable_mw(values),
             shortfall_mw=self._penalty.shortfall_mw(values),
             relief_mw=system.relief_mw(values),
+            quantities=values[system.quantities],
+            burnt_mw=system.losses.burnt_mw(values),
         )

@@ -39,15 +39,22 @@ class Commitment:
 
 
 def search(
-    program: Program, switching: Switching, effort: Effort, start: Bools | None = None
+    program: Program,
+    switching: Switching,
+    effort: Effort,
+    start: Bools | None = None,
+    other_integers: Ints | None = None,
 ) -> Commitment:
     """Minimise over integral commitments, beginning from `start`, or raise InfeasibleError."""
     on = switching.on
-    if on.size == 0:  # HiGHS would report no bound
+    integers = np.array([on, switching.starts, switching.stops]).ravel()
+    if other_integers is not None:
+        integers = np.append(integers, other_integers)
+    if integers.size == 0:  # HiGHS would report no bound
         objective = program.solve().objective
         return Commitment(np.zeros(on.shape, bool), objective, objective)
 
-    highs = _load_milp(program, switching, effort)
+    highs = _load_milp(program, integers, effort)
     if start is not None:
         _suggest(highs, program, on, start)
 
@@ -55,14 +62,13 @@ def search(
     return _read(highs, on, program.money_unit)
 
 
-def _load_milp(program: Program, switching: Switching, effort: Effort) -> highspy.Highs:
-    """Return a HiGHS that holds a copy of `program` in which the switching is integral."""
+def _load_milp(program: Program, integers: Ints, effort: Effort) -> highspy.Highs:
+    """Return a HiGHS that holds a copy of `program` in which these variables are integral."""
     highs = load_highs(program.highs.getLp(), effort.threads)
     highs.setOptionValue("time_limit", max(float(effort.time_limit_s), 0.0))
     highs.setOptionValue("mip_rel_gap", float(effort.gap))
-    integers = as_highs_indices(np.array([switching.on, switching.starts, switching.stops]))
     kinds = np.full(len(integers), highspy.HighsVarType.kInteger.value, np.uint8)
-    highs.changeColsIntegrality(len(integers), integers, kinds)
+    highs.changeColsIntegrality(len(integers), as_highs_indices(integers), kinds)
     return highs
 
 

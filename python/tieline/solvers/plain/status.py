@@ -28,8 +28,9 @@ def add_status(builder: Builder, unit: Unit, start_costs: Floats) -> Status:
     periods = len(start_costs)
     can_start = unit.startup_limit_mw > unit.minimum_mw - ROUNDING_MW
     can_stop = unit.shutdown_limit_mw > unit.minimum_mw - ROUNDING_MW
+    idle_cost = unit.curve_cost[0] * (1 if unit.cost_factor is None else unit.cost_factor)
     status = Status(
-        on=builder.variables(periods, must_be_on(unit), ~unit.must_be_off, unit.curve_cost[0]),
+        on=builder.variables(periods, must_be_on(unit), ~unit.must_be_off, idle_cost),
         start=builder.variables(periods, 0, can_start, start_costs),
         stop=builder.variables(periods, 0, can_stop | (np.arange(periods) == 0)),
     )

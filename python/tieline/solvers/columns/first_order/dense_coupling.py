@@ -149,7 +149,7 @@ class DenseCoupling(Coupling):
         factors = np.zeros((_FIRST_MARKET_FLOW, nodes))
         factors[_BALANCE], factors[_RESERVE, sites] = self._injected.sum(axis=0), 1
         exports = slice(sites + 1, sites + 1 + ties)
-        factors[_NET_EXPORT, exports] = 1
+        factors[_NET_EXPORT, sites + 1 :][: sources.lanes] = 1
         for node, relief in enumerate(problem.reliefs, nodes - len(problem.reliefs)):
             factors[relief.need, node] = 1
         if flows:

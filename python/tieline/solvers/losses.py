@@ -1,0 +1,55 @@
+"""Losses on ties.
+
+A relaxation may use a tie both ways at once, and so burn energy where its price is not positive.
+Bounds are still true. A plan is made exact by giving such ties one direction, and solving again.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from tieline.common.arrays import Floats
+from tieline.solvers.problem import TieEnd
+from tieline.solvers.relaxation import Fixings, Solution, Terms
+
+_ROUNDING_MW = 1e-5
+_SPARING_PASSES = 2  # which direct only the periods that burn; the next directs them all
+
+
+def loss_shares(ties: Sequence[TieEnd]) -> Floats:
+    """Return [tie, 1]."""
+    return np.array([tie.loss_share for tie in ties], float)[:, None]
+
+
+def export_prices(bus_prices: Floats, shares: Floats, exports_mw: Floats, paid: Floats) -> Floats:
+    """Return the marginal costs of exports. An idle tie's are a range, and the nearest to what
+    the area is `paid` is taken."""
+    spread = shares * np.abs(bus_prices)
+    if_idle = np.clip(paid, bus_prices - spread, bus_prices + spread)
+    if_used = bus_prices * (1 + shares * np.sign(exports_mw))
+    return np.where(np.abs(exports_mw) > _ROUNDING_MW, if_used, if_idle)
+
+
+def without_burning(
+    solution: Solution, terms: Terms, solve: Callable[[Terms, Fixings], Solution]
+) -> Solution:
+    """Return the solution if it is fractional or exact, and otherwise an exact one like it."""
+    if solution.burnt_mw is None or not np.allclose(solution.on, solution.on.round(), atol=1e-6):
+        return solution
+    ties = len(solution.burnt_mw)
+    directions = np.zeros(solution.burnt_mw.shape)
+    fixings = solution.on.round().astype(np.int8)
+    for passes in range(_SPARING_PASSES + 1):
+        assert solution.burnt_mw is not None
+        burns = (solution.burnt_mw > _ROUNDING_MW).any(axis=0)
+        if not burns.any():
+            break
+        exports_mw = solution.exports_mw[:ties]
+        leaning_mw = np.where(
+            np.abs(exports_mw) > _ROUNDING_MW, exports_mw, terms.targets_mw[:ties]
+        )
+        is_new = (directions == 0) & (burns | (passes == _SPARING_PASSES))
+        directions = np.where(is_new, np.where(leaning_mw < 0, -1, 1), directions)
+        solution = solve(replace(terms, directions=directions), fixings)
+    return solution
