@@ -110,13 +110,13 @@ func (b *branch) withdrawOverdueCalls() {
 	for i, open := range b.Calls {
 		task, taken := open.Task.task, open.Left-r.Budget.Left
 		dispensable := task.GetQuote() != nil || task.GetPrice() != nil && b.Stage.name() == priceStage
-		if dispensable && open.Left != 0 && r.standInsAllowed() && r.Budget.overdue(taken) {
+		if dispensable && open.Left != 0 && r.standInsAllowed() && r.Budget.overdue(i, taken) {
 			delete(b.Calls, i)
 			r.Budget.record(i, task, 2*taken) // It would have taken longer still.
-		} else if task.GetTransit() != nil && open.Left != 0 && r.Budget.overdue(taken) { // Its plan serves as it is.
+		} else if task.GetTransit() != nil && open.Left != 0 && r.Budget.overdue(i, taken) { // Its plan serves as it is.
 			delete(b.Calls, i)
 			b.Market.Areas[i].stopTransits(func(int) bool { return true })
-		} else if task.GetQuote() != nil && open.Left != 0 && r.standInsAllowed() && r.Budget.lagging(taken) {
+		} else if task.GetQuote() != nil && open.Left != 0 && r.standInsAllowed() && r.Budget.lagging(i, taken) {
 			// It is too soon to call the area slow, but not for the others to begin pricing.
 			open.Late = true
 		} else if o, ok := b.Stage.(*outbidding); ok && r.Budget.spare() < 0 { // A solver may hang at such a price.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	pb "tieline/internal/gen/tieline/v1"
 )
 
 // A budget knows how much time is left and how long each area's calls take. Every decision that
@@ -31,82 +29,7 @@ type budget struct {
 	Meshed bool
 }
 
-// A pace is what has been observed of one area's calls, in this run or the one before.
-type pace struct {
-	// Last is how long its last call took. Counted is what its last two count for.
-	Last    time.Duration
-	Counted [2]time.Duration
-}
-
-// usual discounts a single long call, such as a cold start or one that met a failover.
-func (p pace) usual() time.Duration { return min(p.Counted[0], p.Counted[1]) }
-
 func (b *budget) setClock(left time.Duration) { b.Left, b.Span = left, max(b.Span, left) }
-
-// record takes note of a call. A search among unit commitments is many solves, and takes no less for
-// being asked in fewer calls. So a brief one is not held against the area.
-func (b *budget) record(area int, task *pb.Task, took time.Duration) {
-	p := &b.Paces[area]
-	p.Last = max(took, 1)
-	isBrief := took <= b.settings.SlowAreas.BriefCall
-	if searches(task) && task.GetPlan() == nil && (isBrief || b.ManyTies) || b.ManyTies && task.GetQuote() != nil {
-		took = min(took, p.usual())
-	}
-	p.Counted = [2]time.Duration{took, p.Counted[0]}
-}
-
-// wasSlow reports whether an area's last call held the others up, and slow whether its last two did.
-func (b *budget) wasSlow(area int) bool {
-	return b.holdsOthersUp(b.Paces[area].Last) && (!b.ManyTies || b.slow(area))
-}
-
-func (b *budget) slow(area int) bool { return b.holdsOthersUp(b.Paces[area].usual()) }
-
-func (b *budget) anySlow() bool {
-	for area := range b.Paces {
-		if b.dearToCall(area) {
-			return true
-		}
-	}
-	return false
-}
-
-// dearToCall also holds for an integer-only area that is no slower than the others, if all of them are slow.
-func (b *budget) dearToCall(area int) bool {
-	return b.wasSlow(area) || b.integerOnly(area) && b.Paces[area].Last > b.settings.SlowAreas.BriefCall
-}
-
-// overdue reports whether a call has been open for too long to be waited for.
-func (b *budget) overdue(taken time.Duration) bool {
-	return !b.ManyTies && taken >= b.settings.SlowAreas.OverdueCall && b.holdsOthersUp(taken)
-}
-
-// lagging reports whether a call has been open for clearly longer than most areas' took.
-func (b *budget) lagging(taken time.Duration) bool {
-	s := b.settings.SlowAreas
-	return !b.ManyTies && taken >= s.BriefCall && float64(taken) > s.LagFactor*float64(b.medianCall(taken))
-}
-
-// holdsOthersUp reports whether a call that takes so long is far slower than most areas' are. An area
-// that has never answered may be as slow as that. So at least half of the areas are never slow.
-func (b *budget) holdsOthersUp(taken time.Duration) bool {
-	s := b.settings.SlowAreas
-	if taken <= s.BriefCall && (b.Span == 0 || taken <= b.Span/time.Duration(s.BriefCallsInRun)) {
-		return false
-	}
-	if b.ManyTies && taken <= s.LongCall {
-		return false
-	}
-	return taken > time.Duration(s.Factor)*b.medianCall(taken)
-}
-
-func (b *budget) medianCall(ifUnanswered time.Duration) time.Duration {
-	last := make([]time.Duration, len(b.Paces))
-	for i, p := range b.Paces {
-		last[i] = cmp.Or(p.Last, ifUnanswered)
-	}
-	return median(last)
-}
 
 // roundTime is what a round takes among the areas that are waited for.
 func (b *budget) roundTime() time.Duration {

@@ -246,16 +246,18 @@ type TimeSettings struct {
 // SlowAreaSettings say which areas are slow, and how the run goes on round them. See
 // journal/plan-first.md.
 type SlowAreaSettings struct {
-	// An area is slow if it takes this many times as long as the median one, unless a call is brief
-	// both by the clock and as a share of the run's time. After OverdueCall it is not waited for.
-	Factor                 int
+	// An area is slow if its calls make a round this many times as long as it would otherwise be, unless a call is brief
+	// both by the clock and as a share of the run's time. After OverdueCall its first call is not waited for.
+	Factor                 float64
 	BriefCall, OverdueCall time.Duration
 	BriefCallsInRun        int
-	// The others begin to price once its quote has taken this many times as long as the median one's.
+	// The others begin to price once its quote has made the first round this many times as long.
 	LagFactor float64
-	// Once any area has ManyTies, no area is slow unless its calls take longer than LongCall.
-	ManyTies int
-	LongCall time.Duration
+	// No run can wait for a LongCall in every round, so one such call is evidence enough, at LongFactor.
+	// Once any area has ManyTies, only two such calls in a row are.
+	ManyTies   int
+	LongCall   time.Duration
+	LongFactor float64
 	// It is called again once the others' estimated gap is within the first share of the value traded,
 	// or within the second share of its distance from its last answer, or after MostStaleness rounds.
 	RestTolerance, RestShare float64
@@ -432,7 +434,7 @@ func DefaultSettings() *Settings {
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
 			MostDistance: 2e-3, FirstDistance: 8e-4, MostSetbacks: 4, WaitingRounds: 20, RefutingGap: 0.04, StrainShare: 0.1, MostRefutations: 2, StrainedCalls: 16, RelievingGap: 0.02, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
-			Premium: 30, HeldRounds: 8, Transit: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second,
+			Premium: 30, HeldRounds: 8, Transit: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second, LongFactor: 3,
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,
