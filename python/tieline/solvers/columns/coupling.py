@@ -53,6 +53,16 @@ class Coupling:
         self._assemble_matrices()
         self.set_terms(terms)
 
+    def resume(self, other: "Coupling") -> None:
+        """Take over the vertex and the watched lines of a coupling of the same area. This one's
+        ties may have other limits, and it may lack all their ramps, and the market flows."""
+        kept, first_own = np.ones(len(other.vertex.duals), np.bool_), 2 * self._periods
+        kept[first_own:][self._sources.tie_row_count : other._sources.tie_row_count] = False
+        kept[other._first_market + len(self._market or ()) : other._first_line] = False
+        old, variables = other.vertex, np.append(np.ones(len(self._sources), np.bool_), kept)
+        self.vertex = Vertex(old.values[variables], old.basic[variables], old.duals[kept])
+        self._watch(other._lines)
+
     def set_terms(self, terms: Terms) -> None:
         self._shortfall_price = price = terms.shortfall_price
         demand_mw, reserve_mw = self.problem.demand_mw, self.problem.reserve_mw

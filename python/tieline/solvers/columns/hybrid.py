@@ -6,6 +6,7 @@ from typing import Self
 import numpy as np
 
 from tieline.common.arrays import Floats
+from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.problem import AreaProblem
@@ -37,6 +38,10 @@ class HybridRelaxation:
 
     def tangent(self) -> Tangent:
         return (self._rough or self._exact).tangent()
+
+    @property
+    def last_coupling(self) -> Coupling | None:
+        return self._exact.last_coupling
 
     def twin(self) -> Self:
         twin = copy(self)

@@ -162,6 +162,11 @@ class ColumnRelaxation:
             self._terms = deepcopy(terms)
         return isinstance(self._master, CompactMaster)
 
+    @property
+    def last_coupling(self) -> Coupling | None:
+        """Another solver may start from its prices and its watched lines."""
+        return self._snapshots[-1].coupling if self._snapshots else None
+
     def twin(self) -> Self:
         """Return a solver with the same snapshots, which every solve copies before it starts."""
         twin = copy(self)
