@@ -21,7 +21,7 @@ from tests.study.test_folder import AREA, GRID, LINE, UNIT, rejection
         (GRID, "ties.ab.ramp_MW", "did you mean 'ramp_mw'?"),
         (GRID, "ties.ab.from_area", "the fields here are from, to, kind"),
         (AREA, "demmand", "did you mean 'demand'?"),
-        (AREA, "storage_units", "the fields here are start, time_periods, demand"),
+        (AREA, "batteries", "the fields here are start, time_periods, demand"),
         (AREA, f"{UNIT}.mustrun", "did you mean 'must_run'?"),
         (AREA, "renewable_generators.w.power_output_max", "did you mean 'power_output_maximum'?"),
         (AREA, "network.tie_buses", "did you mean 'tie_bus'?"),

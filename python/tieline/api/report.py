@@ -49,17 +49,24 @@ class Report:
 
     @property
     def output(self) -> DataFrame:
-        """MW by generator over the whole horizon, or the series of an operator's own model."""
+        """MW by generator and store over the horizon, or the series of an operator's own model."""
         thermal = {name: unit.output_mw for name, unit in self.plan.thermal.items()}
-        series = {**thermal, **self.plan.renewable_mw, **self.plan.series}
+        stores = {name: store.output_mw for name, store in self.plan.storage.items()}
+        series = {**thermal, **self.plan.renewable_mw, **stores, **self.plan.series}
         return self.schedule.table({name: mw.tolist() for name, mw in series.items()}, "generator")
+
+    @property
+    def levels(self) -> DataFrame:
+        """MWh by store, at the end of each period."""
+        levels = {name: store.level_mwh.tolist() for name, store in self.plan.storage.items()}
+        return self.schedule.table(levels, "store")
 
     def to_csv(self) -> str:
         return plan_csv(self.plan, self.schedule)
 
     @cached_property
     def cost(self) -> float:
-        """Production, start-ups and priced shortages, as the validator prices them."""
+        """Production, start-ups, stores and priced shortages, as the validator prices them."""
         cost = validate(self._inputs, self.plan).cost
         return math.nan if cost is None else cost
 

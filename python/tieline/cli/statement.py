@@ -16,6 +16,8 @@ def show(report: Report, *, with_alone: bool) -> None:
         print(f"{line}: {report.shortage_mwh(name):,.1f} MWh in all.")
     if not report.plan.series:
         print(_plan_of(report))
+    if report.plan.storage:
+        _show_stores(report)
     screen.show_figures(
         ["tie", "neighbour"],
         ["exported MWh", "imported MWh", "income"],
@@ -42,6 +44,14 @@ def _plan_of(report: Report) -> str:
         f"{running} of {len(plan.thermal)} thermal units make {thermal_mwh:,.0f} MWh, "
         f"and renewables {renewable_mwh:,.0f} MWh."
     )
+
+
+def _show_stores(report: Report) -> None:
+    start, hours, rows = report.from_period, report.schedule.period_hours, []
+    for name, store in report.plan.storage.items():
+        moved_mwh = (hours * mw[start:].sum() for mw in (store.charge_mw, store.discharge_mw))
+        rows.append((name, *map(_whole, (*moved_mwh, store.level_mwh[-1]))))
+    screen.show_figures(["store"], ["charged MWh", "discharged MWh", "final MWh"], rows)
 
 
 def _show_gain(report: Report) -> None:

@@ -189,7 +189,7 @@ class UnitOutages:
         held = gateway.area()
         file = Source("the area's file", held.json or b"{}").decode()
         outages = unit_outages.without_marks(unit_outages.in_force(file))
-        return cls(held.revision, [*file.get("thermal_generators", {}), *outages], outages)
+        return cls(held.revision, [*unit_outages.equipment(file), *outages], outages)
 
     @classmethod
     def read_current(cls, gateway: Gateway) -> Self:
@@ -231,9 +231,11 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
             raise BadRequestError(
                 f"{unit}: the area has its own solver, so revise its file instead"
             )
-        units = file["thermal_generators"]
+        units = unit_outages.equipment(file)
         if unit not in units and not change.over:
-            raise BadRequestError(f"{unit}: is not a thermal unit{suggestion(unit, units)}")
+            raise BadRequestError(
+                f"{unit}: is not a generator, a store or a line{suggestion(unit, units)}"
+            )
         has_time = isinstance(change.since, datetime) or isinstance(change.until, datetime)
         # A date that was taken while nobody could check it must be named to be ended.
         is_checked = not change.over or (latest.version and change.until is not None)

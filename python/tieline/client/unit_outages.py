@@ -27,6 +27,12 @@ def listed(file: Document, key: str) -> dict[str, list[Outage]]:
     return {unit: [*own] if isinstance(own, list) else [own] for unit, own in by_unit.items()}
 
 
+def equipment(file: Document) -> list[str]:
+    """The names of all that can have an outage."""
+    tables = (file.get(key) for key in ("thermal_generators", "renewable_generators", "storage"))
+    return [] if "solver" in file else [name for table in tables for name in table or ()]
+
+
 def store(file: Document, key: str, by_unit: dict[str, list[Outage]]) -> None:
     file[key] = {unit: outages for unit, outages in by_unit.items() if outages}
     if not file[key]:
@@ -58,7 +64,7 @@ def carried_over(old: Document, new: Document) -> Document:
 
         store(kept, RECORDED, listed(new, RECORDED) | carried(RECORDED))
         if STATED not in new:
-            units = new["thermal_generators"]
+            units = equipment(new)
             store(
                 kept, STATED, {unit: own for unit, own in carried(STATED).items() if unit in units}
             )

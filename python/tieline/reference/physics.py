@@ -41,6 +41,7 @@ def check_physics(
         start, end = (bus[a, _tie_bus(areas[a], name)] for a in (tie.from_area, tie.to_area))
         if tie.reactance is None:
             injections_mw[[start, end]] += np.outer([-1, 1], schedule[name])
+            injections_mw[[start, end]] -= (tie.loss_factor or 0) * np.abs(schedule[name]) / 2
         else:
             limits_mw = tie.limit_mw, tie.reverse_limit_mw
             branches.append(_Branch(f"flows/{name}", (start, end), tie.reactance, *limits_mw))

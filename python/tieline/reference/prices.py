@@ -59,7 +59,7 @@ def _trade_by_plain_model(
 ) -> Floats:
     problem, most_mw = build_problem(inputs), REACH_MW + _BEYOND_MW
     ties = tuple(
-        TieEnd(tie.name, tie.bus, mw - most_mw, mw + most_mw, None, None)
+        TieEnd(tie.name, tie.bus, mw - most_mw, mw + most_mw, None, None, loss_share=tie.loss_share)
         for tie, mw in zip(problem.ties, exports_mw, strict=True)
     )
     typical = typical_price(problem.units) or 1.0

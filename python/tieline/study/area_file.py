@@ -19,6 +19,7 @@ from tieline.study.errors import FieldError
 from tieline.study.fields import (
     MOST_PERIODS,
     Amount,
+    AmountSeries,
     Count,
     Flag,
     Model,
@@ -34,7 +35,9 @@ from tieline.study.network import Network
 from tieline.study.own_file import OwnFile, Start, closed_ties
 from tieline.study.own_network import own_network
 from tieline.study.patch_start import check_same_start
-from tieline.study.plannable import check_curve, check_zero_limits
+from tieline.study.plannable import check_curve, check_no_losses, check_zero_limits
+from tieline.study.series import all_series
+from tieline.study.store import Store
 from tieline.v1 import border_pb2
 
 
@@ -71,6 +74,8 @@ class ThermalGenerator(Model):
     reserve_t0: Amount = Field(default=0.0, exclude=True)  # ours: it counts against a shut-down
     startup: list[StartupCategory] = Field(min_length=1)
     piecewise_production: list[CurvePoint] = Field(min_length=1)
+    available_mw: AmountSeries | None = Field(default=None, exclude=True)  # output plus reserve
+    cost_factor: AmountSeries | None = Field(default=None, exclude=True)  # on the curve alone
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -94,7 +99,7 @@ class RenewableGenerator(Model):
 
 
 class Outage(Model):
-    """When a thermal unit is out of service: by the numbers of the file's periods, or by time."""
+    """When something is out of service: by the numbers of the file's periods, or by time."""
 
     since: Moment = Field(alias="from")
     until: Moment | None = None  # when it is back
@@ -126,6 +131,7 @@ class AreaFile(Model):
     reserves: Series
     thermal_generators: dict[Name, ThermalGenerator]
     renewable_generators: dict[Name, RenewableGenerator] = Field(default_factory=dict)
+    storage: dict[Name, Store] = Field(default_factory=dict)
     network: Network | None = None
     # Lets the area have ties that obey Kirchhoff's laws. `Tie.reactance` in grid_file.py has the
     # recorded gain. It is off because an area with two or more such ties reveals the reactances
@@ -155,9 +161,17 @@ class AreaFile(Model):
 
     @model_validator(mode="after")
     def _check(self) -> Self:
-        for name in sorted(self.outages.keys() - self.thermal_generators.keys()):
-            raise FieldError("is not one of thermal_generators", "outages", name)
+        for name in sorted(
+            {*self.thermal_generators, *self.renewable_generators} & {*self.storage}
+        ):
+            raise FieldError("has the name of a generator", "storage", name)
+        for name in sorted(self.outages.keys() - self.equipment().keys()):
+            raise FieldError("is not a generator, a store or a line", "outages", name)
         return self
+
+    def equipment(self) -> dict[str, Model]:
+        """All that can have an outage. A shared name means a unit, and a line last of all."""
+        return {**self.storage, **self.renewable_generators, **self.thermal_generators}
 
     @classmethod
     def over(cls, document: dict[str, Any], periods: int) -> Self:
@@ -168,6 +182,8 @@ class AreaFile(Model):
 
     def check_plannable(self, brief: border_pb2.Brief) -> None:
         for name, unit in self.thermal_generators.items():
+            for field, _ in all_series(unit):
+                raise FieldError("is not supported yet", "thermal_generators", name, field)
             if unit.power_output_maximum > 0:
                 first_mw = min(point.mw for point in unit.piecewise_production)
                 check_curve(name, first_mw, unit.power_output_minimum)
@@ -176,12 +192,7 @@ class AreaFile(Model):
 
     def first_varying_series(self) -> str:
         """The field of a series that is not the same in every period, if there is one."""
-        series = {"demand": self.demand, "reserves": self.reserves}
-        for name, farm in self.renewable_generators.items():
-            series |= {f"renewable_generators.{name}.{key}": mw for key, mw in farm}
-        for name, line in self.network.lines.items() if self.network else ():
-            series[f"network.lines.{name}.limit_mw"] = line.limit_mw
-        return next((field for field, mw in series.items() if np.ptp(mw)), "")
+        return next((field for field, series in all_series(self) if np.ptp(series)), "")
 
     def own_start(self) -> datetime | None:
         """The file's start, even if a scenario has removed it."""
@@ -264,6 +275,8 @@ def parse_area_sources(
             own = OwnFile(document)
             if only_solver is not None:
                 own.check_solver(only_solver)
+            if not stored:
+                check_no_losses(brief)
             if own_network(own.check(brief), brief) is None:
                 check_single_bus(brief, document)
             return own
@@ -274,6 +287,7 @@ def parse_area_sources(
         if area.network is not None:
             area.network.check_placed("generator_bus", area.thermal_generators)
             area.network.check_placed("generator_bus", area.renewable_generators)
+            area.network.check_placed("generator_bus", area.storage)
             network = area.network.with_closed_ties(closed)
             network.check_placed("tie_bus", tie_names)
             area = area.model_copy(update={"network": network})

@@ -2,16 +2,22 @@
 
 from collections.abc import Collection, Iterator
 from datetime import datetime
+from typing import TypeVar
 
 import numpy as np
 
-from tieline.common.arrays import Ints
+from tieline.common.arrays import Bools, Ints
 from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.study.area_file import AreaFile, Outage, RenewableGenerator
 from tieline.study.errors import InputError
+from tieline.study.fields import Model
+from tieline.study.series import at_periods
+from tieline.study.store import Store
 from tieline.study.timeline import Timeline, since_midnight_ms
 from tieline.study.times import MS, start_of, time_text, unix_ms
 from tieline.v1 import border_pb2
+
+Item = TypeVar("Item", bound=Model)
 
 
 def place(
@@ -34,13 +40,14 @@ def place(
     periods = _periods(source, file, brief)
     _check_outages_known(source, file, brief)
     outages = {}
-    for unit in file.thermal_generators:
+    for unit in filter(file.outages_of, file.equipment()):
         # Within a day, a unit that still runs has yet to begin an outage without an end.
         began_earlier = rolled and not (is_later_in_the_day and unit in running)
         dated = _dated(file.outages_of(unit), file, brief, began_earlier=began_earlier)
         outages[unit] = [_by_period(source, unit, outage, file, brief) for outage in dated]
     placed = {"start": start_of(brief), "outages": outages, "recorded_outages": {}}
-    return _at(file, periods).model_copy(update=placed)
+    file = at_periods(file, periods).model_copy(update=placed | {"time_periods": len(periods)})
+    return _taken_out(file)
 
 
 def _periods(source: str, file: AreaFile, brief: border_pb2.Brief) -> Ints:
@@ -124,21 +131,35 @@ def _by_period(
     return outage.model_copy(update={"since": period(outage.since, later=False), "until": until})
 
 
-def _at(file: AreaFile, periods: Ints) -> AreaFile:
-    farms = {
-        name: RenewableGenerator.model_construct(
-            power_output_minimum=farm.power_output_minimum[periods],
-            power_output_maximum=farm.power_output_maximum[periods],
-        )
-        for name, farm in file.renewable_generators.items()
-    }
-    network = file.network
-    if network:
-        lines = {
-            name: line.model_copy(update={"limit_mw": line.limit_mw[periods]})
-            for name, line in network.lines.items()
-        }
-        network = network.model_copy(update={"lines": lines})
-    series = {"demand": file.demand[periods], "reserves": file.reserves[periods]}
-    rest = {"time_periods": len(periods), "renewable_generators": farms, "network": network}
-    return file.model_copy(update=series | rest)
+def _taken_out(file: AreaFile) -> AreaFile:
+    """Write the outages into the series. Only a thermal unit has rules for going out."""
+    farms, stores = dict(file.renewable_generators), dict(file.storage)
+    for name, item in file.equipment().items():
+        if not file.outages.get(name):
+            continue
+        if isinstance(item, RenewableGenerator):
+            fields = "power_output_minimum", "power_output_maximum"
+            farms[name] = _zeroed(item, file.out(name), *fields)
+        elif isinstance(item, Store):
+            stores[name] = _zeroed(item, file.out(name), "charge_mw", "discharge_mw")
+    return file.model_copy(update={"renewable_generators": farms, "storage": stores})
+
+
+def _zeroed(item: Item, out: Bools, *fields: str) -> Item:
+    return item.model_copy(update={field: getattr(item, field) * ~out for field in fields})
+
+
+def measured_period(source: str, store: str, file: AreaFile, brief: border_pb2.Brief) -> int:
+    """The period of the horizon that began nearest to a store's measurement. It may be outside."""
+    measured, start = file.storage[store].measured, start_of(brief) or file.own_start()
+    assert measured
+    at, length, field = measured.at, brief.period_ms * MS, f"storage.{store}.measured.at"
+    if start is None:
+        if isinstance(at, datetime):
+            raise InputError(source, field, "is a time, but the run has none")
+        return at
+    if isinstance(at, int):
+        if not (counted_from := file.own_start()):
+            raise InputError(source, field, "must be a time, since the run has a start")
+        return at + round((counted_from - start) / length)
+    return round((at - start) / length)

@@ -31,3 +31,8 @@ def read_time(value: object) -> datetime:
 
 def time_text(time: datetime) -> str:
     return time.astimezone(UTC).isoformat().replace("+00:00", "Z")
+
+
+def hours(brief: border_pb2.Brief) -> float:
+    """The length of a period."""
+    return brief.period_ms / 3_600_000

@@ -224,7 +224,7 @@ def test_a_distant_outage_is_no_excuse_to_trip() -> None:
 
 
 def test_an_outage_names_a_unit() -> None:
-    with pytest.raises(InputError, match=r"outages\.h: is not one of"):
+    with pytest.raises(InputError, match=r"outages\.h: is not a generator"):
         timed(0, outages={"h": {"from": 1}})
 
 

@@ -90,7 +90,8 @@ def without_ramps(tie: TieEnd) -> TieEnd:
     if tie.initial_mw is not None:
         low_mw = np.maximum(low_mw, tie.initial_mw - passed_mw)
         high_mw = np.minimum(high_mw, tie.initial_mw + passed_mw)
-    return TieEnd(tie.name, tie.bus, low_mw, np.maximum(low_mw, high_mw), None, None)
+    high_mw = np.maximum(low_mw, high_mw)
+    return TieEnd(tie.name, tie.bus, low_mw, high_mw, None, None, loss_share=tie.loss_share)
 
 
 def limits_mw(ties: Sequence[TieEnd], periods: int) -> Floats:

@@ -5,6 +5,7 @@ from typing import Protocol
 
 import numpy as np
 
+from tieline.area.model.build_store import join_stores
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Plan, UnitPlan
@@ -31,6 +32,8 @@ class Dispatch(Protocol):
     def renewable_mw(self) -> Floats: ...
     @property
     def relief_mw(self) -> Floats: ...
+    @property
+    def quantities(self) -> Floats: ...
 
 
 @overhead
@@ -44,6 +47,8 @@ def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) 
     farms = [farm.name for farm in problem.renewables]
     renewables = dict(zip(farms, dispatch.renewable_mw, strict=True))
     reliefs = {r.name: mw for r, mw in zip(problem.reliefs, dispatch.relief_mw, strict=True)}
+    rows = iter(dispatch.quantities.round(DECIMALS) + 0.0) if problem.components else iter(())
+    components = {c.name: {key: next(rows) for key in c.quantities} for c in problem.components}
     return Plan(
         area=inputs.name,
         flows_mw=join_flows(inputs, dispatch.exports_mw[: len(problem.ties)]),
@@ -52,6 +57,7 @@ def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) 
         start=start_of(inputs.brief),
         initial=inputs.initial,
         shortage_mw=join_series(inputs.brief, inputs.past.shortage_mw, reliefs),
+        storage=join_stores(inputs, components),
     )
 
 

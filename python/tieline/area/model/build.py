@@ -8,6 +8,7 @@ An intraday run keeps the past even where today's data contradict it:
   One that idles at a minimum of 0 contradicts nothing, and does not trip.
 - A unit whose range has moved further than it can ramp jumps to the nearer end of that range.
   So does a tie, if today's limits exclude even its last past flow. See ramp_start.py.
+- A store comes as near as it can to a level that it can no longer reach. See store_levels.py.
 
 A run from period 0 has no such allowances if its files state their own initial conditions.
 
@@ -18,6 +19,7 @@ A must-run unit runs between two outages if its minimum times allow it to.
 
 import numpy as np
 
+from tieline.area.model.build_store import build_store
 from tieline.area.model.build_unit import build_unit
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.overhead import overhead
@@ -83,6 +85,7 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
         ties=tuple(ties),
         reliefs=_reliefs(inputs),
         market_flows=MarketFlows(*factors) if factors else None,
+        components=tuple(build_store(inputs, name, generator_bus(name)) for name in file.storage),
     )
 
 
@@ -121,7 +124,9 @@ def tie_end(inputs: AreaInputs, tie: border_pb2.Tie, bus: int = 0) -> TieEnd:
         published = ramps.published_mw, ramps.ramp_mw
         flow, ramp = ramps.from_both() if inputs.keeps_own_ramps else published
     initial = flow if flow is None or exporting else -flow
-    end = TieEnd(tie.name, bus, low[start:], high[start:], ramp, initial, tie.reactance)
+    end = TieEnd(
+        tie.name, bus, low[start:], high[start:], ramp, initial, tie.reactance, tie.loss_factor / 2
+    )
     _check_ramps(end, start)
     return end
 

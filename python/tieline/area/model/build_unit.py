@@ -58,6 +58,8 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
     elif generator.must_run:
         # (11). In mid-horizon a unit that has only just become must-run first rests out its time.
         must_be_on |= ~must_be_off if inputs.follows_on else True
+    if generator.available_mw is not None:
+        must_be_off = must_be_off | (generator.available_mw[from_period:] < low)
     if (must_be_on & must_be_off).any() or (must_be_on.any() and high < low):
         raise InfeasibleAreaError(f"unit {name} is obliged to run when it cannot")
     jump_mw = _within_reach(generator, state).output_mw - state.output_mw
@@ -68,7 +70,7 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         return None
 
     curve_mw, curve_cost = _cost_curve(generator.piecewise_production, low, high)
-    return Unit(
+    unit = Unit(
         name=name,
         bus=bus,
         minimum_mw=low,
@@ -89,6 +91,32 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         must_be_off=must_be_off,
         trips_at=trips_at or None,
     )
+    if (factor := generator.cost_factor) is not None:
+        # The curve takes the mean, so that whatever judges a unit by its curve is about right.
+        mean = factor[from_period:].mean()
+        varying = factor[from_period:] / mean if np.ptp(factor[from_period:]) else None
+        unit = replace(unit, curve_cost=mean * curve_cost, cost_factor=varying)
+    if generator.available_mw is not None:
+        unit = _derated(unit, generator.available_mw[from_period:], from_period)
+    return unit
+
+
+def _derated(unit: Unit, available_mw: Floats, from_period: int) -> Unit:
+    """Follow the unit's quickest way down, and raise if even that passes what is available."""
+    low, lowest_mw = unit.minimum_mw, unit.initial_mw
+    most_mw = available_mw.clip(low, unit.maximum_mw)
+    stops_from_mw = min(unit.shutdown_limit_mw, low + unit.ramp_down_mw)
+    for period in range((unit.trips_at or len(most_mw)) * unit.initially_on):
+        if not unit.must_be_on[period] and lowest_mw <= stops_from_mw + 1e-6:
+            break
+        lowest_mw = max(lowest_mw - unit.ramp_down_mw, low)
+        if available_mw[period] < max(low, lowest_mw - NOISE_MW):
+            raise InfeasibleAreaError(
+                f"unit {unit.name} cannot come down to its available_mw by period "
+                f"{from_period + period}: if it has tripped, give it an outage"
+            )
+        most_mw[period] = np.clip(lowest_mw, most_mw[period], unit.maximum_mw)
+    return replace(unit, available_mw=most_mw) if (most_mw < unit.maximum_mw).any() else unit
 
 
 def state_at(generator: ThermalGenerator, past: UnitPlan, from_period: int) -> _State:

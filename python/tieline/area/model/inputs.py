@@ -17,6 +17,12 @@ from tieline.area.model.rolling import (
     roll,
     series_before,
 )
+from tieline.area.model.store_levels import (
+    carry_stores,
+    measured_levels,
+    planned_levels,
+    with_dropped_measurements,
+)
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
@@ -59,7 +65,9 @@ class AreaInputs:
         cls, name: str, file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Plan | None = None
     ) -> Self:
         """Bring a file and a base plan to the run's horizon, or raise InputError."""
-        base = roll(base, brief) if base else None
+        stated, earlier, base = file, base, roll(base, brief) if base else None
+        if isinstance(file, AreaFile) and earlier and base and base is not earlier:
+            base = with_dropped_measurements(file, brief, earlier, base)
         initial = base.initial if base else None
         # An area that has lost its plan in a restore learns of a roll from the brief.
         rolled = brief.rolled or bool(initial and initial.carried)
@@ -71,6 +79,10 @@ class AreaInputs:
         record = initial_of(file, brief, initial)
         if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
             file = carry_units(file, record, brief.from_period)
+        if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and file.storage:
+            levels = planned_levels(base, record, brief.from_period)
+            levels |= measured_levels(name, stated, brief, base)
+            file = carry_stores(file, brief, levels, follows_on=rolled or brief.from_period > 0)
         return cls(name, file, carry_ties(brief, record), base, record)
 
     @classmethod

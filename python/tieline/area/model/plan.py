@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 from pydantic import Field
@@ -33,6 +33,23 @@ class UnitPlan:
         return cls(np.zeros(periods, dtype=bool), np.zeros(periods), np.zeros(periods))
 
 
+class StorePlan(NamedTuple):
+    """One store's part of a plan."""
+
+    charge_mw: Floats
+    discharge_mw: Floats
+    reserve_mw: Floats
+    level_mwh: Floats  # at the end of each period
+
+    @classmethod
+    def idle(cls, periods: int, level_mwh: float) -> Self:
+        return cls._make([*np.zeros((3, periods)), np.full(periods, float(level_mwh))])
+
+    @property
+    def output_mw(self) -> Floats:
+        return self.discharge_mw - self.charge_mw
+
+
 class UnitState(Model):
     """How a thermal unit stands at the end of a period."""
 
@@ -52,6 +69,7 @@ class Initial(Model):
     carried: bool  # from an earlier horizon, and not just as the files stated it
     flows: dict[str, Number]
     thermal: dict[str, UnitState]
+    storage: dict[str, Number] = Field(default_factory=dict)  # levels, in MWh
     # From an area's own solver: up to a horizon's length of each series, oldest first.
     series: dict[str, list[float]] = Field(default_factory=dict)
     # The horizon begins after midnight, and files without a start did not begin with it. A stored
@@ -71,6 +89,7 @@ class Plan:
     start: datetime | None = None  # None in a study without times
     initial: Initial | None = None  # a stored plan without times may lack it
     shortage_mw: Mapping[str, Floats] = field(default_factory=dict)  # SHED and RESERVE_SHORT
+    storage: Mapping[str, StorePlan] = field(default_factory=dict)
 
     def shortage(self, name: str) -> Floats | float:
         """A shortage that the plan does not list is zero."""
@@ -99,12 +118,17 @@ class Plan:
             "renewable": {name: mw.tolist() for name, mw in self.renewable_mw.items()},
             **{name: mw.tolist() for name, mw in self.shortage_mw.items()},
         }
+        if self.storage:
+            document["storage"] = {
+                name: {key: row.tolist() for key, row in store._asdict().items()}
+                for name, store in self.storage.items()
+            }
         if self.series:
             document["series"] = {name: row.tolist() for name, row in self.series.items()}
         if self.start:
             document["start"] = time_text(self.start)
         if self.initial:
-            initial = self.initial.model_dump()
+            initial = self.initial.model_dump(exclude=None if self.initial.storage else {"storage"})
             if initial.pop("aligned_to_day"):
                 initial[_ALIGNED] = True
             document["initial"] = initial
@@ -133,6 +157,7 @@ class Plan:
                 read.start,
                 read.initial,
                 {name: mw for name, mw in shortage_mw.items() if mw is not None},
+                {name: StorePlan(**dict(store)) for name, store in read.storage.items()},
             )
 
         return parse(validate, Source(f"dispatch/{area}.json", plan_json))
@@ -144,12 +169,20 @@ class _UnitDispatch(Model):
     reserve_mw: Series
 
 
+class _StoreDispatch(Model):
+    charge_mw: Series
+    discharge_mw: Series
+    reserve_mw: Series
+    level_mwh: Series
+
+
 class _Dispatch(Model):
     version: Count | None = None
     area: str
     flows: dict[str, Series] = Field(default_factory=dict)
     thermal: dict[str, _UnitDispatch] = Field(default_factory=dict)
     renewable: dict[str, Series] = Field(default_factory=dict)
+    storage: dict[str, _StoreDispatch] = Field(default_factory=dict)
     shed_mw: Series | None = None
     reserve_short_mw: Series | None = None
     # Earlier builds published larger numbers than a plan may have now.

@@ -12,8 +12,9 @@ from typing import TypeVar
 
 import numpy as np
 
-from tieline.area.model.plan import IDLE_MW, Initial, Plan, UnitPlan, UnitState
+from tieline.area.model.plan import IDLE_MW, Initial, Plan, StorePlan, UnitPlan, UnitState
 from tieline.area.model.ramp_start import TOLERATED_MW
+from tieline.area.model.store_levels import planned_levels
 from tieline.common.arrays import Bools, Floats
 from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
@@ -45,6 +46,7 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
         carried=True,
         flows={name: float(mw[shift - 1]) for name, mw in base.flows_mw.items()},
         thermal={n: _state_after(before.get(n), unit, shift) for n, unit in units.items()},
+        storage=planned_levels(base, base.initial, shift),
         series={
             name: row[-brief.periods :].tolist()
             for name, row in series_before(base, shift).items()
@@ -64,6 +66,7 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
         renewable_mw={name: later(mw) for name, mw in base.renewable_mw.items()},
         series={name: later(row) for name, row in base.series.items()},
         shortage_mw={name: later(mw) for name, mw in base.shortage_mw.items()},
+        storage={name: StorePlan._make(map(later, rows)) for name, rows in base.storage.items()},
     )
 
 
@@ -121,7 +124,10 @@ def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial 
         for name, unit in generators.items()
     }
     flows = {tie.name: tie.flow_t0_mw for tie in brief.ties if tie.HasField("flow_t0_mw")}
+    stores = file.storage if isinstance(file, AreaFile) else {}
+    levels = {name: store.initial_mwh for name, store in stores.items()}
     if base.carried or brief.from_period > 0:
+        levels |= base.storage
         units, flows = units | base.thermal, flows | base.flows
     else:  # A unit that this version lacks is off in it, and a roll must not take it for a new one.
         units = base.thermal | units
@@ -129,7 +135,7 @@ def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial 
         for flow in brief.starting_flows:
             flows[flow.tie] = _own_mw(base.flows.get(flow.tie), flow.mw[0])
     record = {"thermal": units, "flows": flows, "aligned_to_day": bool(since_midnight_ms(brief))}
-    return base.model_copy(update=record)
+    return base.model_copy(update=record | {"storage": levels})
 
 
 def _own_mw(recorded_mw: float | None, published_mw: float) -> float:

@@ -133,7 +133,8 @@ def _check_kind_of_past(inputs: AreaInputs) -> None:
         return
     past = inputs.past
     thermal = [unit.on for unit in past.thermal.values()]
-    built_in = [*thermal, *past.renewable_mw.values(), *past.shortage_mw.values()]
+    stores = [row for store in past.storage.values() for row in store]
+    built_in = [*thermal, *stores, *past.renewable_mw.values(), *past.shortage_mw.values()]
     if any(row[:start].any() for row in (built_in if inputs.own else past.series.values())):
         reason = (
             f"the area has {'taken up' if inputs.own else 'given up'} its own solver, and cannot "

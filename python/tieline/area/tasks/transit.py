@@ -20,8 +20,13 @@ def with_transit(
     inputs: AreaInputs, plan: Plan, exports_mw: Floats, targets_mw: Floats
 ) -> tuple[Plan, Floats]:
     """Move the plan's exports toward the targets, as far as the area's lines and the ties' limits
-    and ramps allow. Return the new plan and its exports. Each period keeps its net export."""
-    transit_mw = _balanced(_aims_mw(inputs, exports_mw, targets_mw) - exports_mw)
+    and ramps allow. Return the new plan and its exports. Each period keeps its balance."""
+    aims_mw = _aims_mw(inputs, exports_mw, targets_mw)
+    # A tie with losses keeps its direction, so that what it draws is linear in its flow.
+    directions = np.sign(np.where(exports_mw, exports_mw, aims_mw))
+    draws = 1 + directions * [[tie.loss_factor / 2] for tie in inputs.brief.ties]
+    aims_mw[(draws != 1) & (directions * aims_mw < 0)] = 0
+    transit_mw = _balanced(draws * (aims_mw - exports_mw)) / draws
     transit_mw *= _within_ties(inputs, exports_mw, transit_mw)
     shares = _within_lines(inputs, plan, _with_exports(inputs, plan, exports_mw + transit_mw))
     exports_mw = exports_mw + transit_mw * _within_ramps(inputs, plan, transit_mw, shares)

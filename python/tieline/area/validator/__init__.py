@@ -13,6 +13,7 @@ from tieline.area.validator.cost import plan_cost
 from tieline.area.validator.findings import Findings, Violation
 from tieline.area.validator.own import check_own
 from tieline.area.validator.shape import check_past, check_shape
+from tieline.area.validator.stores import check_stores
 from tieline.area.validator.system import check_system
 from tieline.area.validator.units import check_units
 
@@ -43,5 +44,6 @@ def validate(inputs: AreaInputs, plan: Plan) -> Verdict:
         cost = check_own(findings, inputs, plan)
         return Verdict(tuple(findings.violations), cost)
     check_units(findings, inputs, plan)
+    check_stores(findings, inputs, plan)
     check_system(findings, inputs, plan)
     return Verdict(tuple(findings.violations), plan_cost(inputs, plan))

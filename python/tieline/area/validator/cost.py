@@ -9,14 +9,16 @@ import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import RESERVE_SHORT, SHED, Plan, UnitPlan
+from tieline.area.validator.stores import storage_cost
 from tieline.common.arrays import Floats
 from tieline.study.area_file import ThermalGenerator
 
 
 def plan_cost(inputs: AreaInputs, plan: Plan) -> float:
-    """Production, start-ups and priced shortages, from `from_period` on."""
+    """Production, start-ups, stores and priced shortages, from `from_period` on."""
     start = inputs.brief.from_period
-    return shortage_cost(inputs, plan) + math.fsum(
+    others = shortage_cost(inputs, plan) + storage_cost(inputs, plan)
+    return others + math.fsum(
         _production(generator, plan.thermal[name], start)
         + sum(_starts(generator, plan.thermal[name], start, inputs.rolled))
         for name, generator in inputs.file.thermal_generators.items()
@@ -41,7 +43,8 @@ def _production(generator: ThermalGenerator, plan: UnitPlan, start: int) -> floa
     # A first point above the minimum, by rounding or in an unavailable unit, stands for it.
     along = outputs + max(corners[0] - generator.power_output_minimum, 0)
     beyond = np.maximum(along - corners[-1], 0)  # a curve that ends short gives no free energy
-    return float((np.interp(along, corners, costs) + last_slope * beyond).sum())
+    factor = 1 if generator.cost_factor is None else generator.cost_factor[start:][plan.on[start:]]
+    return float((factor * (np.interp(along, corners, costs) + last_slope * beyond)).sum())
 
 
 @lru_cache(maxsize=4096)  # Every plan of an area has the same units.

@@ -40,11 +40,13 @@ class Findings:
         for item, _, period in self._first_faults(items, faulty):
             self.add(rule, item, message, period)
 
-    def limit(self, rule: str, items: Sequence[str], excess_mw: Floats, message: str) -> None:
+    def limit(
+        self, rule: str, items: Sequence[str], excess_mw: Floats, message: str, unit: str = "MW"
+    ) -> None:
         """Require `excess_mw` to be at most zero, within the tolerance."""
         excess_mw = np.atleast_2d(excess_mw)
         for item, row, period in self._first_faults(items, excess_mw > TOLERANCE_MW):
-            self.add(rule, item, f"{message} by {excess_mw[row, period]:.4f} MW", period)
+            self.add(rule, item, f"{message} by {excess_mw[row, period]:.4f} {unit}", period)
 
     def _first_faults(self, items: Sequence[str], faulty: Bools) -> list[tuple[str, int, int]]:
         judged = np.atleast_2d(faulty)[:, self.from_period :]

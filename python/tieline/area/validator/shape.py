@@ -11,6 +11,7 @@ from tieline.common.arrays import Bools, Floats
 from tieline.study.fields import LARGEST_NUMBER
 
 Rows = tuple[Floats | Bools, ...]
+_POWERS = 3  # the rows that are zero in an idle item. A store has a level as well.
 
 
 def check_shape(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
@@ -47,6 +48,8 @@ def check_past(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     idle = (np.zeros(inputs.brief.periods),)
     for item in now | before:
         new_rows, old_rows = now.get(item, idle), before.get(item, idle)
+        if (item in now) != (item in before):
+            new_rows, old_rows = new_rows[:_POWERS], old_rows[:_POWERS]
         if item in current and _past(new_rows, start) == _past(old_rows, start):
             continue
         new, old = np.array(new_rows), np.array(old_rows)
@@ -54,7 +57,9 @@ def check_past(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
         if changed.size:
             findings.add("past", item, "differs from the base version", int(changed[0]))
         if item not in current:
-            findings.forbid("unknown", [item], (new != 0).any(axis=0), "is used but is gone")
+            findings.forbid(
+                "unknown", [item], (new[:_POWERS] != 0).any(axis=0), "is used but is gone"
+            )
 
 
 def _past(rows: Rows, start: int) -> list[object]:
@@ -68,6 +73,7 @@ def _current_items(inputs: AreaInputs, plan: Plan) -> set[str]:
     return flows | {
         *(f"thermal/{name}" for name in inputs.file.thermal_generators),
         *(f"renewable/{name}" for name in inputs.file.renewable_generators),
+        *(f"storage/{name}" for name in inputs.file.storage),
         *plan.shortage_mw,  # optional; check_system says whether they may be above zero
     }
 
@@ -77,6 +83,7 @@ def _rows(plan: Plan) -> dict[str, Rows]:
         **{f"flows/{name}": (mw,) for name, mw in plan.flows_mw.items()},
         **{f"thermal/{n}": (u.on, u.output_mw, u.reserve_mw) for n, u in plan.thermal.items()},
         **{f"renewable/{name}": (mw,) for name, mw in plan.renewable_mw.items()},
+        **{f"storage/{name}": tuple(store) for name, store in plan.storage.items()},
         **{f"series/{name}": (row,) for name, row in plan.series.items()},
         **{name: (mw,) for name, mw in plan.shortage_mw.items()},
     }

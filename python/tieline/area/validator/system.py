@@ -22,7 +22,8 @@ def check_system(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     _check_shortage(findings, plan, RESERVE_SHORT, file.reserves, file.reserve_shortfall_price)
 
     imbalance = np.abs(surplus_mw(inputs, plan))
-    held = sum(plan.thermal[name].reserve_mw for name in file.thermal_generators)
+    by_units = sum(plan.thermal[name].reserve_mw for name in file.thermal_generators)
+    held = by_units + sum(plan.storage[name].reserve_mw for name in file.storage)
     missing = file.reserves - plan.shortage(RESERVE_SHORT) - held
     findings.limit("balance", [""], imbalance, "supply misses demand")
     findings.limit("reserve", [""], missing, "reserve is short")
@@ -85,14 +86,17 @@ def _generation_mw(inputs: AreaInputs, plan: Plan) -> list[tuple[str, Floats]]:
     return [
         *((name, plan.thermal[name].output_mw) for name in inputs.file.thermal_generators),
         *((name, plan.renewable_mw[name]) for name in inputs.file.renewable_generators),
+        *((name, plan.storage[name].output_mw) for name in inputs.file.storage),
     ]
 
 
 def _imports_mw(inputs: AreaInputs, plan: Plan) -> list[tuple[str, Floats]]:
-    return [
-        (tie.name, plan.flows_mw[tie.name] * (1.0 if tie.to_area == inputs.name else -1.0))
-        for tie in inputs.brief.ties
-    ]
+    """What reaches the area's end of each tie, after its half of the loss."""
+    imports = []
+    for tie in inputs.brief.ties:
+        mw = plan.flows_mw[tie.name] * (1.0 if tie.to_area == inputs.name else -1.0)
+        imports.append((tie.name, mw - tie.loss_factor * np.abs(mw) / 2))
+    return imports
 
 
 def injections_mw(inputs: AreaInputs, network: Network, plan: Plan) -> Floats:

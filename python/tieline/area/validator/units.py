@@ -46,6 +46,7 @@ def check_units(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     _check_commitment(findings, fleet, start, tripped, follows_on=inputs.follows_on)
     fleet.was_on[tripped], fleet.was_output_mw[tripped] = False, 0
     _check_output(findings, fleet)
+    _check_availability(findings, fleet)
     _check_ramps(findings, fleet)
 
 
@@ -184,6 +185,16 @@ def _check_output(findings: Findings, fleet: _Fleet) -> None:
     findings.limit("reserve", items, -fleet.reserve_mw, "holds less than no reserve")
     findings.limit("startup_limit", items, starting, "exceeds its start-up limit")
     findings.limit("shutdown_limit", items, stopping, "exceeded its shut-down limit")
+
+
+def _check_availability(findings: Findings, fleet: _Fleet) -> None:
+    for row, unit in enumerate(fleet.generators):
+        if unit.available_mw is not None:
+            item, held = [fleet.items[row]], fleet.output_mw[row] + fleet.reserve_mw[row]
+            runs = fleet.on[row] & (unit.available_mw < unit.power_output_minimum)
+            findings.forbid("available", item, runs, "runs with less than its minimum available")
+            over = held - unit.available_mw
+            findings.limit("available", item, over, "output and reserve exceed what is available")
 
 
 def _check_ramps(findings: Findings, fleet: _Fleet) -> None:

@@ -89,7 +89,6 @@ def _usual_price(units: Units) -> float:
 def _station(settings: Settings, low: float, high: float, price: float) -> ThermalGenerator:
     """A unit that is off and free to start, with long minimum times and one price for a MW."""
     periods = math.ceil(MINIMUM_HOURS / settings.period_hours)
-    ramps = "ramp_up_limit", "ramp_down_limit", "ramp_startup_limit", "ramp_shutdown_limit"
     return ThermalGenerator(
         must_run=False,
         power_output_minimum=low,
@@ -102,7 +101,10 @@ def _station(settings: Settings, low: float, high: float, price: float) -> Therm
         time_down_t0=periods,
         startup=[StartupCategory(lag=periods, cost=high * price / settings.period_hours)],
         piecewise_production=[CurvePoint(mw=mw, cost=mw * price) for mw in sorted({low, high})],
-        **dict.fromkeys(ramps, high),
+        ramp_up_limit=high,
+        ramp_down_limit=high,
+        ramp_startup_limit=high,
+        ramp_shutdown_limit=high,
     )
 
 

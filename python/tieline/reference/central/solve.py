@@ -82,7 +82,7 @@ def solve_central(
         return CentralSolution(_why_infeasible(model, deadline - time.monotonic()))
     if found.on is None:
         return CentralSolution(Outcome.TIME_LIMIT, found.bound)
-    best = model.solve(found.on.astype(np.int8))
+    best = model.dispatch(found)
     return CentralSolution(
         Outcome.SOLVED if _is_within(gap, best.cost, found.bound) else Outcome.TIME_LIMIT,
         bound=min(found.bound, best.cost),

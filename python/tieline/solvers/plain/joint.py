@@ -29,11 +29,12 @@ class AreaDispatch:
     reserve_mw: Floats
     renewable_mw: Floats
     relief_mw: Floats
+    quantities: Floats
 
 
 @dataclass(frozen=True)
 class JointSolution:
-    """An optimum of the joint relaxation. If every `on` is 0 or 1, it is a schedule."""
+    """An optimum of the joint relaxation."""
 
     cost: float
     areas: dict[str, AreaDispatch]
@@ -56,6 +57,7 @@ class JointModel:
         _join_ties(builder, list(self._systems.values()))
         _join_angles(builder, list(self._systems.values()))
         self._switching = Switching.stack([fleet.switching for fleet in self._fleets.values()])
+        self._directions = np.vstack([each.losses.is_outward for each in self._systems.values()])
         price = typical_price(unit for problem in problems.values() for unit in problem.units)
         self._program = Program(builder, money_unit(price), presolve=True)
 
@@ -74,7 +76,17 @@ class JointModel:
     def commit(self, fixings: Fixings, effort: Effort, start: Bools | None = None) -> Commitment:
         """Search for the cheapest integral commitment, or raise InfeasibleError."""
         self._switching.fix(self._program, fixings)
-        return search(self._program, self._switching, effort, start)
+        return search(self._program, self._switching, effort, start, self._directions)
+
+    def dispatch(self, found: Commitment) -> JointSolution:
+        """Return the schedule of a commitment, with the lossy ties' directions as it has them."""
+        assert found.on is not None
+        assert found.values is not None
+        is_outward = found.values[self._directions].round()
+        self._program.set_bounds(self._directions, is_outward, is_outward)
+        solution = self.solve(found.on.astype(np.int8))
+        self._program.set_bounds(self._directions, 0, 1)
+        return solution
 
     def _read(self, area: str, values: Floats) -> AreaDispatch:
         system, fleet = self._systems[area], self._fleets[area]
@@ -85,6 +97,7 @@ class JointModel:
             reserve_mw=fleet.reserve_mw(values),
             renewable_mw=system.renewable_mw(values),
             relief_mw=system.relief_mw(values),
+            quantities=values[system.quantities],
         )
 
 

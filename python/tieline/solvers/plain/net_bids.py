@@ -45,7 +45,7 @@ def commit_against(
         fleet.switching.fix(program, start.astype(np.int8))
         before = program.solve().objective
         fleet.switching.fix(program, fixings)
-        found = search(program, fleet.switching, effort, start)
+        found = search(program, fleet.switching, effort, start, system.losses.is_outward)
     except (InfeasibleError, SolverError):
         return start
     is_cheaper = found.objective < before - effort.gap / 3 * abs(before)

@@ -6,7 +6,7 @@ import highspy
 import numpy as np
 from highspy import HighsModelStatus as Status
 
-from tieline.common.arrays import Bools, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.plain.switching import Switching
 from tieline.solvers.program import (
     INFEASIBLE,
@@ -36,6 +36,7 @@ class Commitment:
     objective: float  # infinite if it found none
     bound: float  # proven; minus infinity if it had no time to prove any
     timed_out: bool = False
+    values: Floats | None = None  # of all variables
 
 
 def search(
@@ -92,5 +93,5 @@ def _read(highs: highspy.Highs, on: Ints, money_unit: float) -> Commitment:
         return Commitment(None, np.inf, bound, timed_out)
     values = np.array(highs.getSolution().col_value)
     return Commitment(
-        values[on] > 0.5, info.objective_function_value * money_unit, bound, timed_out
+        values[on] > 0.5, info.objective_function_value * money_unit, bound, timed_out, values
     )

@@ -22,7 +22,9 @@ from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Area
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import Unit
+from tieline.study import InputError
 from tieline.study.network import Network
+from tieline.study.series import all_series
 from tieline.study.times import MS, start_of
 
 
@@ -30,6 +32,7 @@ class PglibView:
     """Writes the file for one run, and reads the plans that come back."""
 
     def __init__(self, inputs: AreaInputs) -> None:
+        _check_expressible(inputs)
         self._inputs, self.problem = inputs, build_problem(inputs)
 
     def area(self) -> Area:
@@ -143,6 +146,18 @@ class PglibView:
             "generator_bus": network.generator_bus,
             "tie_bus": network.tie_bus,
         }
+
+
+def _check_expressible(inputs: AreaInputs) -> None:
+    """A program would ignore what pglib-uc has no words for, and prove false bounds."""
+    source, units = f"areas/{inputs.name}.json", inputs.file.thermal_generators
+    beyond = [
+        *((source, f"storage.{name}") for name in inputs.file.storage),
+        *((source, field) for field, _ in all_series(units, "thermal_generators")),
+        *(("grid.json", f"ties.{t.name}.loss_factor") for t in inputs.brief.ties if t.loss_factor),
+    ]
+    for file, field in beyond:
+        raise InputError(file, field, "needs the built-in solver, but the worker names a program")
 
 
 def _overcharge(unit: Unit, held_periods: int) -> float:

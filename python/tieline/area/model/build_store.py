@@ -1,0 +1,78 @@
+"""A store as the linear component that solvers take, and its plan from their answer."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import StorePlan
+from tieline.common.arrays import Floats
+from tieline.solvers.problem import Component, InfeasibleAreaError, Quantity, Rule
+from tieline.study.series import at_periods
+from tieline.study.times import hours
+
+CHARGE, DISCHARGE, RESERVE, LEVEL = StorePlan._fields
+
+
+def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
+    """Return the store over the open periods, or raise InfeasibleAreaError."""
+    brief, h = inputs.brief, hours(inputs.brief)
+    store = at_periods(inputs.file.storage[name], np.arange(brief.from_period, brief.periods))
+    gain, drain = h * store.charge_efficiency, h / store.discharge_efficiency  # MWh a MW
+    most_in, most_out = store.charge_mw, store.discharge_mw
+    zeros, least_mwh = np.zeros_like(most_in), store.minimum_mwh.copy()
+    least_mwh[-1] = max(least_mwh[-1], store.least_final_mwh)
+
+    low = high = store.initial_mwh
+    for period, rise_mwh in enumerate(gain * most_in + h * store.inflow_mw):
+        low = max(low - drain * most_out[period], least_mwh[period])
+        high = min(high + rise_mwh, store.capacity_mwh[period])
+        if low > high + 1e-9:
+            raise InfeasibleAreaError(
+                f"store {name} cannot reach the level that it must have after period "
+                f"{brief.from_period + period}"
+            )
+
+    quantities = {
+        DISCHARGE: Quantity(zeros, most_out, h * store.cost_per_mwh, supply_mw=1),
+        LEVEL: Quantity(least_mwh, store.capacity_mwh),
+    }
+    if most_in.any():
+        quantities[CHARGE] = Quantity(zeros, most_in, supply_mw=-1)
+
+    def present(weights: dict[str, float]) -> dict[str, float]:
+        return {key: weight for key, weight in weights.items() if key in quantities}
+
+    # In MW, like the balance. Its range is the inflow that need not be spilled.
+    carried_mw = np.append(store.initial_mwh / h, zeros[1:])
+    change = present({LEVEL: 1 / h, DISCHARGE: drain / h, CHARGE: -gain / h})
+    rules = [Rule(change, {LEVEL: -1 / h}, carried_mw, carried_mw + store.inflow_mw)]
+    if most_in.any():
+        larger = np.maximum(most_in, most_out).clip(min=1e-9)
+        shares = {CHARGE: most_out / larger, DISCHARGE: most_in / larger}
+        rules.append(Rule(shares, maximum=most_in * most_out / larger))
+    if store.holds_reserve:
+        quantities[RESERVE] = Quantity(zeros, most_in + most_out, reserve_mw=1)
+        rules.append(Rule(present({RESERVE: 1, DISCHARGE: 1, CHARGE: -1}), maximum=most_out))
+        rules.append(Rule({LEVEL: 1 / drain, RESERVE: -1}, minimum=store.minimum_mwh / drain))
+    return Component(name, bus, quantities, tuple(rules))
+
+
+def join_stores(
+    inputs: AreaInputs, ahead: Mapping[str, Mapping[str, Floats]]
+) -> dict[str, StorePlan]:
+    """Join the past to each store's quantities. A store keeps its level while it is absent."""
+    start, periods, past = inputs.brief.from_period, inputs.brief.periods, inputs.past.storage
+    plans = {
+        n: StorePlan.idle(periods, each.initial_mwh) for n, each in inputs.file.storage.items()
+    }
+    for name, before in past.items() if start else ():
+        if name not in plans and not np.any([mw[:start] for mw in before[:-1]]):
+            continue
+        plans[name] = StorePlan.idle(periods, before.level_mwh[start - 1])
+        for row, old in zip(plans[name], before, strict=True):
+            row[:start] = old[:start]
+    for name in inputs.file.storage:
+        for key, series in ahead[name].items():
+            getattr(plans[name], key)[start:] = series
+    return plans

@@ -1,0 +1,61 @@
+"""The rules and the cost of stores."""
+
+import numpy as np
+
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan, StorePlan
+from tieline.area.validator.findings import Findings
+from tieline.common.arrays import Floats
+from tieline.study.store import Store
+from tieline.study.times import hours
+
+
+def check_stores(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
+    for name, store in inputs.file.storage.items():
+        done, item = plan.storage[name], [f"storage/{name}"]
+        for rule, excess_mw, message in _powers(store, done):
+            findings.limit(rule, item, excess_mw, message)
+        for rule, excess_mwh, message in _levels(inputs, store, done):
+            findings.limit(rule, item, excess_mwh, message, "MWh")
+
+
+def storage_cost(inputs: AreaInputs, plan: Plan) -> float:
+    start = inputs.brief.from_period
+    return hours(inputs.brief) * sum(
+        store.cost_per_mwh * float(plan.storage[name].discharge_mw[start:].clip(min=0).sum())
+        for name, store in inputs.file.storage.items()
+    )
+
+
+def _powers(store: Store, plan: StorePlan) -> list[tuple[str, Floats, str]]:
+    charge, discharge, reserve, _ = plan
+    limits = np.array([store.charge_mw, store.discharge_mw])
+    busy = np.divide([charge, discharge], limits, out=np.zeros_like(limits), where=limits > 0)
+    overtime = (busy.sum(axis=0) - 1) * limits.max(axis=0)
+    spare = (store.discharge_mw - discharge + charge) * store.holds_reserve
+    return [
+        ("storage_power", -np.min([charge, discharge, reserve], axis=0), "has a negative power"),
+        ("storage_power", charge - store.charge_mw, "charges beyond its limit"),
+        ("storage_power", discharge - store.discharge_mw, "discharges beyond its limit"),
+        ("storage_time", overtime, "charge and discharge overfill the period"),
+        ("storage_reserve", reserve - spare, "reserve exceeds what it may hold"),
+    ]
+
+
+def _levels(inputs: AreaInputs, store: Store, plan: StorePlan) -> list[tuple[str, Floats, str]]:
+    charge, discharge, reserve, level = plan
+    h, before = hours(inputs.brief), np.roll(level, 1)
+    before[inputs.brief.from_period] = store.initial_mwh
+    added = h * (store.charge_efficiency * charge - discharge / store.discharge_efficiency)
+    kept_inflow = level - before - added
+    lacking = np.zeros_like(level)
+    lacking[-1] = store.least_final_mwh - level[-1]
+    unbacked = h * reserve / store.discharge_efficiency - (level - store.minimum_mwh).clip(min=0)
+    return [
+        ("storage_balance", kept_inflow - h * store.inflow_mw, "its level exceeds what came in"),
+        ("storage_spill", -kept_inflow, "its spill exceeds its inflow"),
+        ("storage_level", store.minimum_mwh - level, "its level is under its minimum"),
+        ("storage_level", level - store.capacity_mwh, "its level exceeds its capacity"),
+        ("storage_final", lacking, "misses its final level"),
+        ("storage_reserve", unbacked, "its reserve exceeds what is stored"),
+    ]
