@@ -58,7 +58,8 @@ func main() {
 // agreement has its prices as text, since JSON has no number for one that is not known.
 type agreement struct {
 	*method.Agreement
-	Prices map[string]tiePrices
+	Prices       map[string]tiePrices
+	ShadowPrices map[string][]string
 }
 
 type tiePrices struct {
@@ -80,7 +81,11 @@ func inJSON(agreed *method.Agreement) *agreement {
 	for tie, own := range agreed.Prices {
 		prices[tie] = tiePrices{texts(own.From), texts(own.To), own.Agreed}
 	}
-	return &agreement{agreed, prices}
+	shadowPrices := map[string][]string{}
+	for limit, own := range agreed.ShadowPrices {
+		shadowPrices[limit] = texts(own)
+	}
+	return &agreement{agreed, prices, shadowPrices}
 }
 
 func negotiate(in *json.Decoder, out *json.Encoder) error {

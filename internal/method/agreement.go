@@ -34,7 +34,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 	mismatchCost := r.Settings.Improve.MismatchPrices * m.TypicalPrice * m.totalMismatchMW()
 	found.Score = m.refinedGap() + mismatchCost
 	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
-	if b.Stage.name() != keepStage && !m.keepRamps(found.FlowsMW) {
+	if b.Stage.name() != keepStage && !(m.keepRamps(found.FlowsMW) && m.keepLimits(found.FlowsMW)) {
 		return false
 	}
 	for _, a := range m.Areas {
@@ -80,19 +80,36 @@ func (r *Run) consider(b *branch, m *market) bool {
 // enough to that. An end may keep only the ramp from its own past, which may differ from the published one.
 func (m *market) keepRamps(meansMW table.Table) bool {
 	for k, tie := range m.coupling.RealTies() {
-		if tie.KeepsRamps(meansMW[k]) {
-			continue
+		if !tie.KeepsRamps(meansMW[k]) && !m.replaceMean(meansMW, k, m.FlowsMW[k]) {
+			return false
 		}
-		for _, side := range tie.Sides {
-			a := m.Areas[side.Area]
-			for t, mw := range m.FlowsMW[k] {
-				if math.Abs(a.Ends[side.End].Sign*a.Latest.ExportsMW[side.End][t]-mw) > toleratedMW {
-					return false
-				}
+	}
+	return true
+}
+
+// keepLimits does the same for the shared limits, of which the areas know nothing, with the nearest flows that keep them.
+func (m *market) keepLimits(meansMW table.Table) bool {
+	if m.coupling.KeepsLimits(meansMW) {
+		return true
+	}
+	for k, flowsMW := range m.coupling.Project(meansMW)[:len(m.coupling.RealTies())] {
+		if !m.replaceMean(meansMW, k, flowsMW) {
+			return false
+		}
+	}
+	return m.coupling.KeepsLimits(meansMW)
+}
+
+func (m *market) replaceMean(meansMW table.Table, k int, flowsMW []float64) (near bool) {
+	for _, side := range m.coupling.Ties[k].Sides {
+		a := m.Areas[side.Area]
+		for t, mw := range flowsMW {
+			if math.Abs(a.Ends[side.End].Sign*a.Latest.ExportsMW[side.End][t]-mw) > toleratedMW {
+				return false
 			}
 		}
-		meansMW[k] = m.FlowsMW[k]
 	}
+	meansMW[k] = flowsMW
 	return true
 }
 
@@ -115,6 +132,6 @@ func (r *Run) publishable() *Agreement {
 	for k, tie := range r.Coupling.RealTies() {
 		result.Flows = append(result.Flows, &pb.Flow{Tie: tie.Name, Mw: slices.Concat(r.PastMW[k], r.Best.FlowsMW[k])})
 	}
-	result.PhysicalFlows = r.physicalFlows()
+	result.PhysicalFlows, result.ShadowPrices = r.physicalFlows(), r.shadowPrices()
 	return result
 }

@@ -145,19 +145,20 @@ func (s *appraising) proposals(b *branch) (proposals []table.Table) {
 	for _, a := range m.Areas {
 		proposals = append(proposals, b.convergedPrices(a))
 	}
-	for t := range r.Coupling.Periods {
-		for _, zone := range r.zones(t) {
+	for t, free := range r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW) {
+		for _, zone := range r.zones(free) {
 			var bounds []float64
 			sum := 0.0
 			for _, n := range zone {
 				for i := range m.Areas[n].Ties {
-					bounds, sum = append(bounds, s.Lowest[n][i][t], s.Highest[n][i][t]), sum+proposals[n][i][t]
+					gross := r.gross(m.Areas[n], i, t)
+					bounds, sum = append(bounds, s.Lowest[n][i][t]/gross, s.Highest[n][i][t]/gross), sum+proposals[n][i][t]/gross
 				}
 			}
 			common := median(append(bounds, 2*sum/float64(len(bounds))))
 			for _, n := range zone {
 				for i := range m.Areas[n].Ties {
-					proposals[n][i][t] = table.Clamp(common, s.Lowest[n][i][t], s.Highest[n][i][t])
+					proposals[n][i][t] = table.Clamp(common*r.gross(m.Areas[n], i, t), s.Lowest[n][i][t], s.Highest[n][i][t])
 				}
 			}
 		}
@@ -191,15 +192,17 @@ func (r *Run) near(price, other, share float64) bool {
 	return math.Abs(price-other) <= share*max(math.Abs(price), math.Abs(other), r.Equilibrium.Market.TypicalPrice/50)
 }
 
-// isFree reports whether neither a limit nor a ramp holds a tie's agreed flow.
-func (r *Run) isFree(k, t int) bool {
-	flowsMW := r.Best.FlowsMW[k]
-	lowMW, highMW := r.Coupling.Ties[k].RangeMW(flowsMW, t)
-	return lowMW+toleratedMW < flowsMW[t] && flowsMW[t] < highMW-toleratedMW
+// gross is what an area must supply to export one more MW than is agreed at the middle of a tie.
+func (r *Run) gross(a *area, i, t int) float64 {
+	end := a.Ends[i]
+	if mw := end.Sign * r.Best.FlowsMW[end.Tie][t]; math.Abs(mw) > toleratedMW {
+		return 1 + math.Copysign(r.Coupling.Ties[end.Tie].LossFactor/2, mw)
+	}
+	return 1
 }
 
-// zones groups the areas that the free ties of a period join.
-func (r *Run) zones(t int) (zones [][]int) {
+// zones groups the areas that the free ties of a period join without losses.
+func (r *Run) zones(free []bool) (zones [][]int) {
 	seen := make([]bool, len(r.Names))
 	for first := range seen {
 		if seen[first] {
@@ -210,7 +213,7 @@ func (r *Run) zones(t int) (zones [][]int) {
 		for n := 0; n < len(zone); n++ {
 			for _, end := range r.Coupling.Ends[zone[n]] {
 				for _, side := range r.Coupling.Ties[end.Tie].Sides {
-					if !r.Coupling.Ties[end.Tie].Market && !seen[side.Area] && r.isFree(end.Tie, t) {
+					if !seen[side.Area] && free[end.Tie] && r.Coupling.Ties[end.Tie].LossFactor == 0 {
 						zone, seen[side.Area] = append(zone, side.Area), true
 					}
 				}
@@ -235,11 +238,11 @@ func (r *Run) tiePrices() map[string]TiePrices {
 		}
 		prices[tie.Name] = own
 	}
-	for t := range r.Coupling.Periods {
-		for _, zone := range r.zones(t) {
+	for t, isFree := range r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW) {
+		for _, zone := range r.zones(isFree) {
 			var free []TiePrices
 			for k, tie := range ties {
-				if slices.Contains(zone, tie.Sides[0].Area) && r.isFree(k, t) {
+				if isFree[k] && slices.Contains(zone, tie.Sides[0].Area) {
 					free = append(free, prices[tie.Name])
 				}
 			}
@@ -248,6 +251,19 @@ func (r *Run) tiePrices() map[string]TiePrices {
 				own.Agreed[t] = agreed
 			}
 		}
+	}
+	return prices
+}
+
+// shadowPrices are read off the end prices, so that the two fit each other.
+func (r *Run) shadowPrices() map[string][]float64 {
+	ties, prices := r.Coupling.RealTies(), map[string][]float64{}
+	differences := table.Of(len(ties), r.Coupling.Periods, func(k, t int) float64 {
+		from, to := ties[k].Sides[0], ties[k].Sides[1]
+		return r.Best.EndPrices[to.Area][to.End][t] - r.Best.EndPrices[from.Area][from.End][t]
+	})
+	for l, own := range r.Coupling.ShadowPrices(r.Best.FlowsMW, differences) {
+		prices[r.Coupling.Limits[l].Name] = own
 	}
 	return prices
 }

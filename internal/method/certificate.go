@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -15,7 +16,7 @@ const provenExcessMW = 0.01
 
 // A certificate is a try at proving that even the areas' relaxations cannot agree. Each area bounds
 // direction·(exports − targets) from below, whatever the cost. At any agreement those terms sum to
-// zero, so a positive sum proves that there is none (Farkas's lemma).
+// at most the value of the room that the targets leave on the limits, so a larger sum proves that there is none (Farkas's lemma).
 type certificate struct {
 	Direction table.Table
 	ExcessMW  float64 // the sum so far
@@ -63,21 +64,28 @@ func (m *market) pricesExceed(typicalPrices float64) bool {
 // beside them would only blur it.
 func askForCertificate(b *branch) *certificate {
 	m, s := b.Market, b.run.Settings.Price
-	prices := m.meanMultipliers()
-	size := prices.Largest()
+	prices := m.prices()
+	ties, tolls := len(m.coupling.Ties), m.coupling.Tolls(m.coupling.LimitPrices(prices))
+	size := max(prices[:ties].Largest(), tolls.Largest())
 	ordinary := max(s.OrdinaryShare*size, s.OrdinaryPrices*m.TypicalPrice)
+	// A limit whose price runs away takes with it the ties on which it weighs only a little.
+	tolled := make([]bool, m.coupling.Periods)
+	for t := range tolled {
+		tolled[t] = slices.ContainsFunc(tolls, func(row []float64) bool { return math.Abs(row[t]) > ordinary })
+	}
 	return askAlong(b, prices.Map(func(k, t int) float64 {
-		if math.Abs(prices[k][t]) <= ordinary {
-			return 0
+		if tolled[t] || k < ties && math.Abs(prices[k][t]) > ordinary {
+			return prices[k][t] / size
 		}
-		return prices[k][t] / size
+		return 0
 	}))
 }
 
 // askAlong opens a certificate. Any direction gives a true proof or none.
 func askAlong(b *branch, direction table.Table) *certificate {
-	c := &certificate{Direction: direction}
-	b.ask(func(a *area) *pb.Task { return c.task(b.Market, a) })
+	m, c := b.Market, &certificate{Direction: direction}
+	c.ExcessMW = m.coupling.LimitPrices(direction).Dot(m.coupling.ExcessesMW(m.FlowsMW))
+	b.ask(func(a *area) *pb.Task { return c.task(m, a) })
 	return c
 }
 
@@ -146,7 +154,40 @@ func (c *certificate) describe(r *Run, m *market) string {
 	add(ties, "tie %s", "ties %s", "supply and demand cannot be balanced across %d ties", func(t int) bool {
 		return slices.ContainsFunc(blamed, func(row []float64) bool { return row[t] > 0 })
 	})
+	if limits := r.describeLimits(r.Coupling.LimitPrices(c.Direction)); limits != "" {
+		findings = append(findings, limits)
+	}
 	return c.claim(r) + ": " + strings.Join(findings, "; ")
+}
+
+// describeLimits names the limits and periods for which a table is positive, the highest first.
+func (r *Run) describeLimits(atFault table.Table) string {
+	var names []string
+	highest := map[string]float64{}
+	for l, row := range atFault {
+		if name := r.Coupling.Limits[l].Name; slices.Max(row) > 0 {
+			names, highest[name] = append(names, name), slices.Max(row)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(highest[b], highest[a]) })
+	if len(names) > mostListed {
+		names = append(names[:mostListed-1], fmt.Sprint(len(names)-mostListed+1, " more"))
+	}
+	return describeNames(names, "limit %s", "limits %s", "") + " in " + describePeriods(r.FromPeriod, r.Coupling.Periods, func(t int) bool {
+		return slices.ContainsFunc(atFault, func(row []float64) bool { return row[t] > 0 })
+	})
+}
+
+// contradiction is the failure of a run whose public limits allow no flows, or nil.
+func (r *Run) contradiction() *Failure {
+	atFault := r.Coupling.Reconcile()
+	if atFault == nil {
+		return nil
+	}
+	return &Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: "no agreement exists: no flows that the ties allow can keep " + r.describeLimits(atFault)}
 }
 
 // claim is as much as the certificate shows. One that rests on a price still ends the run: pricing would only go on

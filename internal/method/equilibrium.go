@@ -9,7 +9,7 @@ import (
 // An equilibrium is the market at the end of pricing, from which every attempt at a schedule starts.
 type equilibrium struct {
 	Market *market
-	// Prices has one multiplier for each tie and period, at which the areas proved their bounds.
+	// Prices has a row for each tie and each limit, at which the areas proved their bounds.
 	Prices      table.Table
 	ValueTraded float64
 	// SlowGap is the part of any gap that the slow areas' plans and tangents leave, and no attempt mends.
@@ -22,6 +22,7 @@ type equilibrium struct {
 }
 
 func newEquilibrium(m *market, prices table.Table) *equilibrium {
+	m.BoundLimitPrices = m.coupling.LimitPrices(prices)
 	e := &equilibrium{Market: m.copy(), Prices: prices, ValueTraded: m.valueTraded()}
 	if !m.every(called) {
 		agreed := m.copy()

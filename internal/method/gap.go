@@ -25,7 +25,7 @@ func (m *market) gap() float64 {
 		gap += a.Residual - a.BoundMultipliers.Dot(a.Latest.ExportsMW)
 		multipliers[i] = a.BoundMultipliers
 	}
-	return max(gap+m.coupling.Bound(multipliers), 0)
+	return max(gap+m.coupling.Bound(multipliers, m.BoundLimitPrices), 0)
 }
 
 // noteResidual takes the residual from an answer. Where the relaxation is weak, its last digit can be worth more

@@ -240,5 +240,8 @@ func (r *Run) standingFlows(base []*pb.Flow) table.Table {
 		}
 		flowsMW = append(flowsMW, whole[r.FromPeriod:])
 	}
+	if !r.Coupling.KeepsLimits(flowsMW) {
+		return nil
+	}
 	return flowsMW
 }

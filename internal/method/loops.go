@@ -32,14 +32,15 @@ func (a *area) junction(end, t int) int {
 
 // learnJunctions parts the ends at which the area's latest prices differ.
 func (m *market) learnJunctions(a *area) {
-	junctions := make([][]int, m.coupling.Periods)
+	junctions, all := make([][]int, m.coupling.Periods), make([]int, m.coupling.Periods*len(a.Ends))
 	for t := range junctions {
+		junctions[t] = all[t*len(a.Ends):][:len(a.Ends)]
 		for i := range a.Ends {
 			first := 0
 			for first < i && !(m.quotesAlike(a, i, first, t) && (a.Junctions == nil || a.junction(first, t) == a.junction(i, t))) {
 				first++
 			}
-			junctions[t] = append(junctions[t], first)
+			junctions[t][i] = first
 		}
 	}
 	a.Junctions = junctions

@@ -21,8 +21,10 @@ type market struct {
 	// Unquoted says that it only holds the place of one, because no area quoted any price.
 	Unquoted bool
 	FlowsMW  table.Table
-	// RampRents are those of the latest clearing.
+	// RampRents are those of the latest clearing, with the limits' prices.
 	RampRents table.Table
+	// BoundLimitPrices are the limits' prices in the areas' BoundMultipliers.
+	BoundLimitPrices table.Table
 	// LeastWeights, unless it is nil, has a floor for each period's weights on net export, and StrainedMW the move that it
 	// is for: see refute.go.
 	LeastWeights, StrainedMW []float64
@@ -250,9 +252,10 @@ func (m *market) sumByTie(term func(a *area, i, t int) float64) table.Table {
 	return sum
 }
 
-// meanMultipliers gives each tie the mean of its two ends' multipliers.
-func (m *market) meanMultipliers() table.Table {
-	return m.sumByTie(func(a *area, i, t int) float64 { return a.Terms.Multipliers[i][t] * a.share(i) })
+// prices gives each tie the mean of its two ends' multipliers, and goes on with the limits' prices.
+func (m *market) prices() table.Table {
+	means := m.sumByTie(func(a *area, i, t int) float64 { return a.Terms.Multipliers[i][t] * a.share(i) })
+	return append(means, m.coupling.LimitPrices(m.RampRents)...)
 }
 
 // share is the weight of one of the area's rows in a mean over the ends of its tie. A market flow has only one.

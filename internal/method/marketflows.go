@@ -81,7 +81,7 @@ func (m *market) lawfulPrices() table.Table {
 			a.Curve.ExportsMW = slices.Concat(a.withNetOf(a.Terms.ExportsMW, a.Latest.ExportsMW.Net)[:a.Ties], a.Latest.ExportsMW[a.Ties:])
 		}
 	}
-	return m.meanMultipliers()
+	return m.prices()
 }
 
 // tradedMW is the area's net export, either way. But the loop law leaves no flow to chance, and what passes

@@ -31,7 +31,7 @@ func twoNetworks(t *testing.T) (*branch, *area) {
 		a.Curve, a.Terms = a.Latest, a.Latest
 	}
 	m.openPenalties()
-	b.run.Equilibrium = newEquilibrium(m, m.meanMultipliers())
+	b.run.Equilibrium = newEquilibrium(m, m.prices())
 	return b, m.Areas[0]
 }
 

@@ -89,6 +89,9 @@ func (b *branch) clearedBook(offeredMW []table.Table, t int, rangeMW func(k int)
 			From: from.Index, To: to.Index, FlowMW: flowMW, LowMW: max(lowMW, flowMW-reachMW), HighMW: min(highMW, flowMW+reachMW),
 		})
 	}
+	for l, limit := range m.coupling.Limits {
+		trades.Limits = append(trades.Limits, book.Limit{Weights: m.coupling.Weights(l, t), MostMW: limit.MostMW[t]})
+	}
 	trades.Clear()
 	return trades
 }

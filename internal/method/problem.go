@@ -48,6 +48,8 @@ type Agreement struct {
 	WarmStart []byte
 	// Prices has each tie's, by name.
 	Prices map[string]TiePrices
+	// ShadowPrices has each limit's, by name, for a MW and a period from FromPeriod on. NaN stands for one that is not known.
+	ShadowPrices map[string][]float64
 	// PhysicalFlows are those that the plans would cause on the ties with a reactance, from FromPeriod on.
 	PhysicalFlows []*pb.Flow
 }

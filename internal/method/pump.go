@@ -123,7 +123,11 @@ func (m *market) shiftToEndMW(k, t int, counts func(*area) bool) float64 {
 // moveFlows shifts the flows as far as the ties allow, and the areas' targets with them.
 func (p *pump) moveFlows(b *branch, shiftMW func(k, t int) float64) {
 	m := b.Market
-	m.setFlows(m.coupling.Project(m.FlowsMW.Map(func(k, t int) float64 { return m.FlowsMW[k][t] + shiftMW(k, t) })))
+	wantedMW := m.FlowsMW.Map(func(k, t int) float64 { return m.FlowsMW[k][t] + shiftMW(k, t) })
+	m.setFlows(m.coupling.ProjectSparing(wantedMW, func(i, t int) bool {
+		a := m.Areas[i]
+		return a.Confirmed && (a.Pinned && b.StageRounds <= p.HeldUntil || !a.meets(t))
+	}))
 	if p.Rerouting != nil {
 		m.setFlows(p.Rerouting.reroute(m, m.FlowsMW))
 	}

@@ -72,6 +72,9 @@ func (w *warmStart) series() map[seriesName]*[]float64 {
 	for k, tie := range w.Prices {
 		all[seriesName{"price", "", tie.Name}] = &w.Prices[k].Multipliers
 	}
+	for l, limit := range w.LimitPrices {
+		all[seriesName{"limit price", "", limit.Name}] = &w.LimitPrices[l].Multipliers
+	}
 	for n := range w.Areas {
 		a := &w.Areas[n]
 		all[seriesName{"net weight", a.Name, ""}] = &a.Penalty.Net

@@ -77,6 +77,10 @@ func New(problem Problem) *Run {
 	for k, tie := range r.Coupling.RealTies() {
 		copy(r.PastMW[k], tie.FlowIn(problem.Base))
 	}
+	if r.Failure = r.contradiction(); r.Failure != nil {
+		r.link()
+		return r
+	}
 	main := &branch{Market: newMarket(r.Coupling)}
 	r.Branches = []*branch{main}
 	r.Budget.Meshed = r.Coupling.Meshed()

@@ -14,10 +14,10 @@ type warmStart struct {
 	FromPeriod, Periods int
 	TypicalPrice        float64
 	// AttainedGap was reached over so many of the last periods, or over all if that is 0. See inheritance.
-	AttainedGap     float64
-	AttainedPeriods int
-	Prices          []warmTie
-	Areas           []warmArea
+	AttainedGap         float64
+	AttainedPeriods     int
+	Prices, LimitPrices []warmTie
+	Areas               []warmArea
 	// ForcedMW is empty in a version of an earlier release. See loopsWereForced.
 	ForcedMW []float64
 }
@@ -62,6 +62,9 @@ func (r *Run) warmStart() []byte {
 	warm.ForcedMW = r.lastingForcedMW()
 	for k, tie := range r.Coupling.Ties {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
+	}
+	for l, prices := range r.Coupling.LimitPrices(e.Prices) {
+		warm.LimitPrices = append(warm.LimitPrices, warmTie{r.Coupling.Limits[l].Name, prices})
 	}
 	for _, a := range e.Market.Areas {
 		warm.Areas = append(warm.Areas, warmArea{
@@ -144,6 +147,12 @@ func (r *Run) inheritedPrices(warm *warmStart, skipped int) table.Table {
 			return nil
 		}
 		prices = append(prices, warm.Prices[k].Multipliers[skipped:])
+	}
+	for _, limit := range r.Coupling.Limits {
+		prices = append(prices, make([]float64, r.Coupling.Periods))
+		if l := slices.IndexFunc(warm.LimitPrices, func(was warmTie) bool { return was.Name == limit.Name }); l >= 0 {
+			copy(prices[len(prices)-1], warm.LimitPrices[l].Multipliers[skipped:])
+		}
 	}
 	return prices
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
@@ -33,49 +35,119 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 	if m.coupling.Meshed() {
 		return m.lawfulPrices()
 	}
-	prices := m.meanMultipliers()
+	prices := m.prices()
+	tolls := m.coupling.Tolls(m.coupling.LimitPrices(prices))
 	for _, a := range m.Areas {
 		for i, end := range a.Ends {
 			if byTangent(a) {
-				prices[end.Tie], leeway[end.Tie] = slices.Clone(a.BoundMultipliers[i]), m.settings.Price.TangentLeeway
+				floats.AddScaledTo(prices[end.Tie], a.BoundMultipliers[i], -end.Sign/2, tolls[end.Tie])
+				leeway[end.Tie] = m.settings.Price.TangentLeeway
 			}
 		}
 	}
 	for t := range m.coupling.Periods {
-		allowed, scaled := table.Identity(len(prices)), make([]float64, len(prices))
-		for _, a := range m.Areas {
-			for _, transit := range append(m.zoneTransits(a, prices, t, spread), m.freeUnlimited(a, t)...) {
-				byTie := make([]float64, len(prices))
-				for i, end := range a.Ends {
-					byTie[end.Tie] = transit[i] * leeway[end.Tie]
-				}
-				allowed.Exclude(byTie, m.settings.Price.SamePrice)
-			}
+		z := zoning{market: m, t: t, tolls: tolls, ties: make([]zonedTie, len(leeway))}
+		for k := range z.ties {
+			z.ties[k] = zonedTie{zone: k, price: prices[k][t], weight: 1 / (leeway[k] * leeway[k]), free: m.isFree(k, t)}
 		}
-		for k := range scaled {
-			scaled[k] = prices[k][t] / leeway[k]
-		}
-		for k, price := range allowed.Apply(scaled) {
-			prices[k][t] = price * leeway[k]
+		z.joinAlike(prices, spread, false)
+		z.joinAlike(prices, spread, true)
+		z.levelUnlimited()
+		for k := range z.ties {
+			prices[k][t] = z.price(k)
 		}
 	}
 	return prices
 }
 
-// zoneTransits lists the transits between two ties that are not full, if the area last quoted the same
-// price on both, or the market's prices differ by less than a share. Ties so joined get one price.
-func (m *market) zoneTransits(a *area, prices table.Table, t int, spread float64) (transits table.Table) {
-	free := func(end coupling.End) bool { return m.coupling.Ties[end.Tie].IsFree(m.FlowsMW[end.Tie], t) }
-	for i, one := range a.Ends[:a.Ties] {
-		for j, other := range a.Ends[:i] {
-			if (m.quotesAlike(a, i, j, t) || m.alike(prices[one.Tie][t], prices[other.Tie][t], spread)) && free(one) && free(other) {
-				transit := make([]float64, len(a.Ends))
-				transit[i], transit[j] = 1, -1
-				transits = append(transits, transit)
+// A zoning groups the ties of one period into zones, whose prices move together.
+type zoning struct {
+	*market
+	t     int
+	tolls table.Table
+	ties  []zonedTie
+}
+
+// A zonedTie's price is above that of another tie of its zone by an offset. The tie that names
+// itself has the zone's price, and the weight of that in a mean.
+type zonedTie struct {
+	zone                  int
+	offset, price, weight float64
+	free                  bool
+}
+
+func (z *zoning) find(k int) (zone *zonedTie, offset float64) {
+	for ; z.ties[k].zone != k; k = z.ties[k].zone {
+		offset += z.ties[k].offset
+	}
+	return &z.ties[k], offset
+}
+
+func (z *zoning) price(k int) float64 {
+	zone, offset := z.find(k)
+	return zone.price + offset
+}
+
+// inland is what lies between a tie's price and that at its bus in an area: half of its toll, and half of its loss.
+func (z *zoning) inland(a *area, i int) float64 {
+	end := a.Ends[i]
+	lost := math.Copysign(z.coupling.Ties[end.Tie].LossFactor/2, a.Latest.ExportsMW[i][z.t])
+	return end.Sign*z.tolls[end.Tie][z.t]/2 - a.Terms.Multipliers[i][z.t]*lost/(1+lost)
+}
+
+// joinAlike gives two of an area's ties that are not full one price at their buses, if the area last quoted the
+// same on both, or the market's differ by less than a share. Round a loop the losses may not allow that, so the ties
+// that have them come last. An idle one has a range of prices, and joins none.
+func (z *zoning) joinAlike(prices table.Table, spread float64, withLosses bool) {
+	for _, a := range z.Areas {
+		lossy := func(i int) bool { return z.coupling.Ties[a.Ends[i].Tie].LossFactor > 0 }
+		free := func(i int) bool {
+			return z.ties[a.Ends[i].Tie].free && (!lossy(i) || math.Abs(a.Latest.ExportsMW[i][z.t]) > toleratedMW)
+		}
+		atBus := func(i int) float64 { return prices[a.Ends[i].Tie][z.t] + z.inland(a, i) }
+		for i := range a.Ties {
+			for j := range i {
+				if (lossy(i) || lossy(j)) == withLosses && free(i) && free(j) && (z.alike(atBus(i), atBus(j), spread) || z.quotesAlike(a, i, j, z.t)) {
+					z.join(a.Ends[i].Tie, a.Ends[j].Tie, z.inland(a, j)-z.inland(a, i))
+				}
 			}
 		}
 	}
-	return transits
+}
+
+// join puts one tie's price above another's by a difference, unless they are in one zone already.
+func (z *zoning) join(k, other int, difference float64) {
+	from, own := z.find(k)
+	if to, others := z.find(other); from != to {
+		from.zone, from.offset, to.weight = to.zone, others+difference-own, to.weight+from.weight
+		to.price += from.weight / to.weight * (from.price - from.offset - to.price)
+	}
+}
+
+// levelUnlimited moves the zones' prices as little as it can, so that no unlimited transit earns anything.
+func (z *zoning) levelUnlimited() {
+	var allowed table.Projector
+	for _, a := range z.Areas {
+		if a.Unlimited.Largest() <= z.settings.Price.SamePrice {
+			continue
+		}
+		if allowed == nil {
+			allowed = table.Identity(len(z.ties))
+		}
+		for _, transit := range z.freeUnlimited(a, z.t) {
+			byZone, earned := make([]float64, len(z.ties)), 0.0
+			for i, end := range a.Ends {
+				zone, _ := z.find(end.Tie)
+				byZone[zone.zone] += transit[i] / math.Sqrt(zone.weight)
+				earned += transit[i] * (z.price(end.Tie) + z.inland(a, i))
+			}
+			way := allowed.Exclude(byZone, z.settings.Price.SamePrice)
+			length := earned / floats.Dot(way, way)
+			for k, share := range way {
+				z.ties[k].price -= length * share / math.Sqrt(z.ties[k].weight)
+			}
+		}
+	}
 }
 
 func (m *market) alike(price, other, share float64) bool {
@@ -110,6 +182,9 @@ func (m *market) freeUnlimited(a *area, t int) table.Table {
 // learnUnlimited drops the transits that earn something at the area's latest prices. At its own prices
 // no transit pays that it could extend for nothing, so its network must limit those.
 func (m *market) learnUnlimited(a *area) {
+	if a.Unlimited.Largest() == 0 {
+		return
+	}
 	transits := table.Projector(a.Unlimited.Map(func(i, j int) float64 { return a.Unlimited[i][j] }))
 	for t := range m.coupling.Periods {
 		prices := table.Of(1, len(a.Ends), func(_, i int) float64 { return a.Latest.Multipliers[i][t] })

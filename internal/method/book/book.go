@@ -1,15 +1,21 @@
 // Package book trades the areas' stepped offers over the ties, in one period. That is a minimum-cost flow with
 // convex costs at the nodes and none on the arcs, so it is solved by augmenting paths from the cheapest seller to the
-// dearest buyer. It knows nothing of ramps, or of the networks inside the areas.
+// dearest buyer. It knows nothing of ramps, losses or the networks inside the areas. It keeps the shared limits, but makes
+// no losing trade to find room for a better one.
 package book
 
 import (
+	"cmp"
+	"iter"
 	"math"
 	"slices"
 )
 
 // noiseMW is less than any amount that is worth trading.
 const noiseMW = 1e-6
+
+// A limit with less room is full. Otherwise ever smaller trades could go on making room for each other.
+const leastRoomMW = 0.1
 
 // mostTrades is far more than a book needs, unless its numbers are so large that a trade is lost in rounding.
 const mostTrades = 10_000
@@ -26,10 +32,20 @@ type Tie struct {
 	FlowMW, LowMW, HighMW float64
 }
 
+// A Limit bounds a weighted sum of all the ties' flows.
+type Limit struct {
+	Weights []float64
+	MostMW  float64
+}
+
 // A Book has an offer for each area, and the flows as they stand.
 type Book struct {
 	Offers []Offer
 	Ties   []Tie
+	Limits []Limit
+	// Clear works these out: each area's ties and net export, and the room on each limit.
+	ties            [][]int
+	netsMW, roomsMW []float64
 }
 
 // A Step is an amount at a price.
@@ -43,6 +59,14 @@ const (
 
 // Clear trades until no area could sell to another at a profit.
 func (b *Book) Clear() {
+	b.ties, b.netsMW, b.roomsMW = make([][]int, len(b.Offers)), make([]float64, len(b.Offers)), nil
+	for _, limit := range b.Limits {
+		b.roomsMW = append(b.roomsMW, limit.MostMW)
+	}
+	for k, tie := range b.Ties {
+		b.ties[tie.From], b.ties[tie.To], b.Ties[k].FlowMW = append(b.ties[tie.From], k), append(b.ties[tie.To], k), 0
+		b.move(k, tie.FlowMW)
+	}
 	for range mostTrades {
 		seller, buyer, widest := -1, -1, 0.0
 		for area := range b.Offers {
@@ -64,12 +88,15 @@ func (b *Book) Clear() {
 // Bids returns what the others would pay for an area's net export: the least that the ties allow, and the steps from
 // there up, in falling order of price. The area must have no offer, and the book must be cleared.
 func (b *Book) Bids(area int) (leastMW float64, steps []Step) {
-	steps, leastMW = b.walk(area, buying), b.netMW(area)
+	steps, leastMW = b.walk(area, buying), b.netsMW[area]
 	for _, step := range steps {
 		leastMW -= step.MW
 	}
 	slices.Reverse(steps)
-	return leastMW, append(steps, b.walk(area, selling)...)
+	steps = append(steps, b.walk(area, selling)...)
+	// One trade may make room on a limit for a better one.
+	slices.SortStableFunc(steps, func(s, other Step) int { return cmp.Compare(other.Price, s.Price) })
+	return leastMW, steps
 }
 
 // PriceRange has the prices in an area at which the cleared flows are an equilibrium.
@@ -81,7 +108,7 @@ func (b *Book) PriceRange(area int) (low, high float64) {
 
 // walk has an area trade all that it can in one direction, in a copy of the book.
 func (b *Book) walk(area int, direction float64) (steps []Step) {
-	trial := Book{b.Offers, slices.Clone(b.Ties)}
+	trial := Book{b.Offers, slices.Clone(b.Ties), b.Limits, b.ties, slices.Clone(b.netsMW), slices.Clone(b.roomsMW)}
 	for range mostTrades {
 		other, step := trial.partner(area, direction)
 		if other < 0 {
@@ -95,8 +122,10 @@ func (b *Book) walk(area int, direction float64) (steps []Step) {
 // partner finds the best step among the areas that an area can sell to, or buy from, itself included.
 func (b *Book) partner(area int, direction float64) (other int, best Step) {
 	other, best.Price = -1, math.Inf(int(-direction))
-	for reached, via := range b.paths(area, direction) {
-		if step, offers := b.next(reached, -direction); offers && via != unreached && direction*step.Price > direction*best.Price {
+	via := b.paths(area, direction)
+	for reached := range via {
+		step, offers := b.next(reached, -direction)
+		if offers && via[reached] != unreached && direction*step.Price > direction*best.Price && b.roomMW(via, reached, direction) > noiseMW {
 			other, best = reached, step
 		}
 	}
@@ -105,7 +134,7 @@ func (b *Book) partner(area int, direction float64) (other int, best Step) {
 
 // next is the rest of the step on which an area's net export would move in a direction.
 func (b *Book) next(area int, direction float64) (step Step, offers bool) {
-	offer, netMW := b.Offers[area], b.netMW(area)
+	offer, netMW := b.Offers[area], b.netsMW[area]
 	if len(offer.Prices) == 0 {
 		return Step{}, false
 	}
@@ -119,11 +148,12 @@ func (b *Book) next(area int, direction float64) (step Step, offers bool) {
 	return step, true
 }
 
-func (b *Book) netMW(area int) (netMW float64) {
-	for _, tie := range b.Ties {
-		netMW += tie.outward(area) * tie.FlowMW
+func (b *Book) move(k int, mw float64) {
+	tie := &b.Ties[k]
+	tie.FlowMW, b.netsMW[tie.From], b.netsMW[tie.To] = tie.FlowMW+mw, b.netsMW[tie.From]+mw, b.netsMW[tie.To]-mw
+	for l, limit := range b.Limits {
+		b.roomsMW[l] -= limit.Weights[k] * mw
 	}
-	return netMW
 }
 
 const (
@@ -135,9 +165,9 @@ const (
 func (b *Book) paths(from int, direction float64) (via []int) {
 	via = slices.Repeat([]int{unreached}, len(b.Offers))
 	via[from] = origin
-	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
-		for k, tie := range b.Ties {
-			if sign := direction * tie.outward(queue[0]); sign != 0 && via[tie.beyond(queue[0])] == unreached && tie.roomMW(sign) > noiseMW {
+	for queue := append(make([]int, 0, len(via)), from); len(queue) > 0; queue = queue[1:] {
+		for _, k := range b.ties[queue[0]] {
+			if tie := b.Ties[k]; via[tie.beyond(queue[0])] == unreached && tie.roomMW(direction*tie.outward(queue[0])) > noiseMW {
 				via[tie.beyond(queue[0])] = k
 				queue = append(queue, tie.beyond(queue[0]))
 			}
@@ -146,29 +176,51 @@ func (b *Book) paths(from int, direction float64) (via []int) {
 	return via
 }
 
-// send has an area trade with another along one path, and returns the amount that the path had room for.
-func (b *Book) send(from, to int, direction, mw float64) float64 {
-	via := b.paths(from, direction)
-	for area := to; area != from; area = b.Ties[via[area]].beyond(area) {
-		tie := b.Ties[via[area]]
-		mw = min(mw, tie.roomMW(-direction*tie.outward(area)))
+// along yields the ties on the path to an area, and the sign with which a trade changes their flows.
+func (b *Book) along(via []int, to int, direction float64) iter.Seq2[int, float64] {
+	return func(yield func(int, float64) bool) {
+		for area := to; via[area] != origin && yield(via[area], -direction*b.Ties[via[area]].outward(area)); {
+			area = b.Ties[via[area]].beyond(area)
+		}
 	}
-	for area := to; area != from; area = b.Ties[via[area]].beyond(area) {
-		tie := &b.Ties[via[area]]
-		tie.FlowMW -= direction * tie.outward(area) * mw
+}
+
+// roomMW is how much the path to an area can carry.
+func (b *Book) roomMW(via []int, to int, direction float64) float64 {
+	mw := math.Inf(1)
+	for k, sign := range b.along(via, to, direction) {
+		mw = min(mw, b.Ties[k].roomMW(sign))
+	}
+	for l, limit := range b.Limits {
+		rise := 0.0
+		for k, sign := range b.along(via, to, direction) {
+			rise += sign * limit.Weights[k]
+		}
+		if rise > noiseMW && b.roomsMW[l] < leastRoomMW {
+			return 0
+		} else if rise > noiseMW {
+			mw = min(mw, b.roomsMW[l]/rise)
+		}
 	}
 	return mw
 }
 
-// outward is the sign that turns the flow into an area's export, or zero if the tie does not touch it.
-func (t Tie) outward(area int) float64 {
-	switch area {
-	case t.From:
-		return 1
-	case t.To:
-		return -1
+// send has an area trade with another along one path, and returns the amount that the path had room for.
+func (b *Book) send(from, to int, direction, mw float64) float64 {
+	via := b.paths(from, direction)
+	mw = min(mw, b.roomMW(via, to, direction))
+	for k, sign := range b.along(via, to, direction) {
+		b.move(k, sign*mw)
 	}
-	return 0
+	return mw
+}
+
+// outward is the sign that turns the flow into the export of an area at one of its ends.
+func (t Tie) outward(area int) float64 {
+	if area == t.From {
+		return 1
+	}
+	return -1
 }
 
 func (t Tie) beyond(area int) int { return t.From + t.To - area }

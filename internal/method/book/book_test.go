@@ -68,7 +68,7 @@ func (b *Book) cost() (cost float64) {
 	for area, offer := range b.Offers {
 		fromMW := -100.0
 		for k, edgeMW := range append(slices.Clone(offer.EdgesMW), math.Inf(1)) {
-			untilMW := min(edgeMW, b.netMW(area))
+			untilMW := min(edgeMW, b.netsMW[area])
 			cost, fromMW = cost+offer.Prices[k]*(untilMW-fromMW), untilMW
 		}
 	}

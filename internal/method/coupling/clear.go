@@ -14,7 +14,7 @@ type Curve struct {
 }
 
 // slopes returns the two weights that bear on a row, and netMW sums a period over the rows that are exports.
-func (c Curve) slopes(i, t int) (net, split float64) {
+func (c *Curve) slopes(i, t int) (net, split float64) {
 	switch {
 	case c.Own == nil:
 		return c.Net[t], c.Split[t]
@@ -24,85 +24,71 @@ func (c Curve) slopes(i, t int) (net, split float64) {
 	return 0, c.Own[i][t]
 }
 
-func (c Curve) netMW(exportsMW table.Table, t int) float64 {
+func (c *Curve) netMW(exportsMW table.Table, t int) float64 {
 	return exportsMW[:len(exportsMW)-c.MarketFlows].Net(t)
 }
 
 // MultipliersAt returns the multipliers that call for the given exports.
-func (c Curve) MultipliersAt(exportsMW table.Table) table.Table {
+func (c *Curve) MultipliersAt(exportsMW table.Table) table.Table {
+	movedMW := table.Of(1, len(c.Net), func(_, t int) float64 { return c.netMW(exportsMW, t) - c.netMW(c.ExportsMW, t) })[0]
 	return exportsMW.Map(func(i, t int) float64 {
 		net, split := c.slopes(i, t)
-		return c.Multipliers[i][t] - (split*(exportsMW[i][t]-c.ExportsMW[i][t]) + net*(c.netMW(exportsMW, t)-c.netMW(c.ExportsMW, t)))
+		return c.Multipliers[i][t] - (split*(exportsMW[i][t]-c.ExportsMW[i][t]) + net*movedMW[t])
 	})
 }
 
 // Clear finds the flows at which the areas' curves meet. They minimise the sum over areas of
-// −λ·(z−x) + ½(z−x)ᵀW(z−x) within the ties' limits and ramps. The search begins at startMW, which
-// must be within the limits.
+// −λ·(z−x) + ½(z−x)ᵀW(z−x) within the ties' limits and ramps, and the shared limits. Where ramps bind, those may be
+// passed by a little. The search begins at startMW.
 func (c *Coupling) Clear(curves []Curve, startMW table.Table) table.Table {
 	flowsMW, _ := c.ClearAgain(curves, startMW, nil)
 	return flowsMW
 }
 
-// ClearAgain is Clear as one step of an iteration. It also returns the rents of the ties' ramps, by tie and
-// period, from which the next clearing begins. They are nil if no ramp binds.
+// ClearAgain is Clear as one step of an iteration. It also returns the rents from which the next clearing begins:
+// a table of prices with those of the ties' ramps, and of the limits.
 func (c *Coupling) ClearAgain(curves []Curve, startMW, startRents table.Table) (flowsMW, rents table.Table) {
-	flowsMW = c.clearPeriods(curves, startMW, func(*periodProblem, int) {})
-	for k, tie := range c.Ties {
-		if tie.breaksRamps(flowsMW[k]) {
-			return c.clearOverRamps(curves, startMW, startRents)
-		}
+	h := c.newHorizon(startMW, startRents, func(p *period, t int) { c.fill(p, curves, t) })
+	if h.startRamps(startMW, startRents) {
+		h.followRamps()
+		h.pin(1, c.LimitPrices(h.rents()))
 	}
-	return flowsMW, nil
+	return h.flowsMW(), h.rents()
 }
 
-// clearPeriods clears each period by itself, once the caller has adjusted its problem.
-func (c *Coupling) clearPeriods(curves []Curve, startMW table.Table, adjust func(p *periodProblem, t int)) table.Table {
-	flowsMW := table.Zeros(len(c.Ties), c.Periods)
-	if len(c.Ties) == 0 {
-		return flowsMW
-	}
-	problem, z := c.newPeriodProblem(), make([]float64, len(c.Ties))
-	for t := range c.Periods {
-		c.fill(problem, curves, t)
-		adjust(problem, t)
-		for k := range z {
-			// Rounding can leave a flow just outside, where no share of a step of zero would reach the limit.
-			z[k] = table.Clamp(startMW[k][t], problem.low[k], problem.high[k])
-		}
-		problem.solve(z)
-		for k := range z {
-			flowsMW[k][t] = z[k]
-		}
-	}
-	return flowsMW
-}
-
-func (c *Coupling) newPeriodProblem() *periodProblem {
-	rows := table.Zeros(4, len(c.Ties))
-	p := &periodProblem{net: make([]float64, len(c.Ends)), linear: rows[0], split: rows[1], low: rows[2], high: rows[3]}
-	for _, tie := range c.Ties {
-		p.areas = append(p.areas, [2]int{tie.Sides[0].Area, tie.Sides[1].Area})
-	}
-	p.network = newLaplacian(len(c.Ends), p.areas)
-	return p
-}
-
-// fill gives the problem the limits and curves of one period.
-func (c *Coupling) fill(p *periodProblem, curves []Curve, t int) {
-	for k, tie := range c.Ties {
-		p.linear[k], p.split[k], p.low[k], p.high[k] = 0, 0, tie.LowMW[t], tie.HighMW[t]
-	}
-	if c.Meshed() {
-		p.law = c.law(t).rows
-	}
-	for area, curve := range curves {
+// fill gives a period the areas' curves, and the loop law.
+func (c *Coupling) fill(p *period, curves []Curve, t int) {
+	c.addLaw(p, t)
+	for area := range curves {
+		curve := &curves[area]
 		netMW := curve.netMW(curve.ExportsMW, t)
-		p.net[area] = curve.Net[t]
+		p.net[c.network.node[area]] = curve.Net[t]
 		for i, end := range c.Ends[area] {
 			net, split := curve.slopes(i, t)
 			p.linear[end.Tie] -= end.Sign * (curve.Multipliers[i][t] + split*curve.ExportsMW[i][t] + net*netMW)
 			p.split[end.Tie] += split
 		}
 	}
+}
+
+// A Cut is a limit that an area has shown in one period: Normal·exports ≤ MostMW, with a normal of length 1.
+type Cut struct {
+	Area   int
+	Normal []float64
+	MostMW float64
+}
+
+// ClearWithin clears one period without its ramps. A cut may be broken, at the given weight on the square of
+// the excess, since cuts may contradict each other.
+func (c *Coupling) ClearWithin(curves []Curve, cuts []Cut, weight float64, startMW table.Table, t int) []float64 {
+	p := c.prepared().periodAt(t, startMW, nil, func(p *period, t int) { c.fill(p, curves, t) })
+	for _, cut := range cuts {
+		weights := make([]float64, len(c.Ties))
+		for i, end := range c.Ends[cut.Area] {
+			weights[end.Tie] = end.Sign * cut.Normal[i]
+		}
+		p.rows = append(p.rows, row{weights: weights, mostMW: cut.MostMW, give: 1 / weight})
+	}
+	p.solve()
+	return p.z
 }

@@ -95,21 +95,6 @@ func TestClearingLeavesNoTieAGain(t *testing.T) {
 	}
 }
 
-// BenchmarkClear's time for each tie and period should not grow with the grid.
-func BenchmarkClear(b *testing.B) {
-	for _, size := range [][2]int{{12, 48}, {12, 96}, {30, 96}, {60, 96}, {120, 96}} {
-		areas, periods := size[0], size[1]
-		b.Run(fmt.Sprintf("%d ties×%d periods", 5*areas/2, periods), func(b *testing.B) {
-			c, curves := lattice(rand.New(rand.NewPCG(1, 2)), areas, periods, 2)
-			withRamps(c)
-			for b.Loop() {
-				c.Clear(curves, table.Zeros(len(c.Ties), periods))
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(c.Ties)*periods), "ns/tie-period")
-		})
-	}
-}
-
 // Taking a loop off a tie whose flow is forced can leave it just outside its limits.
 func TestClearingBeginsFromAFlowThatRoundingHasLeftOutsideItsLimits(t *testing.T) {
 	const forcedMW = 29.592

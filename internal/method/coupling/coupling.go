@@ -12,6 +12,8 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
@@ -24,7 +26,12 @@ type Coupling struct {
 	Ends [][]End
 	// Meshes has one for each area, which is empty unless the area has market flows.
 	Meshes []Mesh
-	loops  []*loopLaw // by period, made when first needed
+	Limits []Limit
+
+	// These are made when first needed, since a checkpoint leaves them out.
+	loops   []*loopLaw // by period
+	network *laplacian
+	dense   [][]*denseWeights
 }
 
 // Tie is one tie-line.
@@ -32,6 +39,8 @@ type Tie struct {
 	Name string
 	// Reactance is zero for a controllable tie.
 	Reactance float64
+	// LossFactor is the share of the flow that its two ends lose together. The areas supply that, so here the flow is conserved.
+	LossFactor float64
 	// Market says that this is no tie, but one of an area's market flows. Both of its sides are that area's row.
 	Market bool
 	// Sides has the end whose export the flow is, and then the other.
@@ -65,12 +74,25 @@ func New(grid *pb.Grid, fromPeriod int, base ...*pb.Flow) *Coupling {
 		}
 		c.Ties = append(c.Ties, tie)
 	}
+	c.Limits = mapped(grid.GetLimits(), func(limit *pb.Limit) Limit { return c.readLimit(limit, grid.GetAreas(), fromPeriod) })
 	c.addMeshes(grid.GetAreas())
 	return c
 }
 
+// prepared makes all that is otherwise made when first needed, so that several cores may read it.
+func (c *Coupling) prepared() *Coupling {
+	if c.network == nil {
+		c.network, c.dense = newLaplacian(len(c.Ends), c.Ties), c.denseLimits()
+	}
+	for t := 0; c.Meshed() && t < c.Periods; t++ {
+		c.law(t)
+	}
+	return c
+}
+
 func readTie(public *pb.Tie, fromPeriod int, base []*pb.Flow) Tie {
-	tie := Tie{Name: public.GetName(), Reactance: public.GetReactance(), HighMW: slices.Clone(public.GetLimitMw()[fromPeriod:])}
+	tie := Tie{Name: public.GetName(), Reactance: public.GetReactance(), LossFactor: public.GetLossFactor()}
+	tie.HighMW = slices.Clone(public.GetLimitMw()[fromPeriod:])
 	for _, limit := range public.GetReverseLimitMw()[fromPeriod:] {
 		tie.LowMW = append(tie.LowMW, -limit)
 	}
@@ -108,7 +130,7 @@ func (tie Tie) IsUnlimited() bool {
 }
 
 // IsControllable reports whether the flow may be scheduled whatever the others are.
-func (tie Tie) IsControllable() bool { return tie.Reactance == 0 && !tie.Market }
+func (tie *Tie) IsControllable() bool { return tie.Reactance == 0 && !tie.Market }
 
 // CapacityMW sums, over an area's ties, the most that each ever carries either way. It is a measure of
 // the area's trade, so a limit that is only a way to write "no limit" counts as an ordinary large one.
@@ -134,42 +156,37 @@ func (c *Coupling) Exports(area int, flowsMW table.Table) table.Table {
 	return table.Of(len(ends), c.Periods, func(i, t int) float64 { return ends[i].Sign * flowsMW[ends[i].Tie][t] })
 }
 
-// Rows gives one area its multipliers from a table of prices by tie. Whatever the prices are, the areas'
-// multipliers times their exports sum to zero at any allowed flows.
-func (c *Coupling) Rows(area int, byTie table.Table) table.Table {
+// Rows gives one area its multipliers from a table of prices. Whatever the ties' prices are, they add nothing to the sum of the
+// areas' multipliers times their exports, at any allowed flows.
+func (c *Coupling) Rows(area int, prices table.Table) table.Table {
 	ends := c.Ends[area]
-	rows := table.Of(len(ends), c.Periods, func(i, t int) float64 { return byTie[ends[i].Tie][t] })
+	rows := table.Of(len(ends), c.Periods, func(i, t int) float64 { return prices[ends[i].Tie][t] })
 	if c.Meshed() {
-		return c.withLaw(area, rows, byTie)
+		rows = c.withLaw(area, rows, prices)
+	}
+	for i, end := range ends {
+		c.addTolls(rows[i], end.Sign/2, end.Tie, c.LimitPrices(prices))
 	}
 	return rows
 }
 
-// Project returns the flows within the ties' limits and ramps that are nearest to the wanted ones.
-func (c *Coupling) Project(wantedMW table.Table) table.Table {
-	var flowsMW table.Table
-	for k, tie := range c.Ties {
-		flowsMW = append(flowsMW, tie.nearest(wantedMW[k], slices.Repeat([]float64{1}, c.Periods)))
-	}
-	return flowsMW
-}
-
-// Bound returns the most that the sum over areas of multipliers·exports can be, at any flows within
-// the ties' limits and ramps. It is zero if the two ends of every tie have the same multipliers.
-func (c *Coupling) Bound(multipliers []table.Table) float64 {
-	sum, zeros := 0.0, make([]float64, c.Periods)
+// Bound is at least the sum over areas of multipliers·exports, at any allowed flows. That holds for any prices of
+// the limits that are not negative, or none. It is tightest at those that the multipliers came from.
+func (c *Coupling) Bound(multipliers []table.Table, limitPrices table.Table) float64 {
+	sum, zeros, tolls := 0.0, make([]float64, c.Periods), c.Tolls(limitPrices)
 	if c.Meshed() {
 		multipliers, sum = c.withoutLaw(multipliers)
 	}
-	for _, tie := range c.RealTies() {
-		from, to := tie.Sides[0], tie.Sides[1]
-		spread := make([]float64, c.Periods)
-		for t := range spread {
-			spread[t] = multipliers[from.Area][from.End][t] - multipliers[to.Area][to.End][t]
-		}
-		for t, mw := range tie.minimise(zeros, spread) {
-			sum += spread[t] * mw
-		}
+	for l, prices := range limitPrices {
+		sum += floats.Dot(prices, c.Limits[l].MostMW)
 	}
-	return sum
+	rents := make([]float64, len(c.RealTies()))
+	c.each(len(rents), func(k int) {
+		from, to, spread := c.Ties[k].Sides[0], c.Ties[k].Sides[1], tolls[k]
+		for t, toll := range spread {
+			spread[t] = multipliers[from.Area][from.End][t] - multipliers[to.Area][to.End][t] - toll
+		}
+		rents[k] = floats.Dot(spread, c.Ties[k].minimise(zeros, spread, &tieWork{}))
+	})
+	return sum + floats.Sum(rents)
 }

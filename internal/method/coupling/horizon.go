@@ -4,10 +4,12 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"tieline/internal/method/table"
 )
 
-// The steps of clearOverRamps end when they have shrunk to this share of the first, or to a negligible
+// The steps over the ramps end when they have shrunk to this share of the first, or to a negligible
 // size. A clearing is itself one step of an iteration that starts from the last clearing's flows, so an
 // error in proportion to the step slows that a little and does not change where it ends.
 const (
@@ -18,92 +20,174 @@ const (
 // overRelaxation lengthens each of those steps (Eckstein and Bertsekas 1992).
 const overRelaxation = 1.6
 
-// clearOverRamps clears all periods together. It is ADMM between two problems that are easy: each period
-// by itself, and each tie with a ramp by itself. The first sees those ties without limits, but drawn
-// toward flows that the second allows.
-func (c *Coupling) clearOverRamps(curves []Curve, startMW, startRents table.Table) (flowsMW, rents table.Table) {
-	var ramped []int
-	for k, tie := range c.Ties {
-		if !math.IsInf(slices.Min(tie.RampMW), 1) {
-			ramped = append(ramped, k)
-		}
-	}
-	allowedMW := c.Project(startMW)
-	weights, pullsMW := c.startPulls(curves, startRents)
-	draw := func(p *periodProblem, k, t int) {
-		p.linear[k] += weights[k][t] * (pullsMW[k][t] - allowedMW[k][t])
-		p.split[k] += weights[k][t]
-	}
-	// The loop law may leave a tie no choice, so one that has a reactance is only ever drawn.
-	pin := func(p *periodProblem, t int) {
-		for _, k := range ramped {
-			if c.Ties[k].Reactance == 0 {
-				p.low[k], p.high[k] = allowedMW[k][t], allowedMW[k][t]
-			} else {
-				draw(p, k, t)
-			}
-		}
-	}
-	flowsMW = c.clearPeriods(curves, allowedMW, pin)
-	c.addDifferencesInPrice(curves, flowsMW, weights, pullsMW)
-	for step, firstMW := 0, 0.0; step < mostRampSteps; step++ {
-		sizeMW := 0.0
-		for _, k := range ramped {
-			wantedMW := make([]float64, c.Periods)
-			for t, was := range allowedMW[k] {
-				wantedMW[t] = was + overRelaxation*(flowsMW[k][t]-was) + pullsMW[k][t]
-			}
-			for t, mw := range c.Ties[k].nearest(wantedMW, weights[k]) {
-				sizeMW += math.Abs(mw-allowedMW[k][t]) + math.Abs(mw-flowsMW[k][t])
-				allowedMW[k][t], pullsMW[k][t] = mw, wantedMW[t]-mw
-			}
-		}
-		if firstMW = max(firstMW, sizeMW); sizeMW <= max(rampAccuracy*firstMW, 1e-6) {
-			break
-		}
-		flowsMW = c.clearPeriods(curves, flowsMW, func(p *periodProblem, t int) {
-			for _, k := range ramped {
-				draw(p, k, t)
-				p.low[k], p.high[k] = math.Inf(-1), math.Inf(1)
-			}
-		})
-	}
-	for _, k := range ramped {
-		flowsMW[k] = allowedMW[k]
-	}
-	return c.clearPeriods(curves, flowsMW, pin), pullsMW.Map(func(k, t int) float64 { return weights[k][t] * pullsMW[k][t] })
+// A horizon clears all periods together. Where ramps bind, it is ADMM between two problems that are easy: each period
+// by itself, and each tie with a ramp by itself. The first sees those ties without limits, but drawn toward flows
+// that the second allows.
+type horizon struct {
+	*Coupling
+	periods []*period
+	// ramped is empty unless a ramp binds.
+	ramped []rampedTie
 }
 
-// startPulls returns ADMM's weights, and its multipliers divided by them. A weight is the geometric mean of the
-// tie's slope when other ties make up for it and when none does.
+// A rampedTie has ADMM's series for tie k. Its pulls are the multipliers divided by the weights, and `linear` and
+// `split` are the periods' own terms.
+type rampedTie struct {
+	k                                          int
+	linear, split, weights, allowedMW, pullsMW []float64
+	work                                       *tieWork
+}
+
+// newHorizon clears each period by itself, once the caller has given it its costs.
+func (c *Coupling) newHorizon(startMW, startRents table.Table, fill func(p *period, t int)) *horizon {
+	h := &horizon{Coupling: c.prepared(), periods: make([]*period, c.Periods)}
+	h.each(c.Periods, func(t int) {
+		h.periods[t] = c.periodAt(t, startMW, startRents, fill)
+		h.periods[t].solve()
+	})
+	return h
+}
+
+// periodAt sets up a period. Its first rows are the limits.
+func (c *Coupling) periodAt(t int, startMW, startRents table.Table, fill func(p *period, t int)) *period {
+	p := newPeriod(c.network)
+	for k := range c.Ties {
+		p.z[k], p.low[k], p.high[k] = startMW[k][t], c.Ties[k].LowMW[t], c.Ties[k].HighMW[t]
+	}
+	p.rows = make([]row, len(c.Limits))
+	fill(p, t)
+	c.setLimits(p, c.LimitPrices(startRents), t)
+	return p
+}
+
+func (h *horizon) flowsMW() table.Table {
+	return table.Of(len(h.Ties), h.Periods, func(k, t int) float64 { return h.periods[t].z[k] })
+}
+
+// rents has those of the ties' ramps, and then the limits' prices. It is nil if there are none.
+func (h *horizon) rents() table.Table {
+	if len(h.ramped)+len(h.Limits) == 0 {
+		return nil
+	}
+	rents := table.Zeros(len(h.Ties), h.Periods)
+	for _, tie := range h.ramped {
+		floats.MulTo(rents[tie.k], tie.weights, tie.pullsMW)
+	}
+	return append(rents, table.Of(len(h.Limits), h.Periods, func(l, t int) float64 { return max(h.periods[t].rows[l].price, 0) })...)
+}
+
+// startRamps begins ADMM if the flows break a ramp, and reports whether they do.
+func (h *horizon) startRamps(startMW, startRents table.Table) bool {
+	broken := false
+	for k, flowsMW := range h.flowsMW() {
+		broken = broken || h.Ties[k].breaksRamps(flowsMW)
+	}
+	if !broken {
+		return false
+	}
+	for k, tie := range h.Ties {
+		if !math.IsInf(slices.Min(tie.RampMW), 1) {
+			h.ramped = append(h.ramped, h.newRampedTie(k, startMW[k], startRents))
+		}
+	}
+	// The differences in price at the starting flows are the multipliers, so flows that are already the best stay.
+	h.pin(1, h.LimitPrices(startRents))
+	for _, tie := range h.ramped {
+		for t, p := range h.periods {
+			if h.Ties[tie.k].Reactance == 0 {
+				tie.pullsMW[t] = -p.gradient[tie.k] / tie.weights[t]
+			}
+		}
+	}
+	return true
+}
+
+// newRampedTie takes for a weight the geometric mean of the tie's slope when other ties make up for it and when none does.
 //
 // The difference in price across a tie with a reactance is mostly that of the loop law, so it goes on from its
 // rents of the last clearing. To begin from nothing each time would leave every clearing with the same error.
-func (c *Coupling) startPulls(curves []Curve, rents table.Table) (weights, pullsMW table.Table) {
-	weights = table.Of(len(c.Ties), c.Periods, func(k, t int) float64 {
-		from, to := curves[c.Ties[k].Sides[0].Area], curves[c.Ties[k].Sides[1].Area]
-		split := from.Split[t] + to.Split[t]
-		return math.Sqrt(split * (split + from.Net[t] + to.Net[t]))
-	})
-	return weights, weights.Map(func(k, t int) float64 {
-		if rents == nil || c.Ties[k].Reactance == 0 {
-			return 0
+func (h *horizon) newRampedTie(k int, startMW []float64, startRents table.Table) rampedTie {
+	series := table.Zeros(5, h.Periods)
+	tie := rampedTie{k, series[0], series[1], series[2], series[3], series[4], &tieWork{}}
+	for t, p := range h.periods {
+		tie.linear[t], tie.split[t], tie.weights[t] = p.linear[k], p.split[k], math.Sqrt(p.split[k]*p.slope(k))
+		if startRents != nil && h.Ties[k].Reactance != 0 {
+			tie.pullsMW[t] = startRents[k][t] / tie.weights[t]
 		}
-		return rents[k][t] / weights[k][t]
+	}
+	copy(tie.allowedMW, h.Ties[k].nearest(startMW, tie.weights, tie.work))
+	return tie
+}
+
+// followRamps takes ADMM's steps. The periods must have been solved with the ties pinned, or drawn.
+func (h *horizon) followRamps() {
+	sizesMW := make([]float64, len(h.ramped))
+	for step, firstMW := 0, 0.0; step < mostRampSteps; step++ {
+		h.each(len(h.ramped), func(n int) { sizesMW[n] = h.follow(h.ramped[n]) })
+		sizeMW := floats.Sum(sizesMW)
+		if firstMW = max(firstMW, sizeMW); sizeMW <= max(rampAccuracy*firstMW, 1e-6) {
+			return
+		}
+		h.draw()
+	}
+}
+
+// follow is a tie's half of a step, and returns its size.
+func (h *horizon) follow(tie rampedTie) (sizeMW float64) {
+	wantedMW := tie.pullsMW
+	for t, was := range tie.allowedMW {
+		wantedMW[t] += was + overRelaxation*(h.periods[t].z[tie.k]-was)
+	}
+	for t, mw := range h.Ties[tie.k].nearest(wantedMW, tie.weights, tie.work) {
+		sizeMW += math.Abs(mw-tie.allowedMW[t]) + math.Abs(mw-h.periods[t].z[tie.k])
+		tie.allowedMW[t], tie.pullsMW[t] = mw, wantedMW[t]-mw
+	}
+	return sizeMW
+}
+
+// draw is the periods' half of a step.
+func (h *horizon) draw() {
+	h.each(h.Periods, func(t int) {
+		p := h.periods[t]
+		for n := range h.ramped {
+			h.ramped[n].draw(p, t, math.Inf(-1), math.Inf(1))
+		}
+		for l := range h.Limits {
+			p.loosen(l, h.Limits[l].MostMW[t], 0)
+		}
+		p.solve()
 	})
 }
 
-// addDifferencesInPrice makes those the multipliers of the other ties, so flows that are already the best stay where they are.
-func (c *Coupling) addDifferencesInPrice(curves []Curve, flowsMW, weights, pullsMW table.Table) {
-	for area, curve := range curves {
-		for i, multipliers := range curve.MultipliersAt(c.Exports(area, flowsMW)) {
-			end := c.Ends[area][i]
-			if c.Ties[end.Tie].Reactance != 0 {
-				continue
-			}
-			for t, multiplier := range multipliers {
-				pullsMW[end.Tie][t] += end.Sign * multiplier / weights[end.Tie][t]
+func (tie *rampedTie) draw(p *period, t int, lowMW, highMW float64) {
+	k, split := tie.k, tie.split[t]+tie.weights[t]
+	p.factored = p.factored && p.split[k] == split
+	p.linear[k] = tie.linear[t] + tie.weights[t]*(tie.pullsMW[t]-tie.allowedMW[t])
+	p.split[k], p.low[k], p.high[k] = split, lowMW, highMW
+}
+
+// pin clears the periods with the ramped ties at their allowed flows. The loop law may leave a tie no choice, so one that
+// has a reactance is only ever drawn. The others may be unable to keep a limit by themselves. So each limit gives way, by
+// a share of what the pinned ties would have, as its price rises above the given one.
+func (h *horizon) pin(share float64, limitPrices table.Table) {
+	h.each(h.Periods, func(t int) {
+		p := h.periods[t]
+		yields := p.step
+		clear(yields)
+		for n := range h.ramped {
+			if tie := &h.ramped[n]; h.Ties[tie.k].Reactance == 0 {
+				p.low[tie.k], p.high[tie.k], yields[tie.k] = tie.allowedMW[t], tie.allowedMW[t], share/tie.weights[t]
+			} else {
+				tie.draw(p, t, h.Ties[tie.k].LowMW[t], h.Ties[tie.k].HighMW[t])
 			}
 		}
-	}
+		for l := range h.Limits {
+			give, mostMW := floats.Dot(h.dense[t][l].squares, yields), h.Limits[l].MostMW[t]
+			if limitPrices != nil {
+				mostMW -= give * limitPrices[l][t]
+			}
+			p.loosen(l, mostMW, give)
+		}
+		p.solve()
+	})
 }

@@ -50,7 +50,7 @@ func TestRepeatedClearingsEndAtTheBestFlowsWithinTheRamps(t *testing.T) {
 			multipliers[area] = curve.MultipliersAt(c.Exports(area, flowsMW))
 			earned += multipliers[area].Dot(c.Exports(area, flowsMW))
 		}
-		if most := c.Bound(multipliers); most-earned > 1e-4*most {
+		if most := c.Bound(multipliers, nil); most-earned > 1e-4*most {
 			t.Errorf("trial %d: the flows earn %g, and others %g", trial, earned, most)
 		}
 	}

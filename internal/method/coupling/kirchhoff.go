@@ -181,52 +181,11 @@ func (c *Coupling) withoutLaw(multipliers []table.Table) (rest []table.Table, wo
 	return rest, worth
 }
 
-// solveWithLaw is solve with the further constraint law·z = 0, which z need not meet at the start. Market
-// flows have no limits, so whichever ties are held, a step can meet it.
-func (p *periodProblem) solveWithLaw(z []float64, held []bool) {
-	for range 10 * (len(z) + 1) {
-		step, pull := p.stepWithLaw(z, held)
-		share, blocking := 1.0, -1
-		for k := range z {
-			if reached := table.Clamp(z[k]+step[k], p.low[k], p.high[k]); reached != z[k]+step[k] && (reached-z[k])/step[k] < share {
-				share, blocking = (reached-z[k])/step[k], k
-			}
-		}
-		for k := range z {
-			if k == blocking {
-				z[k], held[k] = table.Clamp(z[k]+step[k], p.low[k], p.high[k]), true
-			} else {
-				z[k] = table.Clamp(z[k]+share*step[k], p.low[k], p.high[k])
-			}
-		}
-		if blocking < 0 && !p.release(z, floats.AddTo(pull, pull, p.gradient(z)), held) {
-			return
+// addLaw gives a period the law's rows. Market flows have no limits, so whichever ties are held, a step can meet them.
+func (c *Coupling) addLaw(p *period, t int) {
+	if c.Meshed() {
+		for _, weights := range c.law(t).rows {
+			p.rows = append(p.rows, row{weights: weights, equal: true, binds: true})
 		}
 	}
-}
-
-// stepWithLaw returns the step to the optimum over the ties that are not held, and what the law's multipliers
-// add to the gradient there. This is the Schur complement method (Nocedal and Wright 2006, section 16.2).
-func (p *periodProblem) stepWithLaw(z []float64, held []bool) (step, pull []float64) {
-	step, pull = p.newtonStep(p.gradient(z), held), make([]float64, len(z))
-	responses := mapped(p.law, func(row []float64) []float64 { return p.newtonStep(row, held) })
-	n, reached := len(p.law), floats.AddTo(make([]float64, len(z)), z, step)
-	schur, angles := mat.NewSymDense(n, nil), mat.NewVecDense(n, nil)
-	for i, row := range p.law {
-		angles.SetVec(i, floats.Dot(row, reached))
-		for j := range i + 1 {
-			schur.SetSym(i, j, -floats.Dot(row, responses[j]))
-		}
-		schur.SetSym(i, i, schur.At(i, i)*(1+1e-12)) // Rounding must not make it indefinite.
-	}
-	var factors mat.Cholesky
-	if !factors.Factorize(schur) {
-		return step, pull
-	}
-	_ = factors.SolveVecTo(angles, angles) // It only warns of a large condition number.
-	for i, row := range p.law {
-		floats.AddScaled(step, angles.AtVec(i), responses[i])
-		floats.AddScaled(pull, angles.AtVec(i), row)
-	}
-	return step, pull
 }

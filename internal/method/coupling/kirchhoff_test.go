@@ -76,10 +76,10 @@ func TestAClearingObeysTheLawAndItsMultipliersProveItOptimal(t *testing.T) {
 			multipliers, consistent = append(multipliers, curve.MultipliersAt(exportsMW)), append(consistent, c.Rows(area, prices))
 			worth, paid = worth+multipliers[area].Dot(exportsMW), paid+consistent[area].Dot(exportsMW)
 		}
-		if bound := c.Bound(multipliers); math.Abs(bound-worth) > 1e-3 {
+		if bound := c.Bound(multipliers, nil); math.Abs(bound-worth) > 1e-3 {
 			t.Fatalf("seed %d: the flows are worth %g, and the best %g", seed, worth, bound)
 		}
-		if bound := c.Bound(consistent); math.Abs(paid) > 1e-5 || bound > 1e-3 {
+		if bound := c.Bound(consistent, nil); math.Abs(paid) > 1e-5 || bound > 1e-3 {
 			t.Fatalf("seed %d: at any prices the payments must cancel, but they are %g and at most %g", seed, paid, bound)
 		}
 	}

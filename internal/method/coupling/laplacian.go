@@ -1,94 +1,111 @@
 package coupling
 
-import (
-	"slices"
-
-	"tieline/internal/method/table"
-)
+import "slices"
 
 // A laplacian solves for the potentials in a network of conductances, with one node for each area,
 // by eliminating the nodes one at a time (Kron reduction). Areas have few neighbours, so with the
-// least connected going first (Tinney and Walker 1967) few new edges appear.
+// least connected going first (Tinney and Walker 1967) few new edges appear. It holds only that
+// pattern, which all periods share. Nodes are numbered by their turns.
 type laplacian struct {
-	// order lists the nodes as they are eliminated, and turn is each node's place in it.
-	order, turn []int
-	// later lists each node's neighbours at the moment that it is eliminated, in their turns.
-	later [][]int
-	// between holds an edge's conductance once, in the row of the end that goes first.
-	between table.Table
+	// node has each area's number, ends the two of each tie, and edge the place of each tie's conductance.
+	node, edge []int
+	ends       [][2]int
+	// Edges first[n] to first[n+1] lead from node n to the later ones that it is joined to in its turn.
+	first, later []int
+	// joined has, for each pair of a node's edges, the edge between their far ends.
+	joined []int
 }
 
-func newLaplacian(nodes int, edges [][2]int) *laplacian {
-	l := &laplacian{turn: make([]int, nodes), later: make([][]int, nodes), between: table.Zeros(nodes, nodes)}
+func newLaplacian(areas int, ties []Tie) *laplacian {
+	l, neighbours := &laplacian{node: make([]int, areas), first: []int{0}}, make([][]int, areas)
 	join := func(a, b int) {
-		if a != b && !slices.Contains(l.later[a], b) {
-			l.later[a], l.later[b] = append(l.later[a], b), append(l.later[b], a)
+		if a != b && !slices.Contains(neighbours[a], b) {
+			neighbours[a], neighbours[b] = append(neighbours[a], b), append(neighbours[b], a)
 		}
 	}
-	for _, edge := range edges {
-		join(edge[0], edge[1])
+	for _, tie := range ties {
+		join(tie.Sides[0].Area, tie.Sides[1].Area)
 	}
-	left := make([]int, nodes)
-	for a := range left {
-		left[a] = a
+	var left, order []int
+	for a := range areas {
+		left = append(left, a)
 	}
 	for len(left) > 0 {
-		next := slices.MinFunc(left, func(a, b int) int { return len(l.later[a]) - len(l.later[b]) })
+		next := slices.MinFunc(left, func(a, b int) int { return len(neighbours[a]) - len(neighbours[b]) })
 		isNext := func(a int) bool { return a == next }
-		l.turn[next] = len(l.order)
-		l.order, left = append(l.order, next), slices.DeleteFunc(left, isNext)
-		for _, a := range l.later[next] {
-			l.later[a] = slices.DeleteFunc(l.later[a], isNext)
-			for _, b := range l.later[next] {
+		l.node[next] = len(order)
+		order, left = append(order, next), slices.DeleteFunc(left, isNext)
+		for _, a := range neighbours[next] {
+			neighbours[a] = slices.DeleteFunc(neighbours[a], isNext)
+			for _, b := range neighbours[next] {
 				join(a, b)
 			}
 		}
 	}
-	for _, neighbours := range l.later {
-		slices.SortFunc(neighbours, func(a, b int) int { return l.turn[a] - l.turn[b] })
+	for _, area := range order {
+		l.later = append(l.later, slices.Sorted(slices.Values(mapped(neighbours[area], func(a int) int { return l.node[a] })))...)
+		l.first = append(l.first, len(l.later))
+	}
+	for n := range areas {
+		for i, a := range l.laterOf(n) {
+			for _, b := range l.laterOf(n)[i+1:] {
+				l.joined = append(l.joined, l.between(a, b))
+			}
+		}
+	}
+	for _, tie := range ties {
+		a, b := l.node[tie.Sides[0].Area], l.node[tie.Sides[1].Area]
+		l.ends, l.edge = append(l.ends, [2]int{a, b}), append(l.edge, l.between(min(a, b), max(a, b)))
 	}
 	return l
 }
 
-// connect adds a conductance along one of the edges, for the next solve only.
-func (l *laplacian) connect(a, b int, conductance float64) {
-	if l.turn[b] < l.turn[a] {
-		a, b = b, a
+func (l *laplacian) laterOf(n int) []int { return l.later[l.first[n]:l.first[n+1]] }
+
+// between finds the edge from a node to a later one. A market flow, which joins none, gets a spare place.
+func (l *laplacian) between(a, b int) int {
+	if a == b {
+		return len(l.later)
 	}
-	l.between[a][b] += conductance
+	return l.first[a] + slices.Index(l.laterOf(a), b)
 }
 
-// solve turns the nodes' injections into their potentials, and uses up their conductances to
-// ground. No pivot is a difference, so conductances of any sizes lose no accuracy.
-func (l *laplacian) solve(toGround, values []float64) {
-	for _, node := range l.order {
-		row, later, pivot := l.between[node], l.later[node], toGround[node]
-		for _, a := range later {
-			pivot += row[a]
+// factor turns the edges' conductances into their shares of their nodes' pivots, and the nodes' conductances to ground
+// into the inverses of those pivots. No pivot is a difference, so conductances of any sizes lose no accuracy.
+func (l *laplacian) factor(edges, nodes []float64) {
+	joined := l.joined
+	for n, toGround := range nodes {
+		own, pivot := edges[l.first[n]:l.first[n+1]], toGround
+		for _, conductance := range own {
+			pivot += conductance
 		}
-		for i, a := range later {
-			if row[a] == 0 { // no free tie joins them, directly or through the nodes that went before
-				continue
+		inverse := 1 / pivot
+		for i, a := range l.laterOf(n) {
+			share, rest := own[i]*inverse, own[i+1:]
+			if share != 0 {
+				own[i], nodes[a] = share, nodes[a]+share*toGround
+				for j, edge := range joined[:len(rest)] {
+					edges[edge] += share * rest[j]
+				}
 			}
-			row[a] /= pivot
-			toGround[a] += row[a] * toGround[node]
-			values[a] += row[a] * values[node]
-			addAt(later[i+1:], l.between[a], row[a], row)
+			joined = joined[len(rest):]
 		}
-		values[node] /= pivot
-	}
-	for _, node := range slices.Backward(l.order) {
-		row, potential := l.between[node], values[node]
-		for _, a := range l.later[node] {
-			potential, row[a] = potential+row[a]*values[a], 0
-		}
-		values[node] = potential
+		nodes[n] = inverse
 	}
 }
 
-// addAt adds a share of one row to another, at the given places only.
-func addAt(places []int, to []float64, share float64, from []float64) {
-	for _, i := range places {
-		to[i] += share * from[i]
+// solve turns the nodes' injections into their potentials.
+func (l *laplacian) solve(shares, inverses, values []float64) {
+	for n, value := range values {
+		for e := l.first[n]; e < l.first[n+1]; e++ {
+			values[l.later[e]] += shares[e] * value
+		}
+	}
+	for n := len(values) - 1; n >= 0; n-- {
+		potential := values[n] * inverses[n]
+		for e := l.first[n+1] - 1; e >= l.first[n]; e-- {
+			potential += shares[e] * values[l.later[e]]
+		}
+		values[n] = potential
 	}
 }

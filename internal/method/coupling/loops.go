@@ -1,8 +1,10 @@
 package coupling
 
 import (
-	"math"
+	"cmp"
 	"slices"
+
+	"gonum.org/v1/gonum/floats"
 
 	"tieline/internal/method/table"
 )
@@ -11,65 +13,92 @@ import (
 // sides, and power can pass freely between the sides that have the same number.
 type Junctions [][2]int
 
-// WithoutLoops takes off the ties whatever goes round in a circle, as far as their limits and ramps allow.
+// WithoutLoops takes off the ties whatever goes round in a circle, as far as all limits and ramps allow.
 // Opposing flows on parallel ties are the shortest such circle. No junction's net export changes, and no
 // flow grows. This is the cycle cancelling of flow decomposition (Ahuja, Magnanti and Orlin 1993, section 3.5).
 func (c *Coupling) WithoutLoops(flowsMW table.Table, junctions []Junctions) table.Table {
-	flowsMW = flowsMW.Map(func(k, t int) float64 { return flowsMW[k][t] })
+	flowsMW = mapped(flowsMW, slices.Clone)
+	exits, arcs, due := make([][]*arc, 2*len(c.Ties)+len(c.Ends)), make([]arc, len(c.RealTies())), slices.Repeat([]bool{true}, c.Periods)
 	// A ramp may hold a loop in one period until that of the next has gone.
-	for pass, changed := 0, true; changed && pass < c.Periods; pass++ {
-		changed = false
-		for t := range c.Periods {
-			for c.cancelLoop(flowsMW, t, junctions[t]) {
-				changed = true
+	for pass := 0; slices.Contains(due, true) && pass < c.Periods; pass++ {
+		for t := range due {
+			if due[t] && c.cancelLoops(flowsMW, t, c.findExits(flowsMW, t, junctions[t], arcs, exits)) {
+				due[max(t-1, 0)], due[min(t+1, c.Periods-1)] = true, true
 			}
+			due[t] = false
 		}
 	}
 	return flowsMW
 }
 
-// cancelLoop reduces the flows round one loop until one of them can fall no further, if there is a loop.
-func (c *Coupling) cancelLoop(flowsMW table.Table, t int, junctions Junctions) bool {
-	spareMW, exits := make([]float64, len(c.Ties)), make([][]arc, 2*len(c.Ties)+len(c.Ends))
-	for k, tie := range c.RealTies() {
-		from, to := junctions[k][0], junctions[k][1]
-		if flowsMW[k][t] < 0 {
-			from, to = to, from
-		}
-		low, high := tie.RangeMW(flowsMW[k], t)
-		if spareMW[k] = max(flowsMW[k][t]-max(low, 0), min(high, 0)-flowsMW[k][t]); spareMW[k] > negligibleMW && tie.IsControllable() {
-			exits[from] = append(exits[from], arc{k, from, to})
-		}
-	}
-	loop, mw := findCycle(exits), math.Inf(1)
-	for _, a := range loop {
-		mw = min(mw, spareMW[a.tie])
-	}
-	for _, a := range loop {
-		flowsMW[a.tie][t] -= math.Copysign(mw, flowsMW[a.tie][t])
-	}
-	return len(loop) > 0
+// An arc is a tie in the direction of its flow, which could fall by spareMW.
+type arc struct {
+	tie, from, to int
+	sign, spareMW float64
 }
 
-// An arc is a tie in the direction of its flow.
-type arc struct{ tie, from, to int }
-
-// findCycle walks along the arcs that leave each node, and drops those that lead to a dead end.
-func findCycle(exits [][]arc) []arc {
-	for start := range exits {
-		var path []arc
-		for node := start; len(exits[node]) > 0 || len(path) > 0; {
-			if len(exits[node]) == 0 {
-				node, path = path[len(path)-1].from, path[:len(path)-1]
-				exits[node] = exits[node][1:]
-				continue
+// findExits lists the arcs that leave each junction.
+func (c *Coupling) findExits(flowsMW table.Table, t int, junctions Junctions, arcs []arc, exits [][]*arc) [][]*arc {
+	for node := range exits {
+		exits[node] = exits[node][:0]
+	}
+	for k := range slices.Backward(arcs) {
+		if tie, mw := &c.Ties[k], flowsMW[k][t]; tie.IsControllable() {
+			low, high := tie.RangeMW(flowsMW[k], t)
+			if arcs[k] = (arc{k, junctions[k][0], junctions[k][1], 1, mw - max(low, 0)}); mw < 0 {
+				arcs[k] = arc{k, junctions[k][1], junctions[k][0], -1, min(high, 0) - mw}
 			}
-			path = append(path, exits[node][0])
-			node = exits[node][0].to
-			if i := slices.IndexFunc(path, func(a arc) bool { return a.from == node }); i >= 0 {
-				return path[i:]
+			exits[arcs[k].from] = append(exits[arcs[k].from], &arcs[k])
+		}
+	}
+	return exits
+}
+
+// cancelLoops walks along the arcs that leave each junction, and drops those that are used up or lead to a dead end.
+func (c *Coupling) cancelLoops(flowsMW table.Table, t int, exits [][]*arc) (changed bool) {
+	var path []*arc
+	for start := range exits {
+		for node := start; len(exits[node]) > 0 || len(path) > 0; {
+			switch last := len(path) - 1; {
+			case len(exits[node]) == 0:
+				node, path[last].spareMW, path = path[last].from, 0, path[:last]
+			case exits[node][len(exits[node])-1].spareMW <= negligibleMW:
+				exits[node] = exits[node][:len(exits[node])-1]
+			default:
+				next := exits[node][len(exits[node])-1]
+				path, node = append(path, next), next.to
+				if i := slices.IndexFunc(path, func(a *arc) bool { return a.from == node }); i >= 0 {
+					changed, path = c.cancel(flowsMW, t, path[i:]) > negligibleMW || changed, path[:i]
+				}
 			}
 		}
 	}
-	return nil
+	return changed
+}
+
+// cancel reduces the flows round a loop until one of its arcs is used up, and returns by how much.
+func (c *Coupling) cancel(flowsMW table.Table, t int, loop []*arc) float64 {
+	last := slices.MinFunc(loop, func(a, b *arc) int { return cmp.Compare(a.spareMW, b.spareMW) })
+	mw := last.spareMW
+	for l, limit := range c.Limits {
+		rise, cause := 0.0, last
+		for _, weight := range limit.Ties { // A loop changes no net export.
+			if i := slices.IndexFunc(loop, func(a *arc) bool { return a.tie == weight.Index }); i >= 0 {
+				if rise -= loop[i].sign * at(weight.Series, t); loop[i].sign*at(weight.Series, t) < 0 {
+					cause = loop[i]
+				}
+			}
+		}
+		if rise > 1e-9 {
+			roomMW := limit.MostMW[t] - floats.Dot(c.Weights(l, t)[:len(flowsMW)], column(flowsMW, t))
+			if roomMW < rise*mw {
+				mw, last = max(roomMW/rise, 0), cause
+			}
+		}
+	}
+	for _, a := range loop {
+		flowsMW[a.tie][t], a.spareMW = flowsMW[a.tie][t]-a.sign*mw, a.spareMW-mw
+	}
+	last.spareMW = 0
+	return mw
 }

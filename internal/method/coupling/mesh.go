@@ -67,6 +67,7 @@ func (c *Coupling) RealTies() []Tie {
 }
 
 func mapped[T, U any](items []T, f func(T) U) (result []U) {
+	result = slices.Grow(result, len(items))
 	for _, item := range items {
 		result = append(result, f(item))
 	}

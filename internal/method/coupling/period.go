@@ -3,139 +3,166 @@ package coupling
 import (
 	"math"
 
+	"gonum.org/v1/gonum/floats"
+
 	"tieline/internal/method/table"
 )
 
-// A periodProblem is the clearing problem of one period. It minimises, over flows z within their limits,
+// A period is the clearing problem of one period. It minimises, over flows z within their limits and rows,
 //
 //	Σ ties (linear·z + ½ split·z²) + Σ areas ½ net·(the area's net export)².
 //
-// Its Hessian is never formed: journal/growth.md shows what that cost.
-type periodProblem struct {
-	// For each tie. Its flow is an export of the first of its two areas.
-	areas                    [][2]int
-	linear, split, low, high []float64
-	// For each area.
-	net     []float64
+// Its Hessian is never formed: journal/growth.md shows what that cost. It keeps its solution and its factors,
+// so after a small change in `linear` it is solved again by substitution alone.
+type period struct {
 	network *laplacian
-	// The flows must also make each of these rows zero: see kirchhoff.go.
-	law table.Table
+	// For each tie, and for each of the network's nodes.
+	linear, split, low, high, z []float64
+	net                         []float64
+	rows                        []row
+	// noiseMW is how far the flows may pass a row before it binds.
+	noiseMW float64
+
+	// The working set has the ties that are held at a limit, and the rows that bind.
+	held    []bool
+	binding []int
+	// factored says that the next four belong to the working set and the weights.
+	factored                             bool
+	compliances, shares, inverses, schur []float64
+
+	step, gradient, potentials, prices []float64
 }
 
-// solve improves z, which is within the limits, to the optimum by the primal active-set method
-// (Nocedal and Wright 2006, section 16.5). It holds and releases many ties in one step where it can,
-// so that a larger grid needs no more steps.
-func (p *periodProblem) solve(z []float64) {
-	held := make([]bool, len(z))
-	for k := range z {
-		held[k] = z[k] == p.low[k] || z[k] == p.high[k]
+// A row is the constraint weights·z ≤ mostMW + (leastGive + give)·price, or with `equal` the same equation.
+type row struct {
+	weights                        []float64
+	mostMW, leastGive, give, price float64
+	equal, binds                   bool
+}
+
+func (r *row) excessMW(z []float64) float64 { return floats.Dot(r.weights, z) - r.mostMW }
+
+func newPeriod(network *laplacian) *period {
+	ties, nodes := table.Zeros(8, len(network.ends)), table.Zeros(3, len(network.node))
+	return &period{
+		network: network, linear: ties[0], split: ties[1], low: ties[2], high: ties[3], z: ties[4], net: nodes[0], noiseMW: 1e-6,
+		held: make([]bool, len(network.ends)), compliances: ties[5], shares: make([]float64, len(network.later)+1), inverses: nodes[1],
+		step: ties[6], gradient: ties[7], potentials: nodes[2],
 	}
-	if len(p.law) > 0 {
-		p.solveWithLaw(z, held)
-		return
+}
+
+// slope is a tie's curvature when no other flow changes.
+func (p *period) slope(k int) float64 {
+	return p.split[k] + p.net[p.network.ends[k][0]] + p.net[p.network.ends[k][1]]
+}
+
+// solve takes z to the optimum. It guesses the whole working set from each solution, which mostly ends in a few steps
+// whatever the size (Hintermüller, Ito and Kunisch 2002). Where that goes round in circles, the primal active-set method
+// takes over (Nocedal and Wright 2006, section 16.5). Rounding can make that cycle too, but it is safe to stop.
+func (p *period) solve() {
+	const boldGuesses, mostGuesses = 6, 40
+	for k, mw := range p.z {
+		p.z[k] = table.Clamp(mw, p.low[k], p.high[k])
+		p.hold(k, p.z[k] == p.low[k] || p.z[k] == p.high[k])
 	}
-	// Rounding can make the method cycle. Every iterate is feasible, so stopping early is safe.
-	gradient := p.gradient(z)
-	for range 10 * (len(z) + 1) {
-		blocked := p.move(z, p.newtonStep(gradient, held), gradient, held)
-		if gradient = p.gradient(z); !blocked && !p.release(z, gradient, held) {
+	for guess := range mostGuesses {
+		p.findStep()
+		floats.Add(p.z, p.step)
+		released := guess < boldGuesses && p.release()
+		if !p.holdPassedTies() && !p.bindPassedRows(guess+2) && !released && (guess < boldGuesses || !p.release()) {
+			return
+		}
+	}
+	p.bindPassedRows(len(p.rows))
+	for range 10 * (len(p.z) + len(p.rows)) {
+		if p.findStep(); !p.advance() && !p.release() {
 			return
 		}
 	}
 }
 
-// curvature multiplies by the Hessian.
-func (p *periodProblem) curvature(z []float64) []float64 {
-	exports, product := make([]float64, len(p.net)), make([]float64, len(z))
-	for k, ends := range p.areas {
-		exports[ends[0]] += z[k]
-		exports[ends[1]] -= z[k]
+func (p *period) hold(k int, held bool) {
+	if p.held[k] != held {
+		p.held[k], p.factored = held, false
 	}
-	for k, ends := range p.areas {
-		product[k] = p.split[k]*z[k] + p.net[ends[0]]*exports[ends[0]] - p.net[ends[1]]*exports[ends[1]]
-	}
-	return product
 }
 
-func (p *periodProblem) gradient(z []float64) []float64 {
-	gradient := p.curvature(z)
-	for k := range gradient {
-		gradient[k] += p.linear[k]
-	}
-	return gradient
+func (p *period) bind(r *row, binds bool) { r.binds, r.price, p.factored = binds, 0, false }
+
+func (p *period) loosen(i int, mostMW, give float64) {
+	r := &p.rows[i]
+	p.factored = p.factored && (!r.binds || r.give == give)
+	r.mostMW, r.give = mostMW, give
 }
 
-// newtonStep returns the step to the optimum over the ties that are not held. By Woodbury's identity
-// it follows from one price change for each area, as currents follow from potentials.
-func (p *periodProblem) newtonStep(gradient []float64, held []bool) []float64 {
-	toGround, prices := make([]float64, len(p.net)), make([]float64, len(p.net))
-	for a, net := range p.net {
-		toGround[a] = 1 / max(net, 1e-100) // an area may have no weight on its net export
-	}
-	for k, ends := range p.areas {
-		if !held[k] {
-			p.network.connect(ends[0], ends[1], 1/p.split[k])
-			prices[ends[0]] -= gradient[k] / p.split[k]
-			prices[ends[1]] += gradient[k] / p.split[k]
+func (p *period) holdPassedTies() (some bool) {
+	for k, mw := range p.z {
+		if mw < p.low[k] || mw > p.high[k] {
+			p.z[k], some = table.Clamp(mw, p.low[k], p.high[k]), true
+			p.hold(k, true)
 		}
 	}
-	p.network.solve(toGround, prices)
-	step := make([]float64, len(gradient))
-	for k, ends := range p.areas {
-		if !held[k] {
-			step[k] = -(gradient[k] + prices[ends[0]] - prices[ends[1]]) / p.split[k]
-		}
-	}
-	return step
+	return some
 }
 
-// move takes the step, holds the ties that it drives to a limit, and reports whether there were any.
-// If the step as the limits cut it would not go downhill, it is halved, but never to less than what
-// brings the first tie to its limit.
-func (p *periodProblem) move(z, step, gradient []float64, held []bool) (blocked bool) {
-	room := func(k int) float64 { // the share of the step that the tie can take
-		if reached := table.Clamp(z[k]+step[k], p.low[k], p.high[k]); reached != z[k]+step[k] {
-			return (reached - z[k]) / step[k]
-		}
-		return math.Inf(1)
-	}
-	least, length := 1.0, 1.0
-	for k := range z {
-		least = min(least, room(k))
-	}
-	for length > least && !p.descends(z, step, length, gradient) {
-		if length /= 2; length < max(least, 1e-3) {
-			length = least
+// bindPassedRows takes the worst few, since the rows of a flow-based domain are much alike.
+func (p *period) bindPassedRows(most int) (some bool) {
+	excessesMW := p.prices[:0]
+	for i := range p.rows {
+		if excessesMW = append(excessesMW, 0); !p.rows[i].binds {
+			excessesMW[i] = p.rows[i].excessMW(p.z)
 		}
 	}
-	for k := range z {
-		share := length
-		if room(k) <= length {
-			share, held[k], blocked = 1, true, true // past its limit, so that it lands exactly on it
-		}
-		z[k] = table.Clamp(z[k]+share*step[k], p.low[k], p.high[k])
+	for p.prices = excessesMW; most > 0 && len(p.rows) > 0 && floats.Max(excessesMW) > p.noiseMW; most-- {
+		worst := floats.MaxIdx(excessesMW)
+		p.bind(&p.rows[worst], true)
+		excessesMW[worst], some = 0, true
 	}
-	return blocked
+	return some
 }
 
-func (p *periodProblem) descends(z, step []float64, length float64, gradient []float64) bool {
-	taken, change := make([]float64, len(z)), 0.0
-	for k := range z {
-		taken[k] = table.Clamp(z[k]+length*step[k], p.low[k], p.high[k]) - z[k]
+// advance takes as much of the step as the ties and rows allow, and reports whether one of them blocked it.
+func (p *period) advance() (blocked bool) {
+	share, tie, blocking := 1.0, -1, (*row)(nil)
+	for k, mw := range p.z {
+		if reached := table.Clamp(mw+p.step[k], p.low[k], p.high[k]); reached != mw+p.step[k] && (reached-mw)/p.step[k] < share {
+			share, tie = (reached-mw)/p.step[k], k
+		}
 	}
-	for k, bend := range p.curvature(taken) {
-		change += taken[k] * (gradient[k] + bend/2)
+	for i := range p.rows {
+		if r := &p.rows[i]; !r.binds {
+			if riseMW := floats.Dot(r.weights, p.step); riseMW > 0 && r.excessMW(p.z)+share*riseMW > p.noiseMW {
+				share, tie, blocking = max(-r.excessMW(p.z)/riseMW, 0), -1, r
+			}
+		}
 	}
-	return change < 0
+	for k, mw := range p.z {
+		if p.z[k] = table.Clamp(mw+share*p.step[k], p.low[k], p.high[k]); k == tie {
+			p.z[k] = table.Clamp(mw+p.step[k], p.low[k], p.high[k])
+			p.hold(k, true)
+		}
+	}
+	if blocking != nil {
+		p.bind(blocking, true)
+	}
+	return tie >= 0 || blocking != nil
 }
 
-// release frees the held ties that would move away from their limits, and reports whether there were any.
-func (p *periodProblem) release(z, gradient []float64, held []bool) (released bool) {
+// release frees the ties and rows that the flows would move away from, and reports whether there were any.
+func (p *period) release() (released bool) {
 	const negligibleMW = 1e-7
-	for k, ends := range p.areas {
-		weight := p.split[k] + p.net[ends[0]] + p.net[ends[1]]
-		if held[k] && math.Abs(table.Clamp(z[k]-gradient[k]/weight, p.low[k], p.high[k])-z[k]) > negligibleMW {
-			held[k], released = false, true
+	p.findGradient()
+	p.addRowPrices()
+	for k, pull := range p.gradient {
+		if p.held[k] && (pull > 0 && p.z[k] > p.low[k] || pull < 0 && p.z[k] < p.high[k]) && math.Abs(pull) > negligibleMW*p.slope(k) {
+			p.hold(k, false)
+			released = true
+		}
+	}
+	for _, i := range p.binding {
+		if r := &p.rows[i]; r.price < 0 && !r.equal {
+			p.bind(r, false)
+			released = true
 		}
 	}
 	return released

@@ -35,7 +35,7 @@ func (tie *Tie) allowForThePast() {
 }
 
 // firstStranded returns the first period whose limits the ramps do not reach, or -1, and by how much they miss.
-func (tie Tie) firstStranded() (period int, shortMW float64) {
+func (tie *Tie) firstStranded() (period int, shortMW float64) {
 	low, high := tie.InitialMW, tie.InitialMW
 	for t, ramp := range tie.RampMW {
 		if low, high = max(low-ramp, tie.LowMW[t]), min(high+ramp, tie.HighMW[t]); low > high && !math.IsInf(ramp, 1) {
@@ -46,15 +46,15 @@ func (tie Tie) firstStranded() (period int, shortMW float64) {
 }
 
 // breaksRamps allows for a solver's tolerance, since the flows may be an area's own.
-func (tie Tie) breaksRamps(flowsMW []float64) bool {
+func (tie *Tie) breaksRamps(flowsMW []float64) bool {
 	const noiseMW = 1e-5
 	return tie.passesRamps(flowsMW, noiseMW)
 }
 
 // KeepsRamps reports whether flows are within every ramp, but for rounding.
-func (tie Tie) KeepsRamps(flowsMW []float64) bool { return !tie.passesRamps(flowsMW, RoundingMW) }
+func (tie *Tie) KeepsRamps(flowsMW []float64) bool { return !tie.passesRamps(flowsMW, RoundingMW) }
 
-func (tie Tie) passesRamps(flowsMW []float64, byMW float64) bool {
+func (tie *Tie) passesRamps(flowsMW []float64, byMW float64) bool {
 	beforeMW := tie.InitialMW
 	for t, mw := range flowsMW {
 		if math.Abs(mw-beforeMW) > tie.RampMW[t]+byMW {
@@ -69,7 +69,7 @@ func (tie Tie) passesRamps(flowsMW []float64, byMW float64) bool {
 const negligibleMW = 1e-4
 
 // RangeMW returns the range in which the flow of one period may move while the others stay.
-func (tie Tie) RangeMW(flowsMW []float64, t int) (lowMW, highMW float64) {
+func (tie *Tie) RangeMW(flowsMW []float64, t int) (lowMW, highMW float64) {
 	beforeMW := tie.InitialMW
 	if t > 0 {
 		beforeMW = flowsMW[t-1]
@@ -82,20 +82,27 @@ func (tie Tie) RangeMW(flowsMW []float64, t int) (lowMW, highMW float64) {
 }
 
 // IsFree reports whether neither a limit nor a ramp holds the flow of one period.
-func (tie Tie) IsFree(flowsMW []float64, t int) bool {
+func (tie *Tie) IsFree(flowsMW []float64, t int) bool {
 	lowMW, highMW := tie.RangeMW(flowsMW, t)
 	return lowMW+negligibleMW < flowsMW[t] && flowsMW[t] < highMW-negligibleMW
 }
 
+// A tieWork is the memory of nearest and minimise. Their result lasts until it is used again.
+type tieWork struct {
+	flowsMW, gains []float64
+	cost, spare    derivative
+}
+
 // nearest returns the flows within the tie's limits and ramps that have the least weighted sum of squared
 // distances from the wanted ones.
-func (tie Tie) nearest(wantedMW, weights []float64) []float64 {
-	flowsMW, gains := make([]float64, len(wantedMW)), make([]float64, len(wantedMW))
+func (tie *Tie) nearest(wantedMW, weights []float64, work *tieWork) []float64 {
+	work.flowsMW, work.gains = append(work.flowsMW[:0], wantedMW...), append(work.gains[:0], wantedMW...)
+	flowsMW, gains := work.flowsMW, work.gains
 	for t, mw := range wantedMW {
 		flowsMW[t], gains[t] = table.Clamp(mw, tie.LowMW[t], tie.HighMW[t]), weights[t]*mw
 	}
 	if tie.breaksRamps(flowsMW) {
-		return tie.minimise(weights, gains)
+		return tie.minimise(weights, gains, work)
 	}
 	return flowsMW
 }
@@ -103,9 +110,9 @@ func (tie Tie) nearest(wantedMW, weights []float64) []float64 {
 // minimise returns the flows z, within the tie's limits and ramps, that minimise the sum over periods
 // of ½·weight·z² − gain·z. It is dynamic programming on the derivative of the least cost up to each
 // period, which is piecewise linear in that period's flow (as in Johnson 2013, for the fused lasso).
-func (tie Tie) minimise(weights, gains []float64) []float64 {
-	flowsMW := make([]float64, len(gains))
-	cost, spare, beforeMW := derivative{{tie.InitialMW, 0}, {tie.InitialMW, 0}}, derivative{}, tie.InitialMW
+func (tie *Tie) minimise(weights, gains []float64, work *tieWork) []float64 {
+	flowsMW, start := append(work.flowsMW[:0], gains...), vertex{tie.InitialMW, 0}
+	cost, spare, beforeMW := append(work.cost[:0], start, start), work.spare, tie.InitialMW
 	for t, ramp := range tie.RampMW {
 		if math.IsInf(ramp, 1) {
 			cost = append(cost[:0], vertex{tie.LowMW[t], 0}, vertex{tie.HighMW[t], 0})
@@ -122,6 +129,7 @@ func (tie Tie) minimise(weights, gains []float64) []float64 {
 	for t := len(flowsMW) - 1; t > 0; t-- {
 		flowsMW[t-1] = table.Clamp(flowsMW[t-1], flowsMW[t]-tie.RampMW[t], flowsMW[t]+tie.RampMW[t])
 	}
+	work.flowsMW, work.cost, work.spare = flowsMW, cost, spare
 	return flowsMW
 }
 
@@ -151,7 +159,9 @@ func (d derivative) widened(minimiserMW, rampMW float64, wide derivative) deriva
 	}
 	wide = append(wide, vertex{minimiserMW - rampMW, 0}, vertex{minimiserMW + rampMW, 0})
 	for _, v := range d {
-		wide = append(wide, vertex{v.mw + rampMW, v.slope})
+		if v.slope > 0 || v.mw > minimiserMW {
+			wide = append(wide, vertex{v.mw + rampMW, v.slope})
+		}
 	}
 	return wide
 }

@@ -57,7 +57,7 @@ func TestTheBoundIsTheMostThatAnyAllowedFlowsEarn(t *testing.T) {
 			}
 			return best
 		}
-		if got, want := oneTie(limitsMW, rampsMW).Bound([]table.Table{{east}, {hub}}), most(nil); math.Abs(got-want) > 1e-9 {
+		if got, want := oneTie(limitsMW, rampsMW).Bound([]table.Table{{east}, {hub}}, nil), most(nil); math.Abs(got-want) > 1e-9 {
 			t.Fatalf("limits %v, ramps %v, multipliers %v and %v: got %g, want %g", limitsMW, rampsMW, east, hub, got, want)
 		}
 	}

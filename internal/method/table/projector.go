@@ -26,16 +26,18 @@ func (p Projector) Apply(vector []float64) []float64 {
 
 // Exclude makes every projection orthogonal to a vector, unless what is left of that is no longer than
 // the noise. This is one step of the Gram-Schmidt process, done twice to remove its rounding error.
-func (p Projector) Exclude(vector []float64, noise float64) {
+// It returns what was left.
+func (p Projector) Exclude(vector []float64, noise float64) []float64 {
 	left := Table{p.Apply(vector)}
 	if math.Sqrt(left.Dot(left)) <= noise {
-		return
+		return nil
 	}
 	left[0] = p.Apply(left[0])
 	square := left.Dot(left)
 	for i, value := range left[0] {
 		addMultiple(p[i], -value/square, left[0])
 	}
+	return left[0]
 }
 
 func addMultiple(to []float64, factor float64, from []float64) {

@@ -12,9 +12,9 @@ type Table [][]float64
 
 // Zeros makes a table of zeros.
 func Zeros(rows, periods int) Table {
-	m := make(Table, rows)
+	m, entries := make(Table, rows), make([]float64, rows*periods)
 	for i := range m {
-		m[i] = make([]float64, periods)
+		m[i] = entries[i*periods:][:periods:periods]
 	}
 	return m
 }

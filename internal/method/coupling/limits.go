@@ -1,0 +1,183 @@
+package coupling
+
+import (
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// A version keeps each limit to within LimitToleranceMW. Of that, easedMW is for flows that are forced, as a held area's
+// are, and keptMW for the mean of two ends. Project leaves projectedMW.
+const (
+	LimitToleranceMW = 0.5
+	easedMW          = 0.3
+	keptMW           = 0.1
+	projectedMW      = 0.01
+)
+
+// A Limit bounds a weighted sum of ties' flows and areas' net exports from above.
+//
+// A table of prices has a row for each tie, and may go on with one for each limit. Without them the limits' prices are zero.
+type Limit struct {
+	Name        string
+	Ties, Areas []Weight
+	MostMW      []float64
+}
+
+// A Weight is that of one tie or area. It has a number for each period, or one for all.
+type Weight struct {
+	Index  int
+	Series []float64
+}
+
+func at(series []float64, t int) float64 { return series[min(t, len(series)-1)] }
+
+// readLimit leaves out the ties and areas that have yet to join the grid, which carry nothing.
+func (c *Coupling) readLimit(public *pb.Limit, areas []string, fromPeriod int) Limit {
+	read := func(weights []*pb.Limit_Weight, names []string) (known []Weight) {
+		for _, weight := range weights {
+			if index, series := slices.Index(names, weight.GetName()), weight.GetSeries(); index >= 0 {
+				known = append(known, Weight{index, series[min(fromPeriod, len(series)-1):]})
+			}
+		}
+		return known
+	}
+	return Limit{
+		Name: public.GetName(), Ties: read(public.GetTies(), mapped(c.Ties, func(tie Tie) string { return tie.Name })),
+		Areas:  read(public.GetNetExports(), areas),
+		MostMW: table.Of(1, c.Periods, func(_, t int) float64 { return at(public.GetLimitMw(), fromPeriod+t) })[0],
+	}
+}
+
+// denseWeights are those of a limit in one period, on every tie. Their size is the sum of their squares.
+type denseWeights struct {
+	weights, squares []float64
+	size             float64
+}
+
+// denseLimits are by period and limit. They are shared for as long as a limit's weights stay the same.
+func (c *Coupling) denseLimits() [][]*denseWeights {
+	dense := make([][]*denseWeights, c.Periods)
+	for t := range dense {
+		dense[t] = make([]*denseWeights, len(c.Limits))
+	}
+	c.each(len(c.Limits), func(l int) {
+		limit := c.Limits[l]
+		for t := range dense {
+			changes := func(w Weight) bool { return at(w.Series, t) != at(w.Series, t-1) }
+			if t > 0 && !slices.ContainsFunc(limit.Ties, changes) && !slices.ContainsFunc(limit.Areas, changes) {
+				dense[t][l] = dense[t-1][l]
+				continue
+			}
+			weights := make([]float64, len(c.Ties))
+			for _, tie := range limit.Ties {
+				weights[tie.Index] += at(tie.Series, t)
+			}
+			for _, area := range limit.Areas {
+				for _, end := range c.Ends[area.Index][:c.marketFlow(area.Index, 0)] {
+					weights[end.Tie] += end.Sign * at(area.Series, t)
+				}
+			}
+			squares := floats.MulTo(make([]float64, len(weights)), weights, weights)
+			dense[t][l] = &denseWeights{weights, squares, floats.Sum(squares)}
+		}
+	})
+	return dense
+}
+
+// Weights returns those of a limit on every tie's flow. They must not be changed.
+func (c *Coupling) Weights(limit, t int) []float64 {
+	if c.dense == nil {
+		c.prepared()
+	}
+	return c.dense[t][limit].weights
+}
+
+// setLimits fills in a period's first rows. They give way very slightly, which shares a price among limits that say
+// the same, and leaves a solution where they contradict each other.
+func (c *Coupling) setLimits(p *period, startPrices table.Table, t int) {
+	const relativeGive = 1e-11
+	steepest := 0.0
+	for k := range p.z {
+		steepest = max(steepest, p.slope(k))
+	}
+	for l, dense := range c.dense[t] {
+		p.rows[l] = row{
+			weights: dense.weights, mostMW: c.Limits[l].MostMW[t], binds: startPrices != nil && startPrices[l][t] > 0,
+			leastGive: relativeGive * max(dense.size, 1e-12) / steepest,
+		}
+	}
+}
+
+// LimitPrices returns the limits' rows of a table of prices, or nil.
+func (c *Coupling) LimitPrices(prices table.Table) table.Table {
+	if len(prices) <= len(c.Ties) {
+		return nil
+	}
+	return prices[len(c.Ties):]
+}
+
+// Tolls returns, by tie and period, the difference that the limits' prices make between the multipliers at its two ends.
+func (c *Coupling) Tolls(limitPrices table.Table) table.Table {
+	tolls := table.Zeros(len(c.Ties), c.Periods)
+	if limitPrices != nil {
+		c.prepared().each(len(tolls), func(k int) { c.addTolls(tolls[k], 1, k, limitPrices) })
+	}
+	return tolls
+}
+
+func (c *Coupling) addTolls(to []float64, share float64, k int, limitPrices table.Table) {
+	for l, prices := range limitPrices {
+		for t, price := range prices {
+			if price != 0 {
+				to[t] += share * price * c.Weights(l, t)[k]
+			}
+		}
+	}
+}
+
+// ExcessesMW says, by limit and period, how far some flows are above it. They need not include the market flows.
+func (c *Coupling) ExcessesMW(flowsMW table.Table) table.Table {
+	excessesMW := table.Zeros(len(c.Limits), c.Periods)
+	if len(c.Limits) > 0 {
+		c.prepared().each(c.Periods, func(t int) {
+			z := column(flowsMW, t)
+			for l, dense := range c.dense[t] {
+				excessesMW[l][t] = floats.Dot(dense.weights[:len(z)], z) - c.Limits[l].MostMW[t]
+			}
+		})
+	}
+	return excessesMW
+}
+
+// KeepsLimits reports whether flows are close enough to within every limit to be published.
+func (c *Coupling) KeepsLimits(flowsMW table.Table) bool { return !c.passesLimits(flowsMW, keptMW) }
+
+func (c *Coupling) passesLimits(flowsMW table.Table, byMW float64) bool {
+	return slices.ContainsFunc(c.ExcessesMW(flowsMW), func(row []float64) bool { return !(floats.Max(row) <= byMW) })
+}
+
+// Reconcile eases the limits that no allowed flows quite keep. If they contradict each other or the ties' own limits
+// and ramps, it returns a table that is positive for those at fault. Otherwise it returns nil.
+func (c *Coupling) Reconcile() (atFault table.Table) {
+	flowsMW, h := c.project(table.Zeros(len(c.Ties), c.Periods), nil, negligibleMW/100)
+	if h == nil {
+		return nil
+	}
+	excessesMW, prices := c.ExcessesMW(flowsMW), c.LimitPrices(h.rents())
+	if !c.passesLimits(flowsMW, easedMW) {
+		for l, limit := range c.Limits {
+			floats.Add(limit.MostMW, mapped(excessesMW[l], func(mw float64) float64 { return max(mw, 0) }))
+		}
+		return nil
+	}
+	// Single periods are solved exactly. With ramps it takes a proof, which is a bound below zero on a sum that is zero.
+	none := mapped(c.Ends, func(ends []End) table.Table { return table.Zeros(len(ends), c.Periods) })
+	if len(h.ramped) > 0 && c.Bound(none, prices) >= 0 {
+		return nil
+	}
+	return excessesMW.Map(func(l, t int) float64 { return excessesMW[l][t] - projectedMW })
+}
