@@ -79,6 +79,18 @@ def generate(
     updates: Annotated[
         int, Option(help="Add a chain of this many small forecast updates, as scenarios.")
     ] = 0,
+    storage: Annotated[
+        bool, Option("--storage", help="Give each area pumped stores, batteries and reservoirs.")
+    ] = False,
+    contingencies: Annotated[
+        bool, Option("--contingencies", help="Have each network survive the loss of any one line.")
+    ] = False,
+    losses: Annotated[
+        bool, Option("--losses", help="Give losses to the ties that have no reactance.")
+    ] = False,
+    flow_based: Annotated[
+        bool, Option("--flow-based", help="Add a flow-based domain, with two rows for each area.")
+    ] = False,
     reactances: Reactances = False,
     # study/area_file.py says what this gains, why it is off and when to turn it on.
     share_offers: Annotated[
@@ -110,6 +122,10 @@ def generate(
         reactances=reactances,
         share_offers=share_offers,
         start=options.time("--start", start) if start else None,
+        storage=storage,
+        contingencies=contingencies,
+        losses=losses,
+        flow_based=flow_based,
     )
     study = generator.generate(out, settings)
     ties, scenarios = len(study.grid["ties"]), list(study.scenarios)

@@ -9,7 +9,8 @@ import numpy as np
 
 from tieline.common.arrays import Floats
 from tieline.generate.fleet import draw_fleet
-from tieline.generate.settings import Networks, Settings
+from tieline.generate.settings import Settings
+from tieline.generate.stores import StoreDraft
 from tieline.generate.ties import TieDraft, draw_ties
 from tieline.generate.weather import draw_weather
 from tieline.generate.witness import (
@@ -54,6 +55,7 @@ class AreaDraft:
     tight_line_share: float = 0.1
     unserved_mw: Floats | float = 0  # demand beyond what the witness serves
     shortage_prices: dict[str, float] = field(default_factory=dict)  # by their keys in the file
+    stores: dict[str, StoreDraft] = field(default_factory=dict)
 
 
 @dataclass
@@ -65,6 +67,7 @@ class Draft:
     ties: dict[str, TieDraft]
     tight_periods: list[int] = field(default_factory=list)  # which no update may change
     scenarios: dict[str, dict[str, Any]] = field(default_factory=dict)  # more, with no witness
+    store_use: Floats | float = 0  # the share of their power that any stores give in the witness
 
 
 AreaDrafter = Callable[[Settings, np.random.Generator, Units], AreaDraft]
@@ -77,11 +80,6 @@ def draft_study(settings: Settings, drafter: AreaDrafter | None = None) -> Draft
     sizes = random.integers(*settings.generators, size=settings.areas, endpoint=True)
     # Spread evenly, so that even two areas have a reason to trade.
     fuel_prices = random.permutation(np.geomspace(*FUEL_PRICES, settings.areas))
-    networked = {
-        Networks.NONE: 0,
-        Networks.SOME: (settings.areas + 1) // 3,
-        Networks.ALL: settings.areas,
-    }[settings.networks]
     ranks = random.permutation(settings.areas)
 
     areas = {}
@@ -89,7 +87,7 @@ def draft_study(settings: Settings, drafter: AreaDrafter | None = None) -> Draft
         own = settings.random(f"area {name}")
         units = draw_fleet(settings, own, int(size), float(price))
         areas[name] = (drafter or draft_area)(settings, own, units)
-        if rank < networked:
+        if rank < settings.networked_areas:
             areas[name].buses = settings.buses or min(max(int(size) // 15, 4), 40)
     return Draft(settings, areas, draw_ties(settings, peaks_mw(areas)))
 

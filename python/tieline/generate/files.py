@@ -8,11 +8,13 @@ import numpy as np
 
 from tieline.area.model.plan import SHED, Plan
 from tieline.common.arrays import Floats
-from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, Draft
+from tieline.generate.draft import BASE, COLD_SNAP, WIND_FORECAST, Draft, peaks_mw
+from tieline.generate.flow_based import draw_domain
 from tieline.generate.folder import write_study
 from tieline.generate.loop_flows import admit, draw_reactances, spliced, with_physical_flows
-from tieline.generate.network import Layout, draw_layout, draw_network
-from tieline.generate.ties import TieDraft
+from tieline.generate.network import Layout, draw_layout, draw_network, secure
+from tieline.generate.stores import draw_stores
+from tieline.generate.ties import TieDraft, draw_losses
 from tieline.generate.updates import ONE_MORE_MW, draw_updates
 from tieline.study import InputError, Result
 from tieline.study.area_file import ThermalGenerator
@@ -63,6 +65,7 @@ class GeneratedStudy:
 
 def finish(draft: Draft) -> GeneratedStudy:
     """Set each area's demand to what the witness serves, add networks, and write scenarios."""
+    _equip(draft)
     weathers = [
         scenario
         for scenario in (COLD_SNAP, WIND_FORECAST)
@@ -74,12 +77,7 @@ def finish(draft: Draft) -> GeneratedStudy:
     }
     streams = {area: draft.settings.random(f"network {area}") for area in draft.areas}
     layouts = {
-        name: draw_layout(
-            streams[name],
-            draft.areas[name].buses or 1,
-            [*plan.thermal, *plan.renewable_mw],
-            _own_ties(draft, name),
-        )
+        name: draw_layout(streams[name], draft.areas[name].buses or 1, plan, _own_ties(draft, name))
         for name, plan in witnesses[BASE].items()
     }
     tripped = _tripped_tie(draft)
@@ -90,6 +88,8 @@ def finish(draft: Draft) -> GeneratedStudy:
         if area.buses:
             plans = [each[name] for each in witnesses.values()]
             network = draw_network(streams[name], layouts[name], area.tight_line_share, plans)
+            if draft.settings.contingencies:
+                secure(network, layouts[name], plans)
             areas[name]["network"] = network
     scenarios = {
         scenario: {f"areas/{area}.json": _weather(draft, area, scenario) for area in draft.areas}
@@ -109,11 +109,22 @@ def finish(draft: Draft) -> GeneratedStudy:
         "areas": list(draft.areas),
         "ties": {name: _tie_document(tie) for name, tie in draft.ties.items()},
     }
+    if draft.settings.flow_based:
+        grid["limits"] = draw_domain(draft.settings, list(draft.areas), draft.ties)
     if draft.settings.start:
         every = (patch for each in scenarios.values() for patch in each.values())
         for document in (grid, *areas.values(), *filter(is_dated_by_its_file, every)):
             document["start"] = time_text(draft.settings.start)
     return GeneratedStudy(grid, areas, scenarios, witnesses)
+
+
+def _equip(draft: Draft) -> None:
+    """Add the stores and the ties' losses that the settings ask for."""
+    if draft.settings.storage:
+        for name, peak_mw in peaks_mw(draft.areas).items():
+            draft.areas[name].stores = draw_stores(draft.settings, name, peak_mw, draft.store_use)
+    if draft.settings.losses:
+        draw_losses(draft.settings, draft.ties)
 
 
 def _obey_loop_law(
@@ -144,16 +155,19 @@ def _plan(draft: Draft, area: str, scenario: str) -> Plan:
     flows = {name: tie.flow_mw for name, tie in _own_ties(draft, area).items()}
     shed_mw = np.zeros(draft.settings.periods) + draft.areas[area].unserved_mw
     shortage_mw = {SHED: shed_mw} if draft.areas[area].shortage_prices else {}
-    return Plan(area, flows, operation.thermal, operation.renewable_mw, shortage_mw=shortage_mw)
+    storage = {name: store.plan for name, store in draft.areas[area].stores.items()}
+    thermal, renewable_mw = operation.thermal, operation.renewable_mw
+    return Plan(area, flows, thermal, renewable_mw, shortage_mw=shortage_mw, storage=storage)
 
 
 def _weather(draft: Draft, area: str, scenario: str) -> Document:
     """The part of an area's file that the weather changes."""
     operation = draft.areas[area].operations[scenario]
     ties = _own_ties(draft, area).values()
-    imports = sum(tie.flow_mw if tie.to_area == area else -tie.flow_mw for tie in ties)
+    served_mw = operation.supply_mw + sum(tie.import_mw(area, tie.flow_mw) for tie in ties)
+    served_mw += sum(store.plan.output_mw for store in draft.areas[area].stores.values())
     return {
-        "demand": (operation.supply_mw + imports + draft.areas[area].unserved_mw).round(3).tolist(),
+        "demand": (served_mw + draft.areas[area].unserved_mw).round(3).tolist(),
         "renewable_generators": {
             name: {
                 "name": name,
@@ -176,6 +190,8 @@ def _area_document(draft: Draft, name: str) -> Document:
         "thermal_generators": {key: _unit_document(key, unit) for key, unit in area.units.items()},
         **area.shortage_prices,
     }
+    if area.stores:
+        document["storage"] = {key: store.document for key, store in area.stores.items()}
     if draft.settings.reactances:
         document["share_market_flows"] = True
     if draft.settings.share_offers:
@@ -190,7 +206,8 @@ def _unit_document(name: str, unit: ThermalGenerator) -> Document:
 
 def _tie_document(tie: TieDraft) -> Document:
     document = {"from": tie.from_area, "to": tie.to_area, "kind": tie.kind}
-    for field in ("limit_mw", "reverse_limit_mw", "ramp_mw", "flow_t0_mw", "reactance"):
+    fields = "limit_mw", "reverse_limit_mw", "ramp_mw", "flow_t0_mw", "reactance", "loss_factor"
+    for field in fields:
         if (value := getattr(tie, field)) is not None:
             document[field] = _plain(value)
     return document

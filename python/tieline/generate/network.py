@@ -1,6 +1,6 @@
 """DC networks whose limits admit the witness, and little more on a few busy lines."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,6 +13,7 @@ from tieline.generate.ties import TieDraft
 
 MESH_SHARE = 0.5  # lines beyond a tree, for each bus
 TIGHT_MARGIN = 1.05  # a tight line's limit, for each MW of its highest flow in the witness
+EMERGENCY = 1.25  # a line's usual emergency limit, for each MW of its limit
 MOST_DENSE_BUSES = 500
 
 
@@ -31,8 +32,9 @@ class Layout:
         """[bus, period]: generation and imports."""
         feeds = [(self.generator_bus[name], unit.output_mw) for name, unit in plan.thermal.items()]
         feeds += [(self.generator_bus[name], mw) for name, mw in plan.renewable_mw.items()]
+        feeds += [(self.generator_bus[name], s.output_mw) for name, s in plan.storage.items()]
         feeds += [
-            (self.tie_bus[name], mw if self.ties[name].to_area == plan.area else -mw)
+            (self.tie_bus[name], self.ties[name].import_mw(plan.area, mw))
             for name, mw in plan.flows_mw.items()
         ]
         supply = np.zeros((len(self.shares), max((len(mw) for _, mw in feeds), default=1)))
@@ -55,12 +57,16 @@ class Layout:
 
 
 def draw_layout(
-    random: np.random.Generator, buses: int, generators: Iterable[str], ties: Mapping[str, TieDraft]
+    random: np.random.Generator, buses: int, plan: Plan, ties: Mapping[str, TieDraft]
 ) -> Layout:
     ends, reactances = _draw_lines(random, buses)
     shares = random.multinomial(10_000, random.dirichlet(np.full(buses, 1.5))) / 10_000
-    generator_bus = {name: int(random.integers(buses)) for name in generators}
+    generator_bus = {
+        name: int(random.integers(buses)) for name in (*plan.thermal, *plan.renewable_mw)
+    }
     tie_bus = {name: int(random.integers(buses)) for name in ties}
+    [own] = random.spawn(1)  # so that stores leave the rest of the network as it is
+    generator_bus |= {name: int(own.integers(buses)) for name in plan.storage}
     return Layout(ends, reactances, shares, generator_bus, tie_bus, ties)
 
 
@@ -90,6 +96,23 @@ def draw_network(
         "generator_bus": {name: label[bus] for name, bus in layout.generator_bus.items()},
         "tie_bus": {name: label[bus] for name, bus in layout.tie_bus.items()},
     }
+
+
+def secure(network: dict[str, Any], layout: Layout, witnesses: Sequence[Plan]) -> None:
+    """Ask for N-1 security, with emergency limits that are raised where the witness needs it."""
+    buses, lines = len(layout.shares), network["lines"].values()
+    flows_mw = layout.flows_mw(np.hstack([layout.supply_mw(plan) for plan in witnesses]))
+    across = incidence(buses, layout.ends).T.toarray()
+    transfers = PowerFlow(buses, layout.ends, layout.reactances).flows_mw(across)
+    highest_mw = np.zeros(len(lines))
+    for lost, bypassing in enumerate(1 - transfers.diagonal()):
+        if bypassing > 1e-6:  # else its loss splits the network
+            after_mw = flows_mw + np.outer(transfers[:, lost] / bypassing, flows_mw[lost])
+            after_mw[lost] = 0
+            highest_mw = np.maximum(highest_mw, np.abs(after_mw).max(axis=1))
+    for line, mw in zip(lines, highest_mw, strict=True):
+        line["emergency_limit_mw"] = int(max(EMERGENCY * line["limit_mw"], TIGHT_MARGIN * mw)) + 1
+    network["contingencies"] = "all"
 
 
 def _draw_lines(

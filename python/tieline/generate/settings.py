@@ -69,6 +69,10 @@ class Settings:
     reactances: bool = False  # whether the AC ties obey Kirchhoff's laws
     share_offers: bool = False  # whether the areas consent to sending their supply curves
     start: datetime | None = None  # when period 0 begins, for the grid and every area
+    storage: bool = False
+    contingencies: bool = False  # whether each network must survive the loss of any line
+    losses: bool = False  # on the ties that have no reactance
+    flow_based: bool = False
 
     def __post_init__(self) -> None:
         fewest, most = self.generators
@@ -90,6 +94,11 @@ class Settings:
                 not self.start or not DAY_MS % period_ms,
                 "needs periods that divide a day",
             ),
+            (
+                "--contingencies",
+                not self.contingencies or self.networked_areas > 0,
+                "needs an area with a network: give --networks all",
+            ),
             ("--buses", self.buses is None or self.buses >= 2, "must be at least 2"),
             ("--money-scale", 0 < self.money_scale <= 1e6, "must be above 0 and at most 1e6"),
             ("--generators", fewest > 0 or self.day is Day.ORDINARY, "must be above 0 with --day"),
@@ -98,6 +107,11 @@ class Settings:
         ):
             if not sound:
                 raise InputError("", option, reason)
+
+    @property
+    def networked_areas(self) -> int:
+        some = (self.areas + 1) // 3
+        return {Networks.NONE: 0, Networks.SOME: some, Networks.ALL: self.areas}[self.networks]
 
     @property
     def period_hours(self) -> float:

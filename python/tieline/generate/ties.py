@@ -12,6 +12,7 @@ from tieline.generate.settings import Settings
 
 MOST_TIES_AN_AREA = 6  # exceeded only if the number of ties asked for leaves no choice
 HVDC_SHARE = 0.35
+LOSS_FACTORS = {"ac": (0.005, 0.02), "hvdc": (0.02, 0.04)}
 PARALLEL_DETOUR = 2.0  # a second tie between two areas counts as this much longer
 
 
@@ -28,6 +29,12 @@ class TieDraft:
     ramp_mw: float | Floats | None = None
     flow_t0_mw: float | None = None
     reactance: float | None = None  # with one, the witness's flow follows from the dispatch
+    loss_factor: float | None = None
+
+    def import_mw(self, area: str, flow_mw: Floats) -> Floats:
+        """What this flow brings into the area at one of the ends, after its half of the loss."""
+        loss_mw = (self.loss_factor or 0) * np.abs(flow_mw) / 2
+        return (flow_mw if area == self.to_area else -flow_mw) - loss_mw
 
 
 def draw_ties(settings: Settings, peaks_mw: Mapping[str, float]) -> dict[str, TieDraft]:
@@ -55,6 +62,14 @@ def draw_ties(settings: Settings, peaks_mw: Mapping[str, float]) -> dict[str, Ti
             tie.reverse_limit_mw = float(f"{limit * random.uniform(0.6, 1.3):.2g}")
         ties[f"{start}-{end}-{parallel[pair]}"] = tie
     return ties
+
+
+def draw_losses(settings: Settings, ties: Mapping[str, TieDraft]) -> None:
+    """Give a loss factor to each tie that will have no reactance."""
+    random = settings.random("losses")
+    for tie in ties.values():
+        if tie.kind == "hvdc" or not settings.reactances:
+            tie.loss_factor = round(random.uniform(*LOSS_FACTORS[tie.kind]), 3)
 
 
 def _choose_pairs(random: np.random.Generator, areas: int, count: int) -> list[tuple[int, int]]:

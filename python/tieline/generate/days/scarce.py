@@ -69,6 +69,7 @@ def _with_spare(settings: Settings, spare: float) -> Draft:
         direction = (tie.to_area in importers) - (tie.from_area in importers)
         tie.flow_mw = (direction * mw * swell).round(2)
     draft.tight_periods = np.flatnonzero(swell > 0.5).tolist()
+    draft.store_use = swell**8  # so that stores make the peak no less tight
     return draft
 
 
