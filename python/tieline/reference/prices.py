@@ -17,6 +17,7 @@ from tieline.area.model.plan import Plan
 from tieline.area.validator import Violation
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Solver
+from tieline.solvers.losses import loss_shares
 from tieline.solvers.money import typical_price
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import TieEnd
@@ -58,9 +59,12 @@ def _trade_by_plain_model(
     inputs: AreaInputs, plan: Plan, exports_mw: Floats, prices: Floats
 ) -> Floats:
     problem, most_mw = build_problem(inputs), REACH_MW + _BEYOND_MW
+    # At a negative price a loss is concave where the tie is idle, so no price there could be right.
+    has_kink = (loss_shares(problem.ties) * prices < 0) & (np.abs(exports_mw) < most_mw)
+    reaches_mw = np.where(has_kink, REACH_MW, most_mw)
     ties = tuple(
-        TieEnd(tie.name, tie.bus, mw - most_mw, mw + most_mw, None, None, loss_share=tie.loss_share)
-        for tie, mw in zip(problem.ties, exports_mw, strict=True)
+        TieEnd(tie.name, tie.bus, mw - reach, mw + reach, None, None, loss_share=tie.loss_share)
+        for tie, mw, reach in zip(problem.ties, exports_mw, reaches_mw, strict=True)
     )
     typical = typical_price(problem.units) or 1.0
     dearest = max(np.abs(prices).max(), typical, *(relief.price for relief in problem.reliefs))

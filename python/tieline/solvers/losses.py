@@ -1,6 +1,6 @@
 """Losses on ties.
 
-A relaxation may use a tie both ways at once, and so burn energy where its price is not positive.
+A relaxation allows the convex hull of the loss, and so may burn energy whose price is not positive.
 Bounds are still true. A plan is made exact by giving such ties one direction, and solving again.
 """
 
@@ -13,6 +13,7 @@ from tieline.common.arrays import Floats
 from tieline.solvers.problem import TieEnd
 from tieline.solvers.relaxation import Fixings, Solution, Terms
 
+HULL_SLACK_MW = 1e-3  # or the hull's rows would take the rents of the tie's limits
 _ROUNDING_MW = 1e-5
 _SPARING_PASSES = 2  # which direct only the periods that burn; the next directs them all
 
@@ -22,19 +23,23 @@ def loss_shares(ties: Sequence[TieEnd]) -> Floats:
     return np.array([tie.loss_share for tie in ties], float)[:, None]
 
 
-def export_prices(bus_prices: Floats, shares: Floats, exports_mw: Floats, paid: Floats) -> Floats:
-    """Return the marginal costs of exports. An idle tie's are a range, and the nearest to what
-    the area is `paid` is taken."""
-    spread = shares * np.abs(bus_prices)
-    if_idle = np.clip(paid, bus_prices - spread, bus_prices + spread)
-    if_used = bus_prices * (1 + shares * np.sign(exports_mw))
+def export_prices(outward: Floats, inward: Floats, exports_mw: Floats, paid: Floats) -> Floats:
+    """Return the marginal costs of exports, from those on either side of zero. An idle tie's are
+    a range, and the nearest to what the area is `paid` is taken."""
+    if_idle = np.clip(paid, np.minimum(outward, inward), np.maximum(outward, inward))
+    if_used = np.where(exports_mw > 0, outward, inward)
     return np.where(np.abs(exports_mw) > _ROUNDING_MW, if_used, if_idle)
 
 
 def without_burning(
     solution: Solution, terms: Terms, solve: Callable[[Terms, Fixings], Solution]
 ) -> Solution:
-    """Return the solution if it is fractional or exact, and otherwise an exact one like it."""
+    """Return the solution if it is fractional or exact, and otherwise an exact one like it.
+
+    Terms with weights ask for prices and not for a plan, and converge only on a convex model.
+    """
+    if terms.tie_weights.any():
+        return solution
     if solution.burnt_mw is None or not np.allclose(solution.on, solution.on.round(), atol=1e-6):
         return solution
     ties = len(solution.burnt_mw)

@@ -6,7 +6,7 @@ import numpy as np
 
 from tieline.common.arrays import Floats, Ints
 from tieline.solvers.builder import Builder
-from tieline.solvers.losses import export_prices, loss_shares
+from tieline.solvers.losses import HULL_SLACK_MW, loss_shares
 from tieline.solvers.problem import TieEnd
 from tieline.solvers.program import Optimum, Program
 
@@ -26,7 +26,7 @@ class LossyEnds:
         shape = exports[lossy].shape
         ties = [tie for tie in ties if tie.loss_share]
         limits_mw = [[tie.maximum_mw for tie in ties], [-tie.minimum_mw for tie in ties]]
-        self._most_mw = most_mw = np.reshape(limits_mw, (2, *shape)).clip(min=0)
+        self._most_mw = most_mw = np.reshape(limits_mw, (2, *shape)).clip(min=0) + HULL_SLACK_MW
         self._ways = ways = builder.variables(most_mw.shape, upper=most_mw)
         self.is_outward = builder.variables(shape, upper=1)
         builder.add(balances[[tie.bus for tie in ties]], ways, -self._shares[lossy])
@@ -52,6 +52,6 @@ class LossyEnds:
 
     def marginal_cost(self, bus_prices: Floats, optimum: Optimum) -> Floats:
         """Both tables are [tie, period]."""
-        paid = bus_prices.copy()
-        paid[self._lossy] += optimum.duals[self._sums]
-        return export_prices(bus_prices, self._shares, optimum.values[self._exports], paid)
+        of_loss, most = np.zeros_like(bus_prices), self._shares * np.abs(bus_prices)
+        of_loss[self._lossy] = optimum.duals[self._sums]
+        return np.asarray(bus_prices + of_loss.clip(-most, most))  # less any direction's rent

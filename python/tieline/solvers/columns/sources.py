@@ -11,7 +11,7 @@ from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import sum_rows_by_index
 from tieline.solvers.columns.sparse import Block
 from tieline.solvers.components import quantities
-from tieline.solvers.losses import export_prices, loss_shares
+from tieline.solvers.losses import HULL_SLACK_MW, export_prices, loss_shares
 from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
 from tieline.solvers.problem import AreaProblem, Renewable, TieEnd
 from tieline.solvers.relaxation import Terms
@@ -20,12 +20,12 @@ from tieline.solvers.relaxation import Terms
 class Sources:
     """Their variables, and the rows that only they appear in.
 
-    variables  exports [lane, period]; renewables [site, period], a site for each bus with any;
-               the components' [quantity, period]; reliefs [relief, period]
-    own rows   net export [period]; the ties' ramps; the components' rules
+    variables  exports [lane, period]; what is burnt [lossy tie, period]; renewables [site, period],
+               a site for each bus with any; components [quantity, period]; reliefs [relief, period]
+    own rows   net export [period]; the ties' ramps; the hulls of the losses; the components' rules
 
     Each tie has a *lane*. If it has losses that one only exports, and a second imports. Each bears
-    the terms on its own side of zero, so losses take no rows, and the terms discourage burning.
+    the terms on its own side of zero. So a loss takes one row, which is slack at a positive price.
     """
 
     def __init__(self, problem: AreaProblem) -> None:
@@ -46,6 +46,7 @@ class Sources:
         entries = [
             *((tie.bus, -1 - tie.loss_share) for tie in problem.ties),
             *((tie.bus, -1 + tie.loss_share) for tie in problem.ties if tie.loss_share),
+            *((tie.bus, -1) for tie in problem.ties if tie.loss_share),
             *((bus, 1) for bus in sites),
             *((bus, each.supply_mw) for bus, each in placed),
         ]
@@ -55,7 +56,8 @@ class Sources:
         enters = np.flatnonzero(self.sign)
         self.injections = Block(self.place[enters], enters, self.sign[enters])
         self._exports = len(self._tie) * periods
-        self._first_quantity = self._exports + len(sites) * periods
+        self._first_site = self._exports + len(lossy) * periods
+        self._first_quantity = self._first_site + len(sites) * periods
 
         # Relief of demand is spread like the load, so it enters no bus and loads no line.
         reliefs = problem.reliefs
@@ -76,8 +78,25 @@ class Sources:
         self.own_rows = [Block.filled(exports % periods, exports, 1)]
         self.own_rows += [block.moved(down=periods) for block in ramp_rows]
         self.tie_row_count = periods + self._ramp_limits_mw.shape[1]
-        self.own_rows.append(self._components.rows.moved(self.tie_row_count, self._first_quantity))
-        self.own_row_count = self.tie_row_count + self._components.row_limits.shape[1]
+        hull_rows, self._most_burnt_mw = self._loss_hulls()
+        self.own_rows += [block.moved(down=self.tie_row_count) for block in hull_rows]
+        first_rule = self.tie_row_count + self._most_burnt_mw.size
+        self.own_rows.append(self._components.rows.moved(first_rule, self._first_quantity))
+        self.own_row_count = first_rule + self._components.row_limits.shape[1]
+
+    def _loss_hulls(self) -> tuple[list[Block], Floats]:
+        """Return the rows that keep all that a tie loses under the chord between its limits, and
+        their upper limits. That much can be burnt while the tie is idle."""
+        shares = self._shares[self._lossy]
+        out_mw = HULL_SLACK_MW + self._lane_limits_mw[1, self._lossy]
+        in_mw = HULL_SLACK_MW - self._lane_limits_mw[0, self._ties :]
+        most_mw = 2 * shares * out_mw * in_mw / (out_mw + in_mw)
+        rows = np.arange(most_mw.size)
+        return [
+            Block(rows, _cells(self._lossy, self._periods), (most_mw / out_mw).ravel()),
+            Block(rows, self._ties * self._periods + rows, (-most_mw / in_mw).ravel()),
+            Block.filled(rows, self._exports + rows, 1),
+        ], most_mw
 
     def __len__(self) -> int:
         return len(self.place) + self._most_relief_mw.size
@@ -92,8 +111,10 @@ class Sources:
     def curves(self, terms: Terms) -> Curves:
         """Return the curves of the variables."""
         low, high = self._components.limits
+        may_burn = terms.directions is None or terms.directions[self._lossy] == 0
         return Curves.stack(
             self._lane_curves(terms),
+            Curves.linear(0 * self._most_burnt_mw, self._most_burnt_mw * may_burn),
             Curves.linear(*self._site_limits_mw),
             Curves.linear(low, high, self._components.prices),
             Curves.linear(0 * self._most_relief_mw, self._most_relief_mw, self._relief_prices),
@@ -121,6 +142,7 @@ class Sources:
         return Curves.stack(
             penalty_curves(targets_mw, limits_mw, terms.net_weights, 0, np.zeros(self._periods)),
             Curves.linear(*self._ramp_limits_mw),
+            Curves.linear(0 * self._most_burnt_mw - 1, self._most_burnt_mw),
             Curves.linear(*self._components.row_limits),
         )
 
@@ -138,7 +160,9 @@ class Sources:
             return None
         both_ways_mw, inward_mw = self._lanes_mw(values)
         both_ways_mw[self._lossy] = np.minimum(both_ways_mw[self._lossy], -inward_mw)
-        return 2 * self._shares * both_ways_mw
+        burnt_mw = 2 * self._shares * both_ways_mw
+        burnt_mw[self._lossy] += values[self._exports : self._first_site].reshape(inward_mw.shape)
+        return burnt_mw
 
     def _lanes_mw(self, values: Floats) -> list[Floats]:
         lanes_mw = values[: self._exports].reshape(-1, self._periods).clip(*self._lane_limits_mw)
@@ -146,11 +170,13 @@ class Sources:
 
     def marginal_cost(self, values: Floats, own_prices: Floats, terms: Terms) -> Floats:
         """Return [tie, period], from what one more of each variable is worth to the area."""
-        cost = -own_prices[: self._ties * self._periods].reshape(-1, self._periods)
+        cost = -own_prices[: self._exports].reshape(-1, self._periods)
         if not len(self._lossy):
             return cost
+        outward, inward = cost[: self._ties], cost[: self._ties].copy()
+        inward[self._lossy] = cost[self._ties :]
         paid = terms.tie_weights * terms.targets_mw - terms.multipliers
-        return export_prices(cost / (1 + self._shares), self._shares, self.exports_mw(values), paid)
+        return export_prices(outward, inward, self.exports_mw(values), paid)
 
     def quantities(self, values: Floats) -> Floats:
         own = values[self._first_quantity : len(self.place)]
@@ -163,7 +189,7 @@ class Sources:
 
     def renewable_mw(self, values: Floats) -> Floats:
         """Share each site's output among its renewables, in proportion to their ranges."""
-        site_mw = values[self._exports : self._first_quantity].reshape(-1, self._periods)
+        site_mw = values[self._first_site : self._first_quantity].reshape(-1, self._periods)
         low, high = self._site_limits_mw
         used = np.divide(site_mw - low, high - low, out=np.zeros_like(low), where=high > low)
         low, high = self._renewable_limits_mw
