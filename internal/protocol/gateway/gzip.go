@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"bytes"
-	"compress/gzip"
-	"io"
+	standard "compress/gzip"
+	"encoding/binary"
 	"sync"
+
+	"github.com/klauspost/compress/gzip"
 )
 
 // Making gzip's tables afresh would cost more than compressing a small plan does.
@@ -16,7 +18,7 @@ var (
 	}}
 )
 
-func compress(document []byte) []byte {
+func compressPlan(document []byte) []byte {
 	var compressed bytes.Buffer
 	writer := writers.Get().(*gzip.Writer)
 	defer writers.Put(writer)
@@ -26,10 +28,15 @@ func compress(document []byte) []byte {
 	return compressed.Bytes()
 }
 
+// compress is for the operator's files. Their limits are stated in the standard library's compression.
+func compress(document []byte) []byte { return compressAt(gzip.BestSpeed, document) }
+
 // compressTightly uses the next level only, because the higher ones take seconds for a large file.
-func compressTightly(document []byte) []byte {
+func compressTightly(document []byte) []byte { return compressAt(gzip.BestSpeed+1, document) }
+
+func compressAt(level int, document []byte) []byte {
 	var compressed bytes.Buffer
-	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed+1) // The level is valid.
+	writer, _ := standard.NewWriterLevel(&compressed, level) // The level is valid.
 	_, _ = writer.Write(document)
 	_ = writer.Close()
 	return compressed.Bytes()
@@ -45,5 +52,9 @@ func decompress(compressed []byte) ([]byte, error) {
 	if err := reader.Reset(bytes.NewReader(compressed)); err != nil {
 		return nil, err
 	}
-	return io.ReadAll(reader)
+	// The trailer states the size, which is believed only as far as JSON usually shrinks.
+	size := min(int(binary.LittleEndian.Uint32(compressed[len(compressed)-4:])), 64*len(compressed))
+	document := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	_, err := document.ReadFrom(reader)
+	return document.Bytes(), err
 }

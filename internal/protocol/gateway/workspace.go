@@ -128,7 +128,7 @@ func (o *outcome) save(ctx context.Context, s store.Store, run string, expired [
 		Put: []store.Entry{store.Record(resultKey(run, id), o.result), {Key: stateKey(run, id), Value: o.state}, answered},
 	}
 	if o.result.HasPlan {
-		change.Put = append(change.Put, store.Entry{Key: planKey(run, id), Value: compress(o.planJSON)})
+		change.Put = append(change.Put, store.Entry{Key: planKey(run, id), Value: compressPlan(o.planJSON)})
 	}
 	for _, result := range expired {
 		old := result.Answer.State

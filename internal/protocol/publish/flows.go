@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"encoding/json"
 	"math"
 	"slices"
@@ -68,15 +69,21 @@ func Carries(brief *pb.Brief, planJSON []byte, agreed []*pb.Flow) bool {
 	})
 }
 
-// PlannedFlows returns a plan's own flows by tie, or nil if it cannot be read.
+// PlannedFlows returns a plan's own flows by tie, or nil if it cannot be read. It stops once it has
+// them, since the megabytes about units come later.
 func PlannedFlows(planJSON []byte) map[string][]float64 {
-	plan := struct {
-		FlowsMW map[string][]float64 `json:"flows"`
-	}{map[string][]float64{}}
-	if json.Unmarshal(planJSON, &plan) != nil {
+	plan, flowsMW := json.NewDecoder(bytes.NewReader(planJSON)), map[string][]float64{}
+	if opening, _ := plan.Token(); opening != json.Delim('{') {
 		return nil
 	}
-	return plan.FlowsMW
+	for {
+		key, err := plan.Token()
+		if key == json.Delim('}') || key == "flows" && plan.Decode(&flowsMW) == nil {
+			return flowsMW
+		} else if err != nil || key == "flows" || plan.Decode(new(json.RawMessage)) != nil {
+			return nil
+		}
+	}
 }
 
 // within is written so that a NaN fails.
