@@ -21,22 +21,27 @@ import (
 // snapshotBytes is how much is logged between two snapshots, give or take an entry.
 const snapshotBytes = 16 << 20
 
+// snapshotsInMemory bounds in the same way the entries that etcd keeps for a follower that is behind.
+const snapshotsInMemory = 8
+
 // BoundLog has a member, which has not been started yet, take snapshots by bytes, and free the log at each.
 func BoundLog(server *etcdserver.EtcdServer) {
 	fields := reflect.ValueOf(server).Elem()
 	files, indexer := settable(fields.FieldByName("r"), "storage"), settable(fields, "consistIndex")
-	log := &boundedLog{Storage: files.Interface().(storage.Storage), server: server}
+	log := &boundedLog{Storage: files.Interface().(storage.Storage), server: server, mostInMemory: server.Cfg.SnapshotCatchUpEntries}
 	files.Set(reflect.ValueOf(log))
 	indexer.Set(reflect.ValueOf(snapshottingIndexer{indexer.Interface().(cindex.ConsistentIndexer), log}))
 }
 
 type boundedLog struct {
 	storage.Storage
-	server *etcdserver.EtcdServer
+	server       *etcdserver.EtcdServer
+	mostInMemory uint64 // entries, however small
 
 	mu    sync.Mutex
 	bytes int      // logged since the last of due
 	due   []uint64 // the entries that call for a snapshot once they have been applied
+	taken []uint64 // the entries of the latest such snapshots
 }
 
 func (l *boundedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
@@ -89,6 +94,10 @@ func (i snapshottingIndexer) SetConsistentApplyingIndex(index, term uint64) {
 	defer i.log.mu.Unlock()
 	if later := slices.DeleteFunc(i.log.due, func(due uint64) bool { return due <= index }); len(later) < len(i.log.due) {
 		i.log.due = later
+		i.log.taken = append(i.log.taken[max(0, len(i.log.taken)-snapshotsInMemory):], index)
 		i.log.server.ForceSnapshot()
+	}
+	if len(i.log.taken) > snapshotsInMemory { // Only this goroutine uses the setting.
+		i.log.server.Cfg.SnapshotCatchUpEntries = min(i.log.mostInMemory, index-i.log.taken[0])
 	}
 }

@@ -25,7 +25,8 @@ const pinStepBytes = 1 << 20
 // Pin keeps a running member's database in memory, as far as the process is allowed to.
 type Pin struct {
 	database weak.Pointer[bolt.DB]
-	bytes    int64
+	// bytes are locked, and there was room for those up to allowed.
+	bytes, allowed int64
 }
 
 // Extend covers what the database has grown by, or the file that has replaced it.
@@ -45,10 +46,13 @@ func (p *Pin) Extend(server *etcdserver.EtcdServer) {
 // other replicas may be taking the same memory.
 func (p *Pin) cover(mapping uintptr, size int64, root fs.FS) {
 	for end := min(size, mostPinnedBytes); p.bytes < end; {
-		bytes := min(end-p.bytes, pinStepBytes)
-		if !mayLock(root, bytes) {
-			return
+		if p.bytes == p.allowed {
+			if !mayLock(root, pinStepBytes) {
+				return
+			}
+			p.allowed += pinStepBytes
 		}
+		bytes := min(end, p.allowed) - p.bytes
 		if _, _, refusal := syscall.Syscall(syscall.SYS_MLOCK, mapping+uintptr(p.bytes), uintptr(bytes), 0); refusal != 0 {
 			return
 		}
