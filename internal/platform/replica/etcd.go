@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strings"
 	"time"
 
@@ -17,13 +18,14 @@ import (
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/raft/v3"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/replica/disk"
 )
 
 // A follower campaigns after one to two election timeouts of silence.
 const (
-	heartbeat       = 100 * time.Millisecond
+	heartbeat       = 200 * time.Millisecond
 	electionTimeout = 1000 * time.Millisecond
 )
 
@@ -53,6 +55,7 @@ func (r *Replica) startEtcd(databaseBytes int64, opened func()) (*etcd, error) {
 	boundBacklog(server, r.settings.backlogBytes)
 	routeEtcd(server, r.node)
 	server.Start()
+	go tickOnTheBeat(server)
 	client := v3client.New(server)
 	return &etcd{
 		server: server,
@@ -61,7 +64,7 @@ func (r *Replica) startEtcd(databaseBytes int64, opened func()) (*etcd, error) {
 		stop: func() {
 			_ = client.Close()
 			// A leader's handover takes milliseconds, unless its successor is stopping too.
-			defer time.AfterFunc(3*heartbeat, server.HardStop).Stop()
+			defer time.AfterFunc(2*heartbeat, server.HardStop).Stop()
 			server.Stop()
 		},
 	}, nil
@@ -95,6 +98,13 @@ func (r *Replica) etcdConfig(databaseBytes int64) etcdconfig.ServerConfig {
 	// etcd would commit in a goroutine that no guard covers, where a damaged page ends the process.
 	c.BackendBatchInterval = never
 	return c
+}
+
+// tickOnTheBeat shifts raft's clock, so that it wakes the process together with everything else that recurs.
+func tickOnTheBeat(server *etcdserver.EtcdServer) {
+	ticker := (*time.Ticker)(reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("ticker").UnsafePointer())
+	machine.AwaitBeat(context.Background(), heartbeat)
+	ticker.Reset(heartbeat)
 }
 
 func (e *etcd) leads() bool { return e.server.Leader() == e.server.MemberID() }

@@ -31,6 +31,7 @@ type candidacy struct {
 	conditions []func() error
 	locate     func(*placement.Position)
 	succession placement.Succession
+	stirredAt  time.Time
 }
 
 // RequireToLead adds a condition on leading. While check returns an error, which says why, the
@@ -62,6 +63,12 @@ func (r *Replica) LocateBy(locate func(*placement.Position)) {
 	r.candidacy.locate = locate
 }
 
+func (r *Replica) isIdle() bool {
+	r.candidacy.mu.Lock()
+	defer r.candidacy.mu.Unlock()
+	return time.Since(r.candidacy.stirredAt) >= placement.IdleAfter
+}
+
 // Position returns how well the replica is placed to lead.
 func (r *Replica) Position() (own placement.Position) {
 	if err := r.Unfit(); err != nil {
@@ -71,7 +78,7 @@ func (r *Replica) Position() (own placement.Position) {
 	for _, name := range r.Others() {
 		others = append(others, r.Peer(name).Distance)
 	}
-	own.Majority, own.DiskDelay = placement.ToMajority(others), r.delays.longest()
+	own.Majority, own.DiskDelay, own.Idle = placement.ToMajority(others), r.delays.longest(), r.isIdle()
 	r.candidacy.mu.Lock()
 	locate := r.candidacy.locate
 	own.Handicap = r.candidacy.succession.Handicap()
@@ -103,7 +110,11 @@ func (r *Replica) LeaderName() string {
 func (r *Replica) Standing(distance func(placement.Position) placement.Distance) func(link string) placement.Standing {
 	return func(link string) placement.Standing {
 		leader := r.LeaderName()
-		return placement.Standing{Leads: leader == r.node.Name, ToLeader: link == leader, Leaders: distance(r.Peer(leader).Answer)}
+		if leader == r.node.Name {
+			return placement.Standing{Leads: true, Idle: r.isIdle()}
+		}
+		leaders := r.Peer(leader).Answer
+		return placement.Standing{ToLeader: link == leader, Leaders: distance(leaders), Idle: leaders.Idle}
 	}
 }
 
@@ -172,7 +183,7 @@ func (r *Replica) keepPlacement(ctx context.Context) {
 // handOver uses raft's transfer of leadership (Ongaro's dissertation, section 3.10). The group takes
 // no writes until that has succeeded, or has been given up after one election timeout.
 func (r *Replica) handOver(ctx context.Context, e *etcd, lasting peers, successor string, own placement.Position) {
-	ctx, cancel := context.WithTimeout(ctx, electionTimeout+2*heartbeat)
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout+heartbeat)
 	defer cancel()
 	ownID, raftTerm := uint64(e.server.MemberID()), e.server.Term()
 	defer time.AfterFunc(transferPatience, func() {

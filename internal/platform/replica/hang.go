@@ -31,7 +31,7 @@ func (r *Replica) keepTime(ctx context.Context) {
 
 // watchDatabase times the writes to the database as a reader meets them, until ctx ends.
 func (r *Replica) watchDatabase(ctx context.Context, e *etcd) {
-	for machine.AwaitBeat(ctx, 2*heartbeat) {
+	for machine.AwaitBeat(ctx, heartbeat) {
 		end := r.delays.begin(disk.WritingDatabase)
 		disk.AwaitDatabase(e.server)
 		end()

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
@@ -53,6 +54,13 @@ func (t *Term) Write(ctx context.Context, change store.Change) (bool, error) {
 		t.end()
 	}
 	return done, err
+}
+
+// Stir says that a run depends on the leader's links, or soon may. The group watches them closely for a while.
+func (t *Term) Stir() {
+	t.replica.candidacy.mu.Lock()
+	defer t.replica.candidacy.mu.Unlock()
+	t.replica.candidacy.stirredAt = time.Now()
 }
 
 // RaiseEpoch ends the term, and makes the next one's epoch greater than above.

@@ -90,4 +90,9 @@ func routeEtcd(server *etcdserver.EtcdServer, node *config.Node) {
 	divert(fields.FieldByName("peerRt"), calls)
 	divert(raft.FieldByName("pipelineRt"), calls)
 	divert(raft.FieldByName("streamRt"), newRoute(node, peerPatience))
+	// etcd's own probes feed only its metrics, and cost a TLS handshake each. Ours measure the same links.
+	for _, name := range []string{"pipelineProber", "streamProber"} {
+		field := raft.FieldByName(name)
+		reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(interface{ RemoveAll() }).RemoveAll()
+	}
 }

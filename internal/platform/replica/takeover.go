@@ -18,7 +18,7 @@ import (
 // a committed entry loses, and no read relies on a lease.
 
 // transferPatience is far longer than a transfer takes over a sound link.
-const transferPatience = 2 * heartbeat
+const transferPatience = heartbeat
 
 // askToTakeOver has a member campaign at once, unless it has seen a later term of raft than this one.
 func (p peers) askToTakeOver(ctx context.Context, member string, leaderID, raftTerm uint64) error {

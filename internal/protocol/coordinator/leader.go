@@ -20,6 +20,8 @@ import (
 
 const (
 	agendaInterval = 250 * time.Millisecond
+	// idleAgendaInterval holds while no run is open. Each end takes the other for gone after three of these.
+	idleAgendaInterval = 550 * time.Millisecond
 	// refreshInterval only backs up the watch on the ledger.
 	refreshInterval = time.Second
 	pruneInterval   = time.Minute
@@ -86,7 +88,7 @@ type Leader struct {
 	confirmed, confirmedAt time.Time
 
 	refreshing, pruning, following machine.Periodic
-	nextAgenda, nextSlot           time.Time
+	announcedAt, nextSlot          time.Time
 
 	// For the what-ifs.
 	admitting       machine.Periodic
@@ -105,10 +107,13 @@ func (l *Leader) Tick() {
 	}
 	l.admit()
 	l.saveWhatIf()
-	if !l.Host.Now().Before(l.nextAgenda) {
+	if since := l.Host.Now().Sub(l.announcedAt); since >= idleAgendaInterval || since >= agendaInterval && !l.IsIdle() {
 		l.announce()
 	}
 }
+
+// IsIdle reports whether no run is open.
+func (l *Leader) IsIdle() bool { return len(l.runs) == 0 }
 
 // Refresh says that a run may have been submitted or cancelled.
 func (l *Leader) Refresh() {
@@ -183,7 +188,7 @@ func (l *Leader) announce() {
 		agenda.Service = service
 		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Agenda{Agenda: agenda}})
 	}
-	l.nextAgenda = l.Host.Now().Add(agendaInterval)
+	l.announcedAt = l.Host.Now()
 }
 
 // snapshot is the ledger's agenda, with the parts of it that the leader did not have.

@@ -23,6 +23,9 @@ import (
 // followInterval only backs up the checks made whenever the agenda changes.
 const followInterval = 2 * time.Second
 
+// agendaOverdue is a little longer than an idle coordinator waits between two agendas.
+const agendaOverdue = 750 * time.Millisecond
+
 // Term is what a Leader has to work with.
 type Term struct {
 	Name string
@@ -85,6 +88,11 @@ func (l *Leader) Tick() {
 	l.follow(l.agenda)
 	l.advanceAll()
 	l.pool.Dispatch()
+}
+
+// IsIdle reports whether the coordinator has just said that no run is open. Its silence may hide one.
+func (l *Leader) IsIdle() bool {
+	return len(l.runs) == 0 && len(l.agenda.GetAgenda().GetOpenRuns()) == 0 && l.Host.Now().Sub(l.agendaAt) < agendaOverdue
 }
 
 // Receive takes an instruction from the coordinator.

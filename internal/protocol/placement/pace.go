@@ -10,6 +10,8 @@ import (
 const (
 	// RestfulPause is for a link that would matter only if the leader's had a fault.
 	RestfulPause = time.Second
+	// IdleAfter is how long a leader stays watchful after its last run, since runs tend to come together.
+	IdleAfter = 3 * time.Second
 	// WatchfulPause is for a link that is in use, or may soon be. Whoever waits for longer must ask for the
 	// Pause again this often.
 	WatchfulPause = 200 * time.Millisecond
@@ -28,8 +30,10 @@ type Links map[string]*Link
 
 // Standing is what depends on one link.
 type Standing struct {
-	// Leads says that this replica leads, and Spare that it has no use for the link just now.
+	// Leads says that this replica leads, and Spare that it would have no use for the link just now if it did.
 	Leads, Spare bool
+	// Idle says that no run is waiting for the group, so that a fault costs nothing yet.
+	Idle bool
 	// ToLeader says that the link is a follower's to its own leader.
 	ToLeader bool
 	// Leaders is, at a follower, the leader's distance from the same kind of node.
@@ -44,16 +48,18 @@ func (links Links) Pause(now time.Time, s Standing) time.Duration {
 	switch {
 	case links.alarming(now):
 		return hurriedPause
-	case s.Leads && !s.Spare:
+	case s.Leads && !s.Spare && !s.Idle:
 		return WatchfulPause
 	case s.Leads:
-		return RestfulPause
 	case !s.Leaders.IsCut() && s.Leaders.Usual > margin:
 		return hurriedPause
 	case s.Leaders.Worst > suspect:
 		return WatchfulPause
-	case s.ToLeader: // Its answers are how a follower learns that it should not rest.
+	case s.ToLeader && !s.Idle: // Its answers are how a follower learns that it should not rest.
 		return 2 * WatchfulPause
+	}
+	if s.Idle && s.Spare {
+		return 2 * RestfulPause
 	}
 	return RestfulPause
 }

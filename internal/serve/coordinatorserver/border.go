@@ -106,6 +106,9 @@ func (b *border) lead(ctx context.Context, term *replica.Term) (err error) {
 	present := presence.Register{Host: s.loop, Store: term, Epoch: term.Epoch}
 	err = s.loop.Run(func() {
 		s.machine.Tick()
+		if leader, reconciled := s.machine.(*coordinator.Leader); !reconciled || !leader.IsIdle() {
+			term.Stir()
+		}
 		present.Update(s.attendingAreas())
 	})
 	if stuck := new(machine.Stuck); errors.As(err, &stuck) {

@@ -79,7 +79,9 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	wait := uplink.attend(ctx, questioned(ctx, term, ls.node.Area, uplink.send, receive))
 	present := presence.Register{Host: loop, Store: term, Epoch: term.Epoch}
 	err = loop.Run(func() {
-		leader.Tick()
+		if leader.Tick(); !leader.IsIdle() {
+			term.Stir()
+		}
 		present.Update(leader.Workers())
 	})
 	if err == nil { // Otherwise the uplink may be waiting for the loop that is stuck.

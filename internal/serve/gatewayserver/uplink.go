@@ -52,7 +52,7 @@ func dialCoordinator(node *config.Node, standing func(link string) placement.Sta
 	group.links = probe.NewLinks[*pb.LeaderDistance](func(link string) placement.Standing {
 		s := standing(link)
 		index, _ := strconv.Atoi(link) // Every link is named by its index.
-		s.Spare = s.Leads && placement.IsSpare(group.routes(), index)
+		s.Spare = placement.IsSpare(group.routes(), index)
 		return s
 	})
 	group.clients = rpc.CoordinatorClients(node)
