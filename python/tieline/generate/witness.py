@@ -143,11 +143,15 @@ def with_history(
 def _ceiling_mw(unit: ThermalGenerator, on: Bools) -> Floats:
     """The most that a unit can hold in each period, given when it starts and stops."""
     low, high = unit.power_output_minimum, unit.power_output_maximum
-    ceiling = np.where(on, high, 0.0)
-    for t in np.flatnonzero(on[1:]) + 1:
-        first = min(unit.ramp_startup_limit, low + unit.ramp_up_limit)
-        ceiling[t] = min(high, ceiling[t - 1] + unit.ramp_up_limit if on[t - 1] else first)
-    for t in np.flatnonzero(on[:-1])[::-1]:
-        last = min(unit.ramp_shutdown_limit, low + unit.ramp_down_limit)
-        ceiling[t] = min(ceiling[t], ceiling[t + 1] + unit.ramp_down_limit if on[t + 1] else last)
-    return ceiling
+
+    def after_starts(on: Bools, first_mw: float, ramp_mw: float) -> Floats:
+        ceiling = np.where(on, high, 0.0)
+        for start in np.flatnonzero(on[1:] & ~on[:-1]) + 1:
+            t, mw = start, min(first_mw, low + ramp_mw)
+            while t < len(on) and mw < ceiling[t]:
+                ceiling[t], t, mw = mw, t + 1, mw + ramp_mw
+        return ceiling
+
+    rising = after_starts(on, unit.ramp_startup_limit, unit.ramp_up_limit)
+    falling = after_starts(on[::-1], unit.ramp_shutdown_limit, unit.ramp_down_limit)[::-1]
+    return np.minimum(rising, falling)
