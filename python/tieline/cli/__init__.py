@@ -4,6 +4,7 @@ Readers poll `schedule`, which must answer within seconds, so a command that nee
 solver imports it itself.
 """
 
+import gc
 import logging
 import os
 import sys
@@ -14,6 +15,8 @@ def main() -> None:
     os.environ.setdefault("GRPC_VERBOSITY", "NONE")
     # Starting a BLAS thread for each core costs more than any command's own arithmetic.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # A large study is millions of small objects, and searching them for cycles doubled its reading.
+    gc.set_threshold(200_000)
     logging.basicConfig(format="tieline: %(message)s")
     from tieline.cli import exits
     from tieline.cli.app import app

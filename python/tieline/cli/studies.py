@@ -151,7 +151,7 @@ def validate(
     only = None if area is None else [area]
     loaded, scenarios = load_study(study, only=only), scenario_names(study)
     outlook = Outlook()
-    for each in chain([loaded], (load_study(study, scenario, only) for scenario in scenarios)):
+    for each in chain([loaded], (load_study(study, name, only, loaded) for name in scenarios)):
         each.check_horizon()
         outlook.add_study(each)
     areas, ties, periods = len(loaded.areas), len(loaded.grid.ties), loaded.grid.periods

@@ -262,10 +262,12 @@ def parse_area_sources(
     only_solver: str | None = None,
     *,
     stored: bool = False,
+    unpatched: AreaFile | OwnFile | None = None,
 ) -> AreaFile | OwnFile:
     """Read an area's file and patch, and check them against the horizon and the area's ties.
 
     `stored` says that they were accepted before, and that nothing new is to be planned with them.
+    With `unpatched`, which this same source gave, only the units that the patch names are read.
     """
     tie_names, closed = [tie.name for tie in brief.ties], closed_ties(brief)
 
@@ -280,6 +282,8 @@ def parse_area_sources(
             if own_network(own.check(brief), brief) is None:
                 check_single_bus(brief, document)
             return own
+        if isinstance(unpatched, AreaFile):
+            document = _with_read_units(document, unpatched, patch.decode() if patch else {})
         AreaFile.check_known(document)
         area = AreaFile.over(document, brief.periods)
         if not stored:
@@ -301,6 +305,17 @@ def parse_area_sources(
     if not isinstance(area, AreaFile):
         return area
     return _with_dates(_with_recorded_outages(area, source, patch), source, patch)
+
+
+def _with_read_units(
+    document: dict[str, Any], unpatched: AreaFile, patch: dict[str, Any]
+) -> dict[str, Any]:
+    """Pydantic takes a model as it is, in the place of its document."""
+    changed = patch.get("thermal_generators", {})
+    if not isinstance(changed, dict) or document.get("time_periods") != unpatched.time_periods:
+        return document
+    same = {n: unit for n, unit in unpatched.thermal_generators.items() if n not in changed}
+    return document | {"thermal_generators": document["thermal_generators"] | same}
 
 
 def _with_dates(area: AreaFile, source: Source, patch: Source) -> AreaFile:

@@ -90,9 +90,15 @@ def scenario_names(folder: Path) -> list[str]:
 
 
 def load_study(
-    folder: Path, scenario: str | None = None, only: Sequence[str] | None = None
+    folder: Path,
+    scenario: str | None = None,
+    only: Sequence[str] | None = None,
+    base: Study | None = None,
 ) -> Study:
-    """Read and check a study, or the part that concerns `only` some areas, or raise InputError."""
+    """Read and check a study, or the part that concerns `only` some areas, or raise InputError.
+
+    A scenario is read faster with `base`, the same study without one.
+    """
     patches = _read_patches(folder, scenario) if scenario else {}
     public = patches.pop("grid.json", None)
     grid = parse_grid(Source.read(folder / "grid.json"), public)
@@ -105,7 +111,8 @@ def load_study(
         if only is not None and name not in only:
             continue
         source = read_area_source(folder / file)
-        areas[name] = parse_area_sources(_brief(grid, name), source, patch)
+        read = base.areas[name] if base and base.area_json.get(name) == source.content else None
+        areas[name] = parse_area_sources(_brief(grid, name), source, patch, unpatched=read)
         area_json[name] = source.content
         patch_json[name] = patch.content if patch else b""
     for stray in patches.values():

@@ -72,7 +72,7 @@ class StudyFiles:
                         ties.setdefault(area, set()).add(change.tie.name)
         concerned = {*ties, *(path.stem for path in root.glob("areas/*"))}
         if areas := [area for area in own if area in concerned]:
-            patched = _checked(self.folder, name, areas)
+            patched = _checked(self.folder, name, areas, self.study)
         self.scenarios[name] = Scenario(digest, patched.grid_patch, patched.patch_json, ties)
 
     def for_coordinator(self) -> LoadFolderRequest:
@@ -102,10 +102,12 @@ def _compressed(content: bytes | None) -> bytes:
     return gzip.compress(content, compresslevel=1, mtime=0) if content else b""
 
 
-def _checked(folder: Path, scenario: str | None, areas: Sequence[str] | None) -> Study:
+def _checked(
+    folder: Path, scenario: str | None, areas: Sequence[str] | None, base: Study | None = None
+) -> Study:
     from tieline.study import load_study
 
-    study = load_study(folder, scenario, areas)
+    study = load_study(folder, scenario, areas, base)
     check_sizes(study.patch_json if scenario else study.area_json, scenario or "")
     return study
 
