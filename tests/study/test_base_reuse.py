@@ -10,9 +10,13 @@ from tieline.study import InputError, load_study
 AREA = "northmarch"
 
 
+def area_of(folder, scenario, base):
+    return load_study(folder, scenario, base=base).areas[AREA]
+
+
 def outcome(folder, base):
     try:
-        return load_study(folder, "edit", base=base).areas[AREA].model_dump(warnings=False)
+        return area_of(folder, "edit", base).model_dump(warnings=False)
     except InputError as error:
         return str(error)
 
@@ -34,5 +38,5 @@ def test_a_file_that_has_been_edited_since_is_read_again(tmp_path):
     base, (unit, *_) = load_study(tmp_path), area["thermal_generators"]
     area["thermal_generators"][unit]["ramp_up_limit"] = 1234
     (tmp_path / f"areas/{AREA}.json").write_text(json.dumps(area))
-    read = load_study(tmp_path, "cold-snap", base=base).areas[AREA]
+    read = area_of(tmp_path, "cold-snap", base)
     assert read.thermal_generators[unit].ramp_up_limit == 1234

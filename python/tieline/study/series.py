@@ -10,6 +10,8 @@ from tieline.study.fields import Model
 
 Part = TypeVar("Part")
 
+_LEAVES = int, float, str, list, type(None)
+
 
 def all_series(part: object, path: str = "") -> Iterator[tuple[str, Floats]]:
     """Yield each with its field."""
@@ -30,4 +32,4 @@ def at_periods(part: Part, periods: Ints) -> Part:
 
 def _inside(part: object) -> dict[str, Any]:
     fields = part if isinstance(part, dict) else getattr(part, "__dict__", {})
-    return {k: v for k, v in fields.items() if not isinstance(v, int | float | str | list | None)}
+    return {k: v for k, v in fields.items() if not isinstance(v, _LEAVES)}
