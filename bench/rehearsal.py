@@ -220,22 +220,25 @@ class _Stage:
         plans = {area: self._states[state].plan_json for area, state in agreement["States"].items()}
         base = self._setting.base.result if self._setting.base else None
         first, per_mwh = self._setting.from_period, 60 / study.grid.period_minutes
+
+        def known(texts: list[str]) -> list[float | None]:
+            return [None if text == "NaN" else per_mwh * float(text) for text in texts]
+
         end_prices, agreed = {}, {}
         for tie, own in (agreement["Prices"] or {}).items():
             past = ((base and base.end_prices) or {}).get(tie, {})
             end_prices[tie] = {
-                end: [
-                    *past.get(end, [None] * first)[:first],
-                    *(
-                        None if text == "NaN" else per_mwh * float(text)
-                        for text in own[end.title()]
-                    ),
-                ]
+                end: [*past.get(end, [None] * first)[:first], *known(own[end.title()])]
                 for end in ("from", "to")
             }
             was_agreed = ((base and base.prices_agreed) or {}).get(tie, [False] * first)
             agreed[tie] = [*was_agreed[:first], *own["Agreed"]]
-        return Result(None, flows_mw, plans, study.grid.start, (), end_prices, agreed)
+        shadow: dict[str, list[float | None]] = {
+            limit: [*[None] * first, *known(own)]
+            for limit, own in agreement["ShadowPrices"].items()
+        }
+        prices = end_prices, agreed, shadow or None
+        return Result(None, flows_mw, plans, study.grid.start, (), *prices)
 
 
 def _encode(data: bytes) -> str:

@@ -57,11 +57,15 @@ func checkBorrowedTies(grid *pb.Grid, from int, base publish.Base) error {
 	return nil
 }
 
-// leaveOut returns a copy of a grid without some areas and their ties.
+// leaveOut returns a copy of a grid without some areas and their ties, on which no limit then weighs.
 func leaveOut(grid *pb.Grid, areas []string) *pb.Grid {
 	grid = proto.CloneOf(grid)
 	grid.Areas = without(grid.Areas, areas)
 	grid.Ties = slices.DeleteFunc(grid.Ties, func(tie *pb.Tie) bool { return endsIn(tie, areas) })
+	for _, limit := range grid.Limits {
+		limit.Ties = slices.DeleteFunc(limit.Ties, func(tie *pb.Limit_Weight) bool { return tieNamed(grid, tie.Name) == nil })
+		limit.NetExports = slices.DeleteFunc(limit.NetExports, func(area *pb.Limit_Weight) bool { return slices.Contains(areas, area.Name) })
+	}
 	return grid
 }
 

@@ -59,7 +59,7 @@ func checkGrid(grid *pb.Grid) error {
 			return fmt.Errorf("ties.%s.%w", tie.Name, err)
 		}
 	}
-	return nil
+	return checkLimits(grid)
 }
 
 func checkTie(tie *pb.Tie, grid *pb.Grid) error {
@@ -120,8 +120,18 @@ func validName(name string) bool {
 	return name != "" && len(name) <= maxNameBytes && !strings.ContainsFunc(name, unicode.IsControl)
 }
 
+// sortTies also sorts the limits, and their weights.
 func sortTies(grid *pb.Grid) {
-	slices.SortFunc(grid.GetTies(), func(a, b *pb.Tie) int { return strings.Compare(a.Name, b.Name) })
+	sortByName(grid.GetTies())
+	sortByName(grid.GetLimits())
+	for _, limit := range grid.GetLimits() {
+		sortByName(limit.Ties)
+		sortByName(limit.NetExports)
+	}
+}
+
+func sortByName[T interface{ GetName() string }](items []T) {
+	slices.SortFunc(items, func(a, b T) int { return strings.Compare(a.GetName(), b.GetName()) })
 }
 
 // shapeOf returns the part of a grid that the first run fixes.

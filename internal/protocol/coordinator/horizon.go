@@ -48,6 +48,13 @@ func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base) (*p
 	for k, tie := range grid.Ties {
 		placed.Ties[k] = tieOver(grid, tie, start.AsTime(), int(grid.Periods))
 	}
+	for _, limit := range placed.Limits {
+		for _, s := range seriesOfLimit(limit) {
+			if len(*s.mw) > 1 {
+				s.place(grid, start.AsTime(), int(grid.Periods))
+			}
+		}
+	}
 	placed.TiesBefore = tiesBefore(grid, placed)
 	return placed, nil
 }

@@ -34,17 +34,6 @@ type Method struct {
 
 // ADMM is the method used in production.
 var ADMM = Method{
-	New: func(problem method.Problem) Negotiation { return admm{method.New(problem)} },
-	Restore: func(checkpoint []byte) (Negotiation, error) {
-		run, err := method.Restore(checkpoint)
-		return admm{run}, err
-	},
-}
-
-// admm gives only agreements that can be stored.
-type admm struct{ *method.Run }
-
-func (a admm) Outcome() (*method.Agreement, *method.Failure) {
-	agreement, failure := a.Run.Outcome()
-	return fitted(agreement), failure
+	New:     func(problem method.Problem) Negotiation { return method.New(problem) },
+	Restore: func(checkpoint []byte) (Negotiation, error) { return method.Restore(checkpoint) },
 }

@@ -45,7 +45,7 @@ func (d Frontend) addScenarios(ctx context.Context, listed *pb.ListTieOutagesRes
 		return err
 	}
 	for _, s := range scenarios {
-		if len(s.patch.GetTies()) == 0 {
+		if len(s.patch.GetTies())+len(s.patch.GetLimits()) == 0 {
 			continue
 		}
 		patched, err := s.applyTo(grid)

@@ -59,6 +59,18 @@ func priceOf(tie string, prices []*pb.Price) *pb.Price {
 	return nil
 }
 
+// shadowPrices is borderPrices for the limits.
+func shadowPrices(grid *pb.Grid, agreed, base map[string][]float64) (prices []*pb.ShadowPrice) {
+	for _, limit := range grid.Limits {
+		perMWh := publish.KeptPast(base[limit.Name], int(grid.Periods)-len(agreed[limit.Name]))
+		for _, price := range agreed[limit.Name] {
+			perMWh = append(perMWh, price*60/grid.PeriodMinutes)
+		}
+		prices = append(prices, &pb.ShadowPrice{Limit: limit.Name, PerMwh: perMWh})
+	}
+	return prices
+}
+
 // physicalFlows extends an agreement's physical flows over the whole horizon in the same way.
 func physicalFlows(grid *pb.Grid, agreed, base []*pb.Flow) (flows []*pb.Flow) {
 	for _, flow := range agreed {

@@ -23,6 +23,10 @@ const proposalStride = 1 << 40
 func (l *Leader) propose(r *run, agreement *method.Agreement) {
 	r.progress.Stage, r.progress.WaitingFor = pb.Progress_STAGE_PUBLISH, nil
 	if r.phase == negotiating {
+		if err := checkKept(r.grid, agreement.Flows, int(r.Request.FromPeriod)); err != nil {
+			r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, err.Error())
+			return
+		}
 		r.enter(preparing)
 		past := l.pastOfProposal(r)
 		key := &pb.PlanKey{
@@ -33,9 +37,10 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		r.proposal = &records.Proposal{
 			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
-				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(agreement.WarmStart, l.inherited(r)),
+				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(fitted(r.grid, agreement).WarmStart, l.inherited(r)),
 				Prices:        borderPrices(r.grid, agreement.Prices, past.PricesIn(r.horizon())),
 				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, past.PhysicalFlowsIn(r.horizon())),
+				ShadowPrices:  shadowPrices(r.grid, agreement.ShadowPrices, past.ShadowPricesIn(r.horizon())),
 				Carried:       past.CarriedInto(r.horizon()),
 			},
 		}

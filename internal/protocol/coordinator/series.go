@@ -16,7 +16,7 @@ import (
 // A grid's series begin at its start. Without one they begin at midnight UTC, and again at the first midnight at or after
 // their end. A single number always holds, and a list says nothing of any other time. study/placing.py has the same rule.
 
-// series is one of a tie's series.
+// series is one of a tie's series, or of a limit's.
 type series struct {
 	field string
 	mw    *[]float64
@@ -27,6 +27,50 @@ func (s series) varies() bool { return slices.Min(*s.mw) != slices.Max(*s.mw) }
 func seriesOf(tie *pb.Tie) []series {
 	all := []series{{"limit_mw", &tie.LimitMw}, {"reverse_limit_mw", &tie.ReverseLimitMw}, {"ramp_mw", &tie.RampMw}}
 	return slices.DeleteFunc(all, func(s series) bool { return len(*s.mw) == 0 })
+}
+
+func seriesOfLimit(limit *pb.Limit) []series {
+	all := []series{{"limit_mw", &limit.LimitMw}}
+	for _, tie := range limit.Ties {
+		all = append(all, series{"ties." + tie.Name, &tie.Series})
+	}
+	for _, area := range limit.NetExports {
+		all = append(all, series{"net_exports." + area.Name, &area.Series})
+	}
+	return all
+}
+
+// A list is a series that ends.
+type list struct {
+	series
+	name *pb.TieSeries
+}
+
+func (l list) String() string {
+	if l.name.Limit != "" {
+		return "limits." + l.name.Limit + "." + l.field
+	}
+	return "ties." + l.name.Tie + "." + l.field
+}
+
+// listsOf leaves out a reverse limit that only mirrors the other.
+func listsOf(grid *pb.Grid) (lists []list) {
+	for _, tie := range grid.Ties {
+		for _, s := range seriesOf(tie) {
+			mirrors := s.mw == &tie.ReverseLimitMw && slices.Equal(tie.LimitMw, tie.ReverseLimitMw) && !isListed(grid, tie.Name, s)
+			if isList(grid, tie.Name, s) && !mirrors {
+				lists = append(lists, list{s, &pb.TieSeries{Tie: tie.Name, Field: s.field}})
+			}
+		}
+	}
+	for _, limit := range grid.Limits {
+		for _, s := range seriesOfLimit(limit) {
+			if len(*s.mw) > 1 && (grid.Start != nil || s.varies()) {
+				lists = append(lists, list{s, &pb.TieSeries{Limit: limit.Name, Field: s.field}})
+			}
+		}
+	}
+	return lists
 }
 
 // isList reports whether a series is more than a single number that has been written out. A list of equal numbers
@@ -43,6 +87,8 @@ func isListed(grid *pb.Grid, tie string, s series) bool {
 func hasLists(patch *pb.GridPatch) bool {
 	return len(patch.GetListedSeries()) > 0 || slices.ContainsFunc(patch.GetTies(), func(change *pb.TiePatch) bool {
 		return change.Tie != nil && slices.ContainsFunc(seriesOf(change.Tie), series.varies)
+	}) || slices.ContainsFunc(patch.GetLimits(), func(change *pb.LimitPatch) bool {
+		return change.Limit != nil && slices.ContainsFunc(seriesOfLimit(change.Limit), func(s series) bool { return len(*s.mw) > 1 })
 	})
 }
 
@@ -73,26 +119,36 @@ func locate(grid *pb.Grid, length int, start time.Time, period int) (index int, 
 func tieOver(grid *pb.Grid, tie *pb.Tie, start time.Time, periods int) *pb.Tie {
 	tie = proto.CloneOf(tie)
 	for _, s := range seriesOf(tie) {
-		stated := *s.mw
-		*s.mw = make([]float64, periods)
-		for period := range periods {
-			index, _ := locate(grid, len(stated), start, period)
-			(*s.mw)[period] = stated[index]
-		}
+		s.place(grid, start, periods)
 	}
 	return tie
+}
+
+// place replaces a series by its numbers for some periods.
+func (s series) place(grid *pb.Grid, start time.Time, periods int) {
+	stated := *s.mw
+	*s.mw = make([]float64, periods)
+	for period := range periods {
+		index, _ := locate(grid, len(stated), start, period)
+		(*s.mw)[period] = stated[index]
+	}
+}
+
+// gap returns the first of some periods for which a list has no number, or -1.
+func (s series) gap(grid *pb.Grid, start time.Time, from, end int) int {
+	for period := from; period < end; period++ {
+		if _, found := locate(grid, len(*s.mw), start, period); !found {
+			return period
+		}
+	}
+	return -1
 }
 
 // firstGap returns the first of some periods for which one of a tie's lists has no number, and that list. It is nil if there is none.
 func firstGap(grid *pb.Grid, tie *pb.Tie, start time.Time, from, end int) (*series, int) {
 	for _, s := range seriesOf(tie) {
-		if !isList(grid, tie.Name, s) {
-			continue
-		}
-		for period := from; period < end; period++ {
-			if _, found := locate(grid, len(*s.mw), start, period); !found {
-				return &s, period
-			}
+		if period := s.gap(grid, start, from, end); period >= 0 && isList(grid, tie.Name, s) {
+			return &s, period
 		}
 	}
 	return nil, 0
@@ -107,17 +163,17 @@ func checkCovered(grid *pb.Grid, start *timestamppb.Timestamp, request *pb.Submi
 	if request.Scenario != "" {
 		file = fmt.Sprintf("grid.json with scenarios/%s/grid.json", request.Scenario)
 	}
-	for _, tie := range grid.Ties {
-		s, period := firstGap(grid, tie, h.Start, int(request.FromPeriod), h.Periods)
-		if s == nil {
+	for _, s := range listsOf(grid) {
+		period := s.gap(grid, h.Start, int(request.FromPeriod), h.Periods)
+		if period < 0 {
 			continue
 		}
 		begin := "midnight UTC, since the file has no start"
 		if grid.Start != nil {
 			begin = startText(grid.Start)
 		}
-		return fmt.Errorf("%s: ties.%s.%s: has no number for %s, as its %d periods begin at %s: load a grid whose series cover the run",
-			file, tie.Name, s.field, h.Start.Add(time.Duration(period)*h.Period).Format(time.RFC3339), len(*s.mw), begin)
+		return fmt.Errorf("%s: %s: has no number for %s, as its %d periods begin at %s: load a grid whose series cover the run",
+			file, s, h.Start.Add(time.Duration(period)*h.Period).Format(time.RFC3339), len(*s.mw), begin)
 	}
 	return nil
 }
@@ -125,14 +181,12 @@ func checkCovered(grid *pb.Grid, start *timestamppb.Timestamp, request *pb.Submi
 // seriesEnds says when each of a grid's lists runs out. Without a start none does, since they begin again.
 func seriesEnds(grid *pb.Grid, scenario string) (ends []*pb.SeriesEnd) {
 	h := publish.HorizonOf(grid, grid.Start)
-	for _, tie := range grid.Ties {
-		for _, s := range seriesOf(tie) {
-			mirrors := s.mw == &tie.ReverseLimitMw && slices.Equal(tie.LimitMw, tie.ReverseLimitMw) && !isListed(grid, tie.Name, s)
-			if h.Timed() && isList(grid, tie.Name, s) && !mirrors {
-				end := timestamppb.New(h.Start.Add(time.Duration(len(*s.mw)) * h.Period))
-				ends = append(ends, &pb.SeriesEnd{Scenario: scenario, Series: &pb.TieSeries{Tie: tie.Name, Field: s.field}, End: end})
-			}
-		}
+	if !h.Timed() {
+		return nil
+	}
+	for _, s := range listsOf(grid) {
+		end := timestamppb.New(h.Start.Add(time.Duration(len(*s.mw)) * h.Period))
+		ends = append(ends, &pb.SeriesEnd{Scenario: scenario, Series: s.name, End: end})
 	}
 	return ends
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/method"
 )
@@ -15,15 +16,20 @@ const (
 	otherVersionBytes = 1 << 20
 )
 
+// versionBytes leaves out the warm start.
+func versionBytes(grid *pb.Grid) int {
+	return len(grid.Ties)*int(grid.Periods)*tiePeriodBytes + limitBytes(grid) + otherVersionBytes
+}
+
 // fitted returns an agreement without its warm start, if the version has no room for that. The next run then starts cold.
-func fitted(agreement *method.Agreement) *method.Agreement {
-	if agreement == nil || len(agreement.Flows) == 0 {
+func fitted(grid *pb.Grid, agreement *method.Agreement) *method.Agreement {
+	if len(agreement.Flows) == 0 {
 		return agreement
 	}
 	first := agreement.Flows[0]
 	periods, open := len(first.Mw), len(agreement.Prices[first.Tie].Agreed)
-	backfilled := len(agreement.WarmStart) * periods / open
-	if backfilled+len(agreement.Flows)*periods*tiePeriodBytes+otherVersionBytes <= store.MaxChangeBytes {
+	backfilled := len(agreement.WarmStart) * periods / max(open, 1)
+	if backfilled+versionBytes(grid) <= store.MaxChangeBytes {
 		return agreement
 	}
 	cold := *agreement

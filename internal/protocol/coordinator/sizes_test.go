@@ -48,7 +48,7 @@ func TestNoRecordOrOrderOutgrowsItsLimit(t *testing.T) {
 		if err := checkGrid(grid); err != nil {
 			t.Fatal(err)
 		}
-		agreement = fitted(agreement)
+		agreement = fitted(grid, agreement)
 		if (agreement.WarmStart != nil) != c.staysWarm {
 			t.Errorf("%+v: the warm start has %d bytes", c, len(agreement.WarmStart))
 		}

@@ -24,7 +24,12 @@ func Apply(grid *pb.Grid, patch *pb.GridPatch) (*pb.Grid, error) {
 		}
 		ties[tie.Name] = tie
 	}
-	for _, change := range proto.CloneOf(patch).GetTies() {
+	patch = proto.CloneOf(patch)
+	if patch.GetRemoveLimits() {
+		grid.Limits = nil
+	}
+	grid.Limits = patchLimits(grid.Limits, patch.GetLimits())
+	for _, change := range patch.GetTies() {
 		if err := patchTie(ties, change); err != nil {
 			return nil, fmt.Errorf("ties.%s: %w", change.Tie.GetName(), err)
 		}
@@ -40,6 +45,9 @@ func Apply(grid *pb.Grid, patch *pb.GridPatch) (*pb.Grid, error) {
 
 // Sets reports whether a patch replaces or removes a series.
 func Sets(patch *pb.GridPatch, series *pb.TieSeries) bool {
+	if series.Limit != "" {
+		return slices.ContainsFunc(patch.GetLimits(), func(change *pb.LimitPatch) bool { return setsLimit(change, series) })
+	}
 	return slices.ContainsFunc(patch.GetTies(), func(change *pb.TiePatch) bool {
 		return change.Tie.GetName() == series.Tie && (change.Remove || slices.Contains(change.Fields, series.Field))
 	})

@@ -52,9 +52,12 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 	}
 	run.Decided, run.Flows, run.GapBound = timestamppb.New(durable), proposal.Flows, proposal.GapBound
 	run.NoGapBound, run.WideGap, run.Held = proposal.NoGapBound, proposal.WideGap, proposal.Key.Held
+	run.ShadowPrices = proposal.Basis.GetShadowPrices()
 	if run.Request.WhatIf {
 		run.Outcome = pb.Run_OUTCOME_EVALUATED
-		basis := &records.Basis{Grid: proposal.Basis.GetGrid(), Prices: proposal.Basis.GetPrices(), PhysicalFlows: proposal.Basis.GetPhysicalFlows()}
+		basis := &records.Basis{
+			Grid: proposal.Basis.GetGrid(), Prices: proposal.Basis.GetPrices(), PhysicalFlows: proposal.Basis.GetPhysicalFlows(), ShadowPrices: run.ShadowPrices,
+		}
 		return l.keepLatest(ctx, &records.Run{Run: run, Key: proposal.Key}, store.Record(evaluatedPrefix+run.Id, basis))
 	}
 	return l.commit(ctx, run, l.Secret.Certified(run, proposal))
@@ -63,10 +66,15 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 func (l Ledger) commit(ctx context.Context, run *pb.Run, next Base) (*records.Run, error) {
 	version, number := next.Version, next.Version.Number
 	run.Outcome, run.Version, run.LatestVersion = pb.Run_OUTCOME_COMMITTED, number, number
-	return l.decide(ctx, &records.Run{Run: run, Key: version.Key}, number-1,
+	entries := []store.Entry{
 		store.Record(versionKey(number), version),
 		store.Record(basisKey(number), next.Basis),
-		store.Counter(latestKey, number), store.Counter(UnheardKey, number))
+		store.Counter(latestKey, number), store.Counter(UnheardKey, number),
+	}
+	if len(run.ShadowPrices) > 0 {
+		entries = append(entries, store.Entry{Key: shadowPricedKey})
+	}
+	return l.decide(ctx, &records.Run{Run: run, Key: version.Key}, number-1, entries...)
 }
 
 // Refuse decides against a run, and returns the outcome: this call's, or that of whoever decided

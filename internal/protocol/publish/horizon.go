@@ -88,6 +88,17 @@ func (b Base) rolled(whole []*pb.Flow, h Horizon) (flows []*pb.Flow) {
 	return flows
 }
 
+// ShadowPricesIn is FlowsIn for the version's shadow prices, by limit.
+func (b Base) ShadowPricesIn(h Horizon) map[string][]float64 {
+	prices := map[string][]float64{}
+	if shift, leadsIn := b.Shift(h); leadsIn {
+		for _, price := range b.Basis.GetShadowPrices() {
+			prices[price.Limit] = price.PerMwh[min(shift, len(price.PerMwh)):]
+		}
+	}
+	return prices
+}
+
 // PricesIn is FlowsIn for the version's border prices.
 func (b Base) PricesIn(h Horizon) (prices []*pb.Price) {
 	if shift, leadsIn := b.Shift(h); leadsIn {

@@ -62,7 +62,7 @@ func (l Ledger) summaries(ctx context.Context, ids []string) ([]*pb.Run, error) 
 
 // strip removes the large fields from a run.
 func strip(run *pb.Run) {
-	run.Flows = nil
+	run.Flows, run.ShadowPrices = nil, nil
 	if run.Progress != nil {
 		run.Progress.History = nil
 	}
@@ -139,7 +139,7 @@ func (l Ledger) RunDetail(ctx context.Context, id string) (*pb.GetDetailResponse
 }
 
 func detail(run *pb.Run, flows []*pb.Flow, basis *records.Basis) *pb.GetDetailResponse {
-	run.Flows = nil
+	run.Flows, run.ShadowPrices = nil, basis.GetShadowPrices()
 	return &pb.GetDetailResponse{Run: run, Grid: basis.GetGrid(), Flows: flows, Prices: pricesOf(flows, basis), PhysicalFlows: basis.GetPhysicalFlows()}
 }
 

@@ -66,13 +66,23 @@ func (l Ledger) Schedule(ctx context.Context, number uint64) (*pb.Schedule, erro
 		}
 	}
 	var version *pb.Version
+	var shadowPriced bool
 	if number > 0 {
-		if err := store.Read(ctx, l.Store, store.One(versionKey(number), &version)); err != nil {
+		if err := store.Read(ctx, l.Store, store.One(versionKey(number), &version), store.Has(shadowPricedKey, &shadowPriced)); err != nil {
 			return nil, err
 		}
 	}
-	return scheduleOf(number, version)
+	schedule, err := scheduleOf(number, version)
+	if err == nil && shadowPriced {
+		var basis *records.Basis
+		err = store.Read(ctx, l.Store, store.One(basisKey(number), &basis))
+		schedule.ShadowPrices = basis.GetShadowPrices()
+	}
+	return schedule, err
 }
+
+// shadowPricedKey exists once any version has had shadow prices. Until then no reader waits for a version's large basis.
+const shadowPricedKey = "shadow-priced"
 
 // scheduleOf presents a version that has been read at the coordinator or in an area. A version is one record that
 // never changes, so no reader can see a mix of two.

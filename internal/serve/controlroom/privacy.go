@@ -54,8 +54,12 @@ func redact(area string, response proto.Message) {
 			m.Redacted = true
 		case *pb.Run:
 			redactReason(area, m)
-			if _, narrowed := response.(*pb.GetRunResponse); !narrowed { // A run does not say whose its ties are: see KeepOwnFlows.
-				m.Flows = nil
+			switch r := response.(type) { // A run does not say whose its ties are.
+			case *pb.GetRunResponse: // See KeepOwnFlows.
+			case *pb.GetDetailResponse:
+				m.Flows, m.ShadowPrices = nil, ownShadowPrices(area, r.Grid, m.ShadowPrices)
+			default:
+				m.Flows, m.ShadowPrices = nil, nil
 			}
 		case *pb.Slot:
 			if m.State == pb.Slot_STATE_REFUSED {
@@ -89,12 +93,41 @@ func redact(area string, response proto.Message) {
 // what-if whose grid is no longer kept.
 func KeepOwnFlows(ctx context.Context, ledger publish.Ledger, run *pb.Run) error {
 	area := identity.FromContext(ctx).Area
-	if area == "" || len(run.GetFlows()) == 0 {
+	if area == "" || len(run.GetFlows())+len(run.GetShadowPrices()) == 0 {
 		return nil
 	}
 	detail, err := ledger.RunDetail(ctx, run.Id)
 	run.Flows = publish.FlowsOn(publish.TiesOf(area, detail.GetGrid()), run.Flows)
+	run.ShadowPrices = ownShadowPrices(area, detail.GetGrid(), run.ShadowPrices)
 	return err
+}
+
+// ownShadowPrices keeps those that an area could work out from its own ties' flows and end prices. The prices of limits that
+// share a tie are found together, as are those on ties with a reactance. So it gets none if that joins its ties to others'.
+func ownShadowPrices(area string, grid *pb.Grid, prices []*pb.ShadowPrice) []*pb.ShadowPrice {
+	isOwn := func(tie *pb.Tie) bool { return tie.FromArea == area || tie.ToArea == area }
+	foreignLoops := slices.ContainsFunc(grid.GetTies(), func(tie *pb.Tie) bool { return tie.Reactance != nil && !isOwn(tie) })
+	own := map[string]bool{}
+	for _, limit := range grid.GetLimits() {
+		ties, areas, foreign := weighed(limit.Ties), weighed(limit.NetExports), false
+		for _, tie := range grid.Ties {
+			if ties[tie.Name] || areas[tie.FromArea] || areas[tie.ToArea] {
+				own[limit.Name], foreign = own[limit.Name] || isOwn(tie), foreign || !isOwn(tie) || tie.Reactance != nil && foreignLoops
+			}
+		}
+		if own[limit.Name] && foreign {
+			return nil
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(prices), func(price *pb.ShadowPrice) bool { return !own[price.Limit] })
+}
+
+func weighed(weights []*pb.Limit_Weight) map[string]bool {
+	names := map[string]bool{}
+	for _, weight := range weights {
+		names[weight.Name] = true
+	}
+	return names
 }
 
 // redactReason keeps the refusals that say an area is out of order, which is public. It takes out who

@@ -40,6 +40,7 @@ class ScheduleData:
     # By tie and then by "from" or "to": that area's marginal cost, or NaN where it is unknown.
     end_prices_per_mwh: Mapping[str, Mapping[str, Sequence[float]]] = field(default_factory=dict)
     agreed: Mapping[str, Sequence[bool]] = field(default_factory=dict)  # see `prices_agreed`
+    shadow_prices_per_mwh: Mapping[str, Sequence[float]] = field(default_factory=dict)  # by limit
 
     @classmethod
     def from_message(cls, detail: GetDetailResponse) -> Self:
@@ -74,6 +75,7 @@ class ScheduleData:
                 for price in detail.prices
             },
             agreed={p.tie: list(p.agreed) or [False] * grid.periods for p in detail.prices},
+            shadow_prices_per_mwh={price.limit: list(price.per_mwh) for price in run.shadow_prices},
         )
 
     def __repr__(self) -> str:
@@ -139,6 +141,11 @@ class ScheduleData:
     def prices_agreed(self) -> DataFrame:
         """By tie: it is not full, and its ends are within 5%, as on every such tie in its zone."""
         return self.table(self.agreed, "tie")
+
+    @property
+    def shadow_prices(self) -> DataFrame:
+        """By limit: what one more MW of it would save in an hour, or NaN where that is unknown."""
+        return self.table(self.shadow_prices_per_mwh, "limit")
 
     @property
     def net_exports(self) -> DataFrame:

@@ -10,6 +10,7 @@ from typing import Any
 from tieline.client import Gateway
 from tieline.study import AreaFile, GridFile, InputError, OwnFile, Study, model_file
 from tieline.study.documents import Source, list_lengths, merge_patch, validated
+from tieline.study.grid_file import path_of
 from tieline.study.own_file import Start
 from tieline.study.patch_start import check_same_start, is_dated_by_its_file
 from tieline.study.placing import place
@@ -158,7 +159,7 @@ def _ties_of(area: str, listed: ListTieOutagesResponse) -> list[Tie]:
 
 
 def _name(file: str, series: TieSeries) -> str:
-    return f"ties.{series.tie}.{series.field} of {file}"
+    return f"{path_of(series)} of {file}"
 
 
 def _start_of(file: AreaFile | OwnFile) -> datetime | None:

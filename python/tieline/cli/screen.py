@@ -99,6 +99,19 @@ def show_schedule(schedule: Schedule) -> None:
         cells = (f"{round(mw):,}" for mw in figures)
         table.add_row(Text(flow.tie), *cells, _sparkline(flow.mw, bars))
     console.print(table)
+    show_shadow_prices({price.limit: price.per_mwh for price in schedule.shadow_prices})
+
+
+def show_shadow_prices(prices: Mapping[str, Sequence[float]]) -> None:
+    """The limits that have a price, the dearest first."""
+    priced = {limit: [p for p in each if p > 0] for limit, each in prices.items()}
+    rows = [
+        (limit, str(len(each)), f"{sum(each) / len(each):,.2f}", f"{max(each):,.2f}")
+        for limit, each in sorted(priced.items(), key=lambda item: -sum(item[1]))
+        if each
+    ]
+    if rows:
+        show_figures(["limit"], ["periods that it binds", "mean shadow price", "highest"], rows)
 
 
 @contextmanager

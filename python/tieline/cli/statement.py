@@ -26,6 +26,7 @@ def show(report: Report, *, with_alone: bool) -> None:
             for t in report.trades
         ],
     )
+    screen.show_shadow_prices({n: p[start:] for n, p in schedule.shadow_prices_per_mwh.items()})
     _line("Production and start-ups", report.cost - report.shortage_cost)
     if report.shortage_cost:
         _line("Shed load and short reserve", report.shortage_cost)

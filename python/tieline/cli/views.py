@@ -182,6 +182,8 @@ def _facts(found: Report, *, with_alone: bool) -> dict[str, object]:
         "net_cost": _known(found.net_cost),
         "trades": [asdict(trade) | {"income": _known(trade.income)} for trade in found.trades],
     }
+    if shadow := found.schedule.shadow_prices_per_mwh:
+        facts["shadow_prices"] = {limit: [*map(_known, prices)] for limit, prices in shadow.items()}
     if with_alone:
         gains = {"gain": _known(found.gain), "least_gain": _known(found.least_gain)}
         facts |= {"alone": asdict(found.alone), **gains}

@@ -101,6 +101,8 @@ class Gateway(Replicas[GatewayServiceStub]):
         request = acceptance_pb2.AcceptTiesRequest(
             grids=grids, keep_earlier=keep_earlier, ticket=self._ticket()
         )
+        for grid in request.grids.values():
+            grid.ClearField("limits")  # They only narrow the flows, so they need no acceptance.
         self.change(lambda stub: stub.AcceptTies, request, self._patience_s)
 
     def cap_what_ifs(self, cap: acceptance_pb2.WhatIfCap | None) -> acceptance_pb2.Acceptance:

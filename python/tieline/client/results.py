@@ -48,11 +48,19 @@ def price_fields(schedule: Schedule) -> dict[str, Any]:
     for flow in schedule.flows:
         prices, unknown = flow.prices, [math.nan] * len(flow.mw)
         end_prices[flow.tie] = {
-            end: [None if math.isnan(price) else price for price in series or unknown]
+            end: known_prices(series or unknown)
             for end, series in (("from", prices.from_per_mwh), ("to", prices.to_per_mwh))
         }
         agreed[flow.tie] = list(prices.agreed) or [False] * len(flow.mw)
-    return {"end_prices": end_prices, "prices_agreed": agreed}
+    fields: dict[str, Any] = {"end_prices": end_prices, "prices_agreed": agreed}
+    if shadow := {each.limit: known_prices(each.per_mwh) for each in schedule.shadow_prices}:
+        fields["shadow_prices"] = shadow
+    return fields
+
+
+def known_prices(prices: Iterable[float]) -> list[float | None]:
+    """JSON has no NaN."""
+    return [None if math.isnan(price) else price for price in prices]
 
 
 def start_of(horizon: Run | Schedule) -> datetime | None:
@@ -72,6 +80,7 @@ def save_run(access: Access, run: Run, out: Path) -> None:
     """Writes the result folder of a committed or evaluated run."""
     start = run.start if start_of(run) else None
     schedule = Schedule(version=run.version, flows=run.flows, start=start, held=run.held)
+    schedule.shadow_prices.extend(run.shadow_prices)
     if run.version:
         save_version(access, schedule, areas_in(access, run.version), out, run.request.from_period)
     else:

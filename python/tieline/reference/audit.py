@@ -19,6 +19,7 @@ from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1.border_pb2 import Flow
 
 AGREEMENT_MW = 0.5  # between any two parties' figures for a tie
+SHARED_LIMIT_MW = 0.5
 
 PlanCheck = Callable[[AreaInputs, Plan, Result], Iterable[Violation]]
 
@@ -93,6 +94,7 @@ def audit(
                 loaded[area] = _loaded(inputs, plan)
 
     schedule = _check_schedule(findings, study, result, base)
+    _check_limits(findings, study, schedule)
     mismatch_mw, unsent_mw = _check_agreement(findings, study, schedule, plans)
     error_mw = None
     if loaded.keys() == study.areas.keys() and schedule.keys() == study.grid.ties.keys():
@@ -185,6 +187,17 @@ def _check_schedule(
         elif name not in before or flow[start:].any():
             findings.add("unknown", item, "is not a tie of the grid")
     return schedule
+
+
+def _check_limits(findings: Findings, study: Study, schedule: dict[str, Floats]) -> None:
+    for name, limit in study.grid.limits.items():
+        if (weights := study.grid.limit_weights(name)).keys() <= schedule.keys():
+            sum_mw = sum(
+                (w * schedule[tie] for tie, w in weights.items()), np.zeros(study.grid.periods)
+            )
+            message = f"the flows pass it by more than {SHARED_LIMIT_MW} MW"
+            passed = sum_mw > limit.limit_mw + SHARED_LIMIT_MW
+            findings.forbid("shared_limit", [f"limits/{name}"], passed, message)
 
 
 def _rolled_flows(study: Study, base: Result) -> dict[str, Floats]:

@@ -77,7 +77,10 @@ def _check_number(value: object, *path: int) -> None:
 
 def _series(value: Any, info: ValidationInfo) -> Floats:
     assert info.context is not None, "a series needs the number of periods as context"
-    periods = info.context["periods"]
+    return read_series(value, info.context["periods"])
+
+
+def read_series(value: Any, periods: int) -> Floats:
     if not isinstance(value, list):
         _check_number(value)
         return np.full(periods, float(value))

@@ -2,12 +2,15 @@
 
 from collections.abc import Callable
 from datetime import datetime
+from itertools import product
 from typing import Annotated, Any, Literal, Self
 
 import numpy as np
 from pydantic import Field, PrivateAttr, model_validator
 
-from tieline.common.arrays import Ints
+from tieline.common.arrays import Floats, Ints
+from tieline.common.known_fields import dotted, mistaken_removals, suggestion
+from tieline.study import shared_limit
 from tieline.study.documents import Source, check_removals, parse
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import (
@@ -23,6 +26,7 @@ from tieline.study.fields import (
     forbid,
 )
 from tieline.study.network import SMALLEST_REACTANCE
+from tieline.study.shared_limit import Limit
 from tieline.study.timeline import Timeline
 from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1 import border_pb2, coordinator_pb2
@@ -37,6 +41,8 @@ def _lists_in(tie: object) -> tuple[str, ...]:
 
 # A version with more could not be stored in one write.
 MOST_TIE_PERIODS = 160_000
+# These bound what a run holds and works through.
+MOST_LIMITS, MOST_WEIGHTS, MOST_LIMIT_TIE_PERIODS = 2000, 50_000, 20_000_000
 
 
 class Tie(Model):
@@ -140,7 +146,9 @@ class GridFile(Frame):
     """The areas, and the ties between them."""
 
     ties: dict[Name, Tie]
+    limits: dict[Name, Limit] = Field(default_factory=dict)
     _longer_ties: dict[str, Tie] = PrivateAttr(default_factory=dict)
+    _longer_limits: dict[str, Limit] = PrivateAttr(default_factory=dict)
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -156,7 +164,46 @@ class GridFile(Frame):
             raise FieldError(f"{reason}, not {count}", "ties")
         if self.start and (not self.period_ms or unix_ms(self.start) % self.period_ms):
             raise FieldError("must be a whole number of periods after midnight UTC", "start")
+        self._check_limits()
         return self
+
+    def _check_limits(self) -> None:
+        for name, limit in self.limits.items():
+            for kind, known, noun in (
+                ("ties", self.ties, "ties"),
+                ("net_exports", self.areas, "areas"),
+            ):
+                for key in sorted(getattr(limit, kind).keys() - known):
+                    reason = f"is not one of the grid's {noun}{suggestion(key, known)}"
+                    raise FieldError(reason, "limits", name, kind, key)
+        limits, tie_periods = len(self.limits), len(self.ties) * self.periods
+        weights = sum(len(limit.ties) + len(limit.net_exports) for limit in self.limits.values())
+        listed = sum(len(each) for limit in self.limits.values() for each in limit.lists().values())
+        # The coordinator counts the bytes of a version exactly. This allows a little less.
+        room = (15 << 20) - 81 * tie_periods - limits * (16 * self.periods + 700) - 60 * weights
+        for what, count, most in (
+            ("their number", limits, MOST_LIMITS),
+            ("their number of weights", weights, MOST_WEIGHTS),
+            (
+                "their number times the ties and the periods",
+                limits * tie_periods,
+                MOST_LIMIT_TIE_PERIODS,
+            ),
+            ("the length of their lists together", listed, max(room // 8, 0)),
+        ):
+            if count > most:
+                raise FieldError(f"{what} must be at most {most}, not {count}", "limits")
+
+    def limit_weights(self, name: str) -> dict[str, Floats]:
+        """A limit's weight on the flow of each tie that it weighs on, in every period."""
+        limit, none = self.limits[name], np.zeros(self.periods)
+        weights = {
+            key: none
+            + limit.ties.get(key, 0)
+            + (limit.net_exports.get(tie.from_area, 0) - limit.net_exports.get(tie.to_area, 0))
+            for key, tie in self.ties.items()
+        }
+        return {key: each for key, each in weights.items() if each.any()}
 
     def lists(self) -> list[coordinator_pb2.TieSeries]:
         """The series that the file gives as lists."""
@@ -164,7 +211,16 @@ class GridFile(Frame):
             coordinator_pb2.TieSeries(tie=name, field=field)
             for name in sorted(self.ties)
             for field in self.ties[name].lists
+        ] + [
+            coordinator_pb2.TieSeries(limit=name, field=field)
+            for name in sorted(self.limits)
+            for field in self._stated_limits[name].lists()
         ]
+
+    def _numbers(self, listed: coordinator_pb2.TieSeries) -> Floats:
+        if listed.limit:
+            return self._stated_limits[listed.limit].lists()[listed.field]
+        return np.asarray(getattr(self.ties[listed.tie], listed.field))
 
     @property
     def series_periods(self) -> int:
@@ -174,6 +230,10 @@ class GridFile(Frame):
     @property
     def _stated_ties(self) -> dict[str, Tie]:
         return self._longer_ties or self.ties
+
+    @property
+    def _stated_limits(self) -> dict[str, Limit]:
+        return self._longer_limits or self.limits
 
     def at(self, start: datetime | None, from_period: int = 0, day_ms: int = DAY_MS) -> Self:
         """The grid over a horizon, or InputError if it lacks a period from `from_period` on."""
@@ -188,8 +248,8 @@ class GridFile(Frame):
         )
         timeline = Timeline.of(self.start, self.series_periods, horizon)
         for listed in self.lists() if (gap := timeline.gap()) else ():
-            if self.start or np.ptp(getattr(self.ties[listed.tie], listed.field)):
-                raise InputError("grid.json", f"ties.{listed.tie}.{listed.field}", gap)
+            if self.start or np.ptp(self._numbers(listed)):
+                raise InputError("grid.json", path_of(listed), gap)
         return self._over(timeline.locate()[0]).model_copy(update={"start": start})
 
     def with_first_horizon(self) -> Self:
@@ -197,7 +257,7 @@ class GridFile(Frame):
         if self.series_periods == self.periods:
             return self
         grid = self._over(np.arange(self.periods))
-        grid._longer_ties = self.ties
+        grid._longer_ties, grid._longer_limits = self.ties, self.limits
         return grid
 
     def _over(self, periods: Ints) -> Self:
@@ -207,8 +267,9 @@ class GridFile(Frame):
             )
             for name, tie in self._stated_ties.items()
         }
-        grid = self.model_copy(update={"ties": ties})
-        grid._longer_ties = {}
+        limits = {name: limit.over(periods) for name, limit in self._stated_limits.items()}
+        grid = self.model_copy(update={"ties": ties, "limits": limits})
+        grid._longer_ties, grid._longer_limits = {}, {}
         return grid
 
     def message(self) -> coordinator_pb2.Grid:
@@ -217,7 +278,8 @@ class GridFile(Frame):
             period_minutes=self.period_minutes,
             areas=self.areas,
             ties=[self._stated_ties[name].message(name) for name in sorted(self.ties)],
-            listed_series=self.lists(),
+            limits=[self._stated_limits[name].message(name) for name in sorted(self.limits)],
+            listed_series=[listed for listed in self.lists() if listed.tie],
             stated_reverse_limits=[n for n, tie in self.ties.items() if tie.states_reverse_limit],
         )
         if self.start:
@@ -234,6 +296,9 @@ class GridFile(Frame):
                 message.ties.append(self._stated_ties[name].patch_message(name, change))
                 for field in _lists_in(change):
                     message.listed_series.add(tie=name, field=field)
+        limits = patch.get("limits", {})
+        message.remove_limits = limits is None
+        message.limits.extend(shared_limit.patch_message(*each) for each in (limits or {}).items())
         if patch.get("start") and self.start:
             message.start.FromDatetime(self.start)
         return message
@@ -250,17 +315,26 @@ class GridFile(Frame):
             raise InputError("grid.json", "periods", reason)
 
 
+def path_of(series: coordinator_pb2.TieSeries) -> str:
+    """A series as errors name it."""
+    owner = f"limits.{series.limit}" if series.limit else f"ties.{series.tie}"
+    return f"{owner}.{series.field}"
+
+
 def _dated_length(document: dict[str, Any], periods: int) -> int:
     """The length of a dated file's first list, which all its others must have too."""
     ties = document["ties"] if isinstance(document.get("ties"), dict) else {}
-    lists = [(name, key, len(tie[key])) for name, tie in ties.items() for key in _lists_in(tie)]
-    if not lists or lists[0][2] < periods:
+    lists: list[tuple[tuple[str, ...], int]] = [
+        (("ties", name, key), len(tie[key])) for name, tie in ties.items() for key in _lists_in(tie)
+    ]
+    lists += shared_limit.lists_in(document.get("limits"), "limits")
+    if not lists or lists[0][1] < periods:
         return periods
-    first, first_key, length = lists[0]
-    for name, key, count in lists:
+    first, length = lists[0]
+    for path, count in lists:
         if periods <= count != length:
-            reason = f"has {count} numbers, but ties.{first}.{first_key} has {length}"
-            raise FieldError(f"{reason}: give all lists one length", "ties", name, key)
+            reason = f"has {count} numbers, but {dotted(first)} has {length}"
+            raise FieldError(f"{reason}: give all lists one length", *path)
     return length
 
 
@@ -283,4 +357,15 @@ def parse_grid(source: Source, patch: Source | None = None) -> GridFile:
     grid = parse(validate, source, patch)
     if patch:
         check_removals(GridFile, source, patch)
+        _check_removed_weights(source, patch)
     return grid
+
+
+def _check_removed_weights(source: Source, patch: Source) -> None:
+    if b"null" not in patch.content or not (changes := patch.decode().get("limits")):
+        return
+    limits = source.decode().get("limits", {})
+    for name, kind in product(changes, shared_limit.KINDS):
+        old, new = limits.get(name, {}).get(kind), (changes[name] or {}).get(kind)
+        for fault in mistaken_removals(None, old, new, ("limits", name, kind)):
+            raise InputError(patch.name, dotted(fault.path), fault.reason)

@@ -33,6 +33,7 @@ class Result:
     # By tie and then by "from" or "to", for a MWh, with None where one is unknown.
     end_prices: Mapping[str, Mapping[str, Sequence[float | None]]] | None = None
     prices_agreed: Mapping[str, Sequence[bool]] | None = None  # by tie
+    shadow_prices: Mapping[str, Sequence[float | None]] | None = None  # by limit, for a MWh
 
 
 class _Versioned(Model):
@@ -45,6 +46,7 @@ class _Schedule(_Versioned):
     held: list[str] = Field(default_factory=list)
     end_prices: dict[str, dict[str, list[float | None]]] | None = None
     prices_agreed: dict[str, list[bool]] | None = None
+    shadow_prices: dict[str, list[float | None]] | None = None
 
 
 def write_result(folder: Path, result: Result) -> None:
@@ -55,7 +57,11 @@ def write_result(folder: Path, result: Result) -> None:
     start = {"start": time_text(result.start)} if result.start else {}
     held = {"held": list(result.held)} if result.held else {}
     schedule: dict[str, object] = {"version": result.version, **start, **held, "flows": flows}
-    prices = {"end_prices": result.end_prices, "prices_agreed": result.prices_agreed}
+    prices = {
+        "end_prices": result.end_prices,
+        "prices_agreed": result.prices_agreed,
+        "shadow_prices": result.shadow_prices,
+    }
     schedule |= {key: value for key, value in prices.items() if value is not None}
     folder.mkdir(parents=True, exist_ok=True)
     if documents:
@@ -107,5 +113,6 @@ def read_result(folder: Path) -> Result:
         if parse(_Versioned.model_validate, plan).version != schedule.version:
             raise InputError(plan.name, "version", "differs from the version of schedule.json")
     plan_json = {area: plan.content for area, plan in plans.items()}
-    held, prices = tuple(schedule.held), (schedule.end_prices, schedule.prices_agreed)
+    held = tuple(schedule.held)
+    prices = schedule.end_prices, schedule.prices_agreed, schedule.shadow_prices
     return Result(schedule.version, schedule.flows, plan_json, schedule.start, held, *prices)

@@ -326,6 +326,9 @@ class GridPatch(_message.Message):
     LISTED_SERIES_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
     LIMITS_FIELD_NUMBER: _builtins.int
+    REMOVE_LIMITS_FIELD_NUMBER: _builtins.int
+    remove_limits: _builtins.bool
+    """All the limits are removed, as by a null."""
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___TiePatch]: ...
     @_builtins.property
@@ -347,10 +350,11 @@ class GridPatch(_message.Message):
         listed_series: _abc.Iterable[Global___TieSeries] | None = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
         limits: _abc.Iterable[Global___LimitPatch] | None = ...,
+        remove_limits: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "listed_series", b"listed_series", "start", b"start", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "listed_series", b"listed_series", "remove_limits", b"remove_limits", "start", b"start", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -849,8 +849,10 @@ type GridPatch struct {
 	ListedSeries []*TieSeries `protobuf:"bytes,70,rep,name=listed_series,json=listedSeries,proto3" json:"listed_series,omitempty"`
 	// The scenario is refused while the grid has another `start`. Without this, a patch that has lists is for the
 	// `start` that the grid had when the patch was loaded.
-	Start         *timestamppb.Timestamp `protobuf:"bytes,71,opt,name=start,proto3" json:"start,omitempty"`
-	Limits        []*LimitPatch          `protobuf:"bytes,90,rep,name=limits,proto3" json:"limits,omitempty"`
+	Start  *timestamppb.Timestamp `protobuf:"bytes,71,opt,name=start,proto3" json:"start,omitempty"`
+	Limits []*LimitPatch          `protobuf:"bytes,90,rep,name=limits,proto3" json:"limits,omitempty"`
+	// All the limits are removed, as by a null.
+	RemoveLimits  bool `protobuf:"varint,91,opt,name=remove_limits,json=removeLimits,proto3" json:"remove_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +913,13 @@ func (x *GridPatch) GetLimits() []*LimitPatch {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *GridPatch) GetRemoveLimits() bool {
+	if x != nil {
+		return x.RemoveLimits
+	}
+	return false
 }
 
 // LimitPatch changes, adds or removes one limit.
@@ -4182,12 +4191,13 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"fromPeriod\x12!\n" +
 	"\funtil_period\x18\x05 \x01(\rR\vuntilPeriod\x12\x1b\n" +
 	"\x06booked\x18\x06 \x01(\bH\x00R\x06booked\x88\x01\x01B\t\n" +
-	"\a_booked\"\xd3\x01\n" +
+	"\a_booked\"\xf8\x01\n" +
 	"\tGridPatch\x12(\n" +
 	"\x04ties\x18\x01 \x03(\v2\x14.tieline.v1.TiePatchR\x04ties\x12:\n" +
 	"\rlisted_series\x18F \x03(\v2\x15.tieline.v1.TieSeriesR\flistedSeries\x120\n" +
 	"\x05start\x18G \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12.\n" +
-	"\x06limits\x18Z \x03(\v2\x16.tieline.v1.LimitPatchR\x06limits\"\x9c\x01\n" +
+	"\x06limits\x18Z \x03(\v2\x16.tieline.v1.LimitPatchR\x06limits\x12#\n" +
+	"\rremove_limits\x18[ \x01(\bR\fremoveLimits\"\x9c\x01\n" +
 	"\n" +
 	"LimitPatch\x12'\n" +
 	"\x05limit\x18\x01 \x01(\v2\x11.tieline.v1.LimitR\x05limit\x12\x16\n" +

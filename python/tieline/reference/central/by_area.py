@@ -6,16 +6,18 @@ multipliers, 2011, doi:10.1561/2200000016. Its bound is proven whether or not it
 """
 
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from scipy.optimize import nnls
 
 from tieline.area.engines.terms import least_shortfall_price
 from tieline.common.arrays import Floats, Ints
 from tieline.reference.central.joining import Joining
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.money import typical_price
+from tieline.solvers.plain.joint import JointLimit
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.program import InfeasibleError, TimeLimitError
 from tieline.solvers.relaxation import FREE, ImpossibleFixingsError, Terms
@@ -33,7 +35,9 @@ class Relaxed:
     on: Floats  # [unit, period], one area's units below another's
 
 
-def relax_by_area(problems: Mapping[str, AreaProblem], time_limit_s: float) -> Relaxed:
+def relax_by_area(
+    problems: Mapping[str, AreaProblem], time_limit_s: float, limits: Sequence[JointLimit] = ()
+) -> Relaxed:
     """Return the Lagrangian bound at the tie prices that ADMM reaches in the time allowed.
 
     Areas may fall short at a price, so an infeasible study shows only as a very high bound.
@@ -41,7 +45,7 @@ def relax_by_area(problems: Mapping[str, AreaProblem], time_limit_s: float) -> R
     if time_limit_s <= 0:
         raise TimeLimitError
     deadline = time.monotonic() + time_limit_s
-    exchange = _Exchange(problems)
+    exchange = _Exchange(problems, limits)
     try:
         for _ in range(_ROUNDS):
             on = exchange.play_round()
@@ -55,7 +59,7 @@ def relax_by_area(problems: Mapping[str, AreaProblem], time_limit_s: float) -> R
 class _Exchange:
     """Tables have a row for each end of a tie, and for each market flow."""
 
-    def __init__(self, problems: Mapping[str, AreaProblem]) -> None:
+    def __init__(self, problems: Mapping[str, AreaProblem], limits: Sequence[JointLimit]) -> None:
         ranges = [_ranges_mw(problem) for problem in problems.values()]
         owners = np.repeat(np.arange(len(ranges)), [len(each) for each in ranges])
         self._areas = [
@@ -78,6 +82,16 @@ class _Exchange:
             np.linalg.pinv(equations / root, 1e-10) @ equations / root[:, None]
             for equations in map(joining.equations, range(periods))
         ]
+        rows = {
+            (area, tie.name): row
+            for area, (problem, _, ends) in zip(problems, self._areas, strict=True)
+            for tie, row in zip(problem.ties, ends, strict=False)
+        }
+        self._most_mw = np.array([limit.most_mw for limit in limits]).reshape(-1, periods)
+        self._limits = np.zeros((periods, len(limits), len(owners)))
+        for index, limit in enumerate(limits):
+            for end, series in limit.weights.items():
+                self._limits[:, index, rows[end]] = series
 
     def play_round(self) -> Floats:
         """Solve every area, move the targets and multipliers, and return how far units are on."""
@@ -89,14 +103,32 @@ class _Exchange:
             on.append(solution.on)
 
         exports_mw = self._targets_mw + _OVER_RELAXATION * (exports_mw - self._targets_mw)
-        off_mw = np.einsum("tij,jt->it", self._distances, exports_mw)
-        self._targets_mw = exports_mw - off_mw
-        self._multipliers += self._weights * off_mw
+        wanted_mw = exports_mw + self._multipliers / self._weights
+        self._targets_mw = wanted_mw - np.einsum("tij,jt->it", self._distances, wanted_mw)
+        for period, targets_mw in enumerate(self._targets_mw.T):
+            targets_mw += self._move_within_limits_mw(period, targets_mw)
+        self._multipliers = self._weights * (wanted_mw - self._targets_mw)
         return np.vstack(on)
 
+    def _move_within_limits_mw(self, period: int, targets_mw: Floats) -> Floats | float:
+        """Least distance programming: Lawson and Hanson, Solving least squares problems, 1974."""
+        limits, root = self._limits[period], np.sqrt(self._weights[:, period])
+        excess_mw = limits @ targets_mw - self._most_mw[:, period]
+        if (scale := excess_mw.max(initial=0)) <= 1e-9:
+            return 0
+        moves = (np.eye(len(root)) - self._distances[period]) * (root.max() / root)
+        system, unit = (
+            np.vstack([-(limits @ moves).T, excess_mw / scale]),
+            np.eye(len(root) + 1)[-1],
+        )
+        left = system @ nnls(system, unit)[0] - unit
+        if left[-1] > -1e-12:
+            raise InfeasibleError
+        return np.asarray(moves @ left[:-1] * (-scale / left[-1]))
+
     def bound(self) -> float:
-        """In any schedule the payments at these multipliers cancel, so the bounds add up."""
-        return sum(
+        """No schedule's payments at these multipliers add up to more than the targets' do."""
+        return -float(np.vdot(self._multipliers, self._targets_mw)) + sum(
             relaxation.bound(self._multipliers[ends], self._shortfall_price)
             for _, relaxation, ends in self._areas
         )

@@ -13,7 +13,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Bools, Floats
 from tieline.reference.central.by_area import Relaxed, relax_by_area
-from tieline.solvers.plain.joint import JointModel, JointSolution
+from tieline.solvers.plain.joint import JointLimit, JointModel, JointSolution
 from tieline.solvers.plain.search import Commitment, Effort
 from tieline.solvers.problem import AreaProblem, InfeasibleAreaError
 from tieline.solvers.program import InfeasibleError, TimeLimitError
@@ -66,15 +66,15 @@ def solve_central(
     """
     deadline = time.monotonic() + time_limit_s
     try:
-        problems = _problems(study)
+        problems, limits = _problems(study), joint_limits(study)
         suggestion = _commitment_of(start, problems) if start else None
-        relaxed = _relax(problems, deadline - time.monotonic())
+        relaxed = _relax(problems, limits, deadline - time.monotonic())
     except (InfeasibleAreaError, InfeasibleError):
         return CentralSolution(Outcome.INFEASIBLE_RELAXATION)
     except TimeLimitError:
         return CentralSolution(Outcome.TIME_LIMIT)
 
-    model = JointModel(problems)
+    model = JointModel(problems, limits)
     try:
         effort = Effort(deadline - time.monotonic(), gap, threads)
         found = _search_outwards(model, relaxed, effort, suggestion)
@@ -94,18 +94,33 @@ def solve_central(
 def relax_central(study: Study, time_limit_s: float = 600) -> CentralSolution:
     """Solve only the relaxation, in which units may be partly on, for its bound."""
     try:
-        return CentralSolution(Outcome.RELAXED, _relax(_problems(study), time_limit_s).bound)
+        relaxed = _relax(_problems(study), joint_limits(study), time_limit_s)
+        return CentralSolution(Outcome.RELAXED, relaxed.bound)
     except (InfeasibleAreaError, InfeasibleError):
         return CentralSolution(Outcome.INFEASIBLE_RELAXATION)
     except TimeLimitError:
         return CentralSolution(Outcome.TIME_LIMIT)
 
 
-def _relax(problems: dict[str, AreaProblem], time_limit_s: float) -> Relaxed:
+def joint_limits(study: Study) -> list[JointLimit]:
+    """A tie's flow is the export of the area that it is from."""
+    grid = study.grid
+    return [
+        JointLimit(
+            {(grid.ties[tie].from_area, tie): w for tie, w in grid.limit_weights(name).items()},
+            np.broadcast_to(limit.limit_mw, grid.periods),
+        )
+        for name, limit in grid.limits.items()
+    ]
+
+
+def _relax(
+    problems: dict[str, AreaProblem], limits: list[JointLimit], time_limit_s: float
+) -> Relaxed:
     unit_periods = sum(len(problem.units) * problem.periods for problem in problems.values())
     if unit_periods > MOST_UNIT_PERIODS_IN_ONE:
-        return relax_by_area(problems, time_limit_s / 2)  # leave time for a search
-    model = JointModel(problems)
+        return relax_by_area(problems, time_limit_s / 2, limits)  # leave time for a search
+    model = JointModel(problems, limits)
     solution = model.solve(model.nothing_fixed(), time_limit_s)
     return Relaxed(solution.cost, solution.on)
 

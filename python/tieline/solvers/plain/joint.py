@@ -1,7 +1,7 @@
 """Every area's plain model in one programme, joined at the ties and with no shortfall."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -17,6 +17,14 @@ from tieline.solvers.problem import AreaProblem
 from tieline.solvers.program import Program
 from tieline.solvers.relaxation import Fixings
 from tieline.solvers.system import System
+
+
+@dataclass(frozen=True)
+class JointLimit:
+    """An upper bound on a weighted sum of exports. Each series has a number for every period."""
+
+    weights: Mapping[tuple[str, str], Floats]  # by area and tie
+    most_mw: Floats
 
 
 @dataclass(frozen=True)
@@ -47,7 +55,9 @@ class JointSolution:
 class JointModel:
     """Tables over units have one area's below another's, in the order of `problems`."""
 
-    def __init__(self, problems: Mapping[str, AreaProblem]) -> None:
+    def __init__(
+        self, problems: Mapping[str, AreaProblem], limits: Sequence[JointLimit] = ()
+    ) -> None:
         builder = Builder()
         self._systems = {
             name: System(builder, replace(problem, market_flows=None))
@@ -56,6 +66,7 @@ class JointModel:
         self._fleets = {name: Fleet(builder, system) for name, system in self._systems.items()}
         _join_ties(builder, list(self._systems.values()))
         _join_angles(builder, list(self._systems.values()))
+        _add_limits(builder, self._systems, limits)
         self._switching = Switching.stack([fleet.switching for fleet in self._fleets.values()])
         self._directions = np.vstack([each.losses.is_outward for each in self._systems.values()])
         price = typical_price(unit for problem in problems.values() for unit in problem.units)
@@ -109,6 +120,18 @@ def _join_ties(builder: Builder, systems: list[System]) -> None:
             ends[tie.name].append(exports)
     for one, other in ends.values():
         builder.add(builder.rows(len(one), 0, 0), np.array([one, other]))
+
+
+def _add_limits(builder: Builder, systems: dict[str, System], limits: Sequence[JointLimit]) -> None:
+    ends = {
+        (area, tie.name): exports
+        for area, system in systems.items()
+        for tie, exports in zip(system.problem.ties, system.exports, strict=True)
+    }
+    for limit in limits:
+        rows = builder.rows(len(limit.most_mw), -np.inf, limit.most_mw)
+        for end, weights in limit.weights.items():
+            builder.add(rows, ends[end], weights)
 
 
 def _join_angles(builder: Builder, systems: list[System]) -> None:

@@ -1,0 +1,112 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/method/coupling"
+)
+
+// These bound what a run holds and works through. They are the study files' limits too.
+const (
+	maxLimits          = 2000
+	maxLimitTiePeriods = 20_000_000
+)
+
+func checkLimits(grid *pb.Grid) error {
+	if n := len(grid.Limits); n > maxLimits {
+		return fmt.Errorf("limits: must be at most %d, not %d", maxLimits, n)
+	}
+	if n := len(grid.Limits) * len(grid.Ties) * int(grid.Periods); n > maxLimitTiePeriods {
+		return fmt.Errorf("limits: their number times the ties and the periods must be at most %d, not %d", maxLimitTiePeriods, n)
+	}
+	if over := versionBytes(grid) - store.MaxChangeBytes; over > 0 {
+		return fmt.Errorf("limits: have about %d numbers more than a version can store", over/8+1)
+	}
+	ties, areas := map[string]bool{}, map[string]bool{}
+	for _, tie := range grid.Ties {
+		ties[tie.Name] = true
+	}
+	for _, area := range grid.Areas {
+		areas[area] = true
+	}
+	for i, limit := range grid.Limits {
+		if !validName(limit.Name) || i > 0 && grid.Limits[i-1].Name == limit.Name {
+			return fmt.Errorf("limits: %.200q is repeated, or is not a usable name", limit.Name)
+		}
+		if err := checkLimit(limit, grid, ties, areas); err != nil {
+			return fmt.Errorf("limits.%s.%w", limit.Name, err)
+		}
+	}
+	return nil
+}
+
+func checkLimit(limit *pb.Limit, grid *pb.Grid, ties, areas map[string]bool) error {
+	if len(limit.Ties)+len(limit.NetExports) == 0 {
+		return errors.New("ties: or net_exports must have a weight")
+	}
+	if name, found := stranger(limit.Ties, ties); found {
+		return fmt.Errorf("ties: %.200q is repeated, or is not a tie", name)
+	}
+	if name, found := stranger(limit.NetExports, areas); found {
+		return fmt.Errorf("net_exports: %.200q is repeated, or is not an area", name)
+	}
+	for _, s := range seriesOfLimit(limit) {
+		if len(*s.mw) == 1 && finite((*s.mw)[0]) {
+			continue
+		}
+		if err := checkSeries(s.field, *s.mw, grid); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func stranger(sorted []*pb.Limit_Weight, known map[string]bool) (name string, found bool) {
+	for i, weight := range sorted {
+		if !known[weight.Name] || i > 0 && sorted[i-1].Name == weight.Name {
+			return weight.Name, true
+		}
+	}
+	return "", false
+}
+
+// limitBytes is what the limits add to a version. Their shadow prices are stored twice.
+func limitBytes(grid *pb.Grid) int {
+	return proto.Size(&pb.Grid{Limits: grid.Limits}) + 2*len(grid.Limits)*(8*int(grid.Periods)+maxNameBytes)
+}
+
+// checkKept is the last guard before flows are proposed. It shares no arithmetic with the method.
+func checkKept(grid *pb.Grid, flows []*pb.Flow, from int) error {
+	byTie := map[string][]float64{}
+	for _, flow := range flows {
+		byTie[flow.Tie] = flow.Mw
+	}
+	for period := from; period < int(grid.Periods) && len(grid.Limits) > 0; period++ {
+		at := func(series []float64) float64 { return series[min(period, len(series)-1)] }
+		exportsMW := map[string]float64{}
+		for _, tie := range grid.Ties {
+			exportsMW[tie.FromArea] += byTie[tie.Name][period]
+			exportsMW[tie.ToArea] -= byTie[tie.Name][period]
+		}
+		for _, limit := range grid.Limits {
+			excessMW := -at(limit.LimitMw)
+			for _, tie := range limit.Ties {
+				if mw := byTie[tie.Name]; mw != nil {
+					excessMW += at(tie.Series) * mw[period]
+				}
+			}
+			for _, area := range limit.NetExports {
+				excessMW += at(area.Series) * exportsMW[area.Name]
+			}
+			if !(excessMW <= coupling.LimitToleranceMW) {
+				return fmt.Errorf("the agreed flows would pass limit %s in period %d", limit.Name, period)
+			}
+		}
+	}
+	return nil
+}
