@@ -26,6 +26,7 @@ COLUMNS = "Cold s", "Core-s", "Rounds", "Gap %", "Update s", "Gap %"
 def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("case", choices=CASES)
     parser.add_argument("--count", type=int, default=3, help="the number of studies")
+    parser.add_argument("--details", action="store_true", help="say where each run's time went")
     main_job.add_options(parser)
     parser.set_defaults(seed="30000", fleet="pglib")
 
@@ -47,6 +48,8 @@ def main(arguments: argparse.Namespace) -> int:
         else:
             rows.append(_row(figures))
             _print(label, rows[-1])
+        if arguments.details:
+            _print_details(figures)
     if rows:
         columns = list(zip(*rows, strict=True))
         _print(f"median of {len(rows)}", [median(column) for column in columns])
@@ -68,8 +71,12 @@ def _job(arguments: argparse.Namespace, seed: int) -> argparse.Namespace:
     return job
 
 
+def _updates(figures: dict[str, Any]) -> list[dict[str, Any]]:
+    return [*figures["intraday"].values(), *figures["updates"].values()]
+
+
 def _row(figures: dict[str, Any]) -> list[float]:
-    updates = [*figures["intraday"].values(), *figures["updates"].values()]
+    updates = _updates(figures)
     return [
         *(figures[name] for name in ("seconds", "processor_seconds", "rounds")),
         _gap_percent(figures),
@@ -84,3 +91,18 @@ def _gap_percent(run: dict[str, Any]) -> float:
 
 def _print(label: str, row: list[float]) -> None:
     print(f"{label:<16}", *(f"{value:9.4g}" for value in row), flush=True)
+
+
+def _print_details(figures: dict[str, Any]) -> None:
+    """The commands' times, then those of the roles and calls, cold and in the slowest update."""
+
+    def listed(values: dict[str, float]) -> str:
+        return ", ".join(f"{name.removesuffix('_seconds')} {v:.4g}" for name, v in values.items())
+
+    units = "_seconds", "_mb", "_cores"
+    print(" ", listed({name: v for name, v in figures.items() if name.endswith(units) and v}))
+    for run in figures, *sorted(_updates(figures), key=lambda run: run["seconds"])[-1:]:
+        print(f"  {run['rounds']} rounds; core-s:", listed(run["processor_seconds_by_role"]))
+        for kind, calls in run["calls"].items():
+            line = "{calls} at {from_s:.1f}-{until_s:.1f}: sum {total_s:.1f}, max {longest_s:.2f}"
+            print("   ", kind, line.format(**calls), flush=True)
