@@ -1,5 +1,6 @@
 """The kinds of value that study files hold."""
 
+from contextlib import suppress
 from datetime import datetime
 from typing import Annotated, Any, ClassVar, Self
 
@@ -65,9 +66,6 @@ def check_file_name(name: str) -> str:
     return name
 
 
-_is_not_too_large = float(LARGEST_NUMBER).__ge__
-
-
 def _check_number(value: object, *path: int) -> None:
     if not isinstance(value, int | float) or isinstance(value, bool):
         raise FieldError("must be a number", *path)
@@ -87,9 +85,12 @@ def read_series(value: Any, periods: int) -> Floats:
     if len(value) != periods:
         raise FieldError(f"must have one number for each of {periods} periods, not {len(value)}")
     # A plan has a hundred thousand numbers, so look at each in turn only to name a fault.
-    if not ({*map(type, value)} <= {int, float} and all(map(_is_not_too_large, map(abs, value)))):
-        for period, item in enumerate(value):
-            _check_number(item, period)
+    if {*map(type, value)} <= {int, float}:
+        with suppress(OverflowError):
+            if (np.abs(series := np.fromiter(value, float, periods)) <= LARGEST_NUMBER).all():
+                return series
+    for period, item in enumerate(value):
+        _check_number(item, period)
     return np.array(value, dtype=float)
 
 

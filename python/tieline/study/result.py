@@ -93,12 +93,10 @@ def _is_plan(path: Path) -> bool:
 
 
 def _with_version(plan: Source, version: int | None) -> bytes:
-    document = plan.decode()
-    if document and "version" not in document:
-        # Encoding a plan's numbers again would take twice as long as reading them has.
-        members = plan.content.strip().removeprefix(b"{")
-        return f'{{"version":{json.dumps(version)},'.encode() + members
-    return json.dumps(document | {"version": version}).encode()
+    if plan.content.startswith(b'{"area":') and b'"version"' not in plan.content:
+        # It is as a worker wrote it. To decode a continent's plans would take several seconds.
+        return f'{{"version":{json.dumps(version)},'.encode() + plan.content[1:].rstrip()
+    return json.dumps({"version": version} | plan.decode() | {"version": version}).encode()
 
 
 def read_result(folder: Path) -> Result:
