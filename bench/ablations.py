@@ -95,7 +95,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "size-classes": {"search.class_share": -1},
     "rounding-up": {"search.least_rounded_up": 0.5},
     "window-search": {"search.good_dive_share": NEVER, "search.window_solves": 0},
-    "impatient-dives": {"search.patient_bus_solves": NEVER**2},
+    "impatient-dives": {"search.patient_work": NEVER**2},
     "following-prices": {"search.regret_steps": 0},
     "line-margins": {"search.line_margin_mw": 0},
     "hopeless-prices": {"search.hopeless_mw": NEVER},

@@ -5,13 +5,26 @@ from copy import copy
 from functools import cached_property
 from typing import Self
 
+import numpy as np
+
 from tieline.common.arrays import Floats
+from tieline.solvers.columns.coupling import Coupling
+from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.columns.hybrid import HybridRelaxation
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem
-from tieline.solvers.relaxation import Fixings, ImpossibleFixingsError, Solution, Tangent, Terms
+from tieline.solvers.relaxation import (
+    FREE,
+    Fixings,
+    ImpossibleFixingsError,
+    Solution,
+    Tangent,
+    Terms,
+)
 
 log = logging.getLogger(__name__)
+
+_REMEMBERED_SOLVES = 3
 
 
 class BackedRelaxation:
@@ -49,6 +62,10 @@ class BackedRelaxation:
         vars(twin).pop("_plain", None)
         return twin
 
+    def searcher(self) -> "BackedDispatcher":
+        """Return a solver for dives and plans, which starts at this one's prices."""
+        return BackedDispatcher(self._problem, self._fast.last_coupling)
+
     @cached_property
     def _plain(self) -> PlainRelaxation:
         return PlainRelaxation(self._problem)
@@ -56,3 +73,43 @@ class BackedRelaxation:
     def _start_afresh(self) -> None:
         log.exception("the column solver failed, and the plain model takes this call")
         self._fast = HybridRelaxation(self._problem)
+
+
+class BackedDispatcher:
+    """The same for the solver of dives and plans, behind which stands the one that prices."""
+
+    def __init__(self, problem: AreaProblem, origin: Coupling | None = None) -> None:
+        self._problem, self._fast = problem, Dispatcher(problem, origin)
+        self._terms: Terms | None = None
+        self._ends: list[tuple[Fixings, Dispatcher]] = []  # of the last solves under those
+
+    def solve(self, terms: Terms, fixings: Fixings) -> Solution:
+        """Start from the recent solve with the nearest fixings, so that undoing a probe is free."""
+        ends = self._ends if terms is self._terms else []
+        ends = sorted(ends, key=lambda end: _distance(end[0], fixings))[: _REMEMBERED_SOLVES - 1]
+        solver = ends[0][1].twin() if ends else self._fast
+        try:
+            solution = solver.solve(terms, fixings)
+        except ImpossibleFixingsError:
+            raise
+        except Exception:
+            log.exception("the dispatch failed, and the column solver takes this call")
+            self._fast, self._terms = Dispatcher(self._problem), None
+            return BackedRelaxation(self._problem).solve(terms, fixings)
+        self._fast, self._terms, self._ends = solver, terms, [(fixings.copy(), solver), *ends]
+        return solution
+
+    def twin(self) -> Self:
+        twin = copy(self)
+        twin._fast, twin._ends = self._fast.twin(), []
+        return twin
+
+    def with_ties(self, problem: AreaProblem) -> Self:
+        twin = copy(self)
+        twin._problem, twin._fast, twin._ends = problem, self._fast.with_ties(problem), []
+        return twin
+
+
+def _distance(old: Fixings, new: Fixings) -> int:
+    """Count the fixings to undo. To add one costs next to nothing."""
+    return int(np.count_nonzero((old != new) & (old != FREE)))

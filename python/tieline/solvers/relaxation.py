@@ -106,12 +106,16 @@ class Solution:
     price_noise: float = 0.0  # a marginal cost that is smaller than this may as well be zero
 
 
-class Relaxation(Protocol):
+class Solver(Protocol):
     """Built from one AreaProblem. It keeps warm state, but no answer depends on earlier calls."""
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         """Minimise cost plus terms. The squares may be approximated piecewise linearly."""
         ...
+
+
+class Relaxation(Solver, Protocol):
+    """A Solver that also proves bounds."""
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return a proven lower bound on cost + sum(multipliers * x), with nothing fixed."""

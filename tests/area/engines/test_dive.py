@@ -43,7 +43,9 @@ def test_a_large_fleet_is_rounded_in_few_solves_and_at_little_cost(tmp_path: Pat
 @pytest.fixture(scope="module")
 def areas(tmp_path_factory: pytest.TempPathFactory) -> list[AreaProblem]:
     folder = tmp_path_factory.mktemp("areas") / "study"
-    settings = Settings(2, (200, 200), periods=12, seed=3, fleet=Fleet.CA, networks=Networks.NONE)
+    settings = Settings(
+        2, (200, 200), periods=12, seed=4, fleet=Fleet.RTS_GMLC, networks=Networks.NONE
+    )
     FEASIBLE["plain"](settings).write(folder)
     study = load_study(folder)
     return [build_problem(AreaInputs.from_study(study, name)) for name in study.areas]

@@ -10,11 +10,11 @@ from dataclasses import replace
 
 import numpy as np
 
-from tieline.area.engines.solver_choice import choose_solver
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Bools, Floats
+from tieline.solvers.backed import BackedDispatcher
 from tieline.solvers.problem import AreaProblem, TieEnd
-from tieline.solvers.relaxation import Relaxation, prices_only
+from tieline.solvers.relaxation import Solver, prices_only
 
 log = logging.getLogger(__name__)
 
@@ -34,9 +34,11 @@ def unless_it_fails(appraise: Callable[[], Floats | None]) -> Floats | None:
 class Appraiser:
     """Finds them with a built-in solver, for an area whose file is in the pglib-uc format."""
 
-    def __init__(self, problem: AreaProblem, solver: str) -> None:
-        self._problem, self._solver_name = problem, solver
-        self._last: tuple[Floats, Relaxation] | None = None
+    def __init__(
+        self, problem: AreaProblem, solver_for: Callable[[AreaProblem], Solver] = BackedDispatcher
+    ) -> None:
+        self._problem, self._solver_for = problem, solver_for
+        self._last: tuple[Floats, Solver] | None = None
 
     def end_prices(
         self, on: Bools, exports_mw: Floats, proposed: Floats, shortfall_price: float
@@ -53,7 +55,7 @@ class Appraiser:
         rows = [plan.thermal[unit.name].on[-periods:] for unit in units]
         return np.reshape(rows, (len(units), periods)) > 0.5
 
-    def _solver_near(self, exports_mw: Floats) -> Relaxation:
+    def _solver_near(self, exports_mw: Floats) -> Solver:
         """The ties' own limits and ramps, and any market flows, are no part of the area's costs."""
         if self._last is None or not np.array_equal(self._last[0], exports_mw):
             ties = tuple(
@@ -69,5 +71,5 @@ class Appraiser:
                 for tie, mw in zip(self._problem.ties, exports_mw, strict=True)
             )
             problem = replace(self._problem, ties=ties, market_flows=None)
-            self._last = exports_mw, choose_solver(self._solver_name)(problem)
+            self._last = exports_mw, self._solver_for(problem)
         return self._last[1]

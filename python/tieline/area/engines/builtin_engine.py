@@ -28,6 +28,7 @@ from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.common.arrays import Bools, Floats
+from tieline.solvers.backed import BackedDispatcher, BackedRelaxation
 from tieline.solvers.problem import without_costs
 from tieline.solvers.relaxation import (
     FREE,
@@ -39,6 +40,7 @@ from tieline.solvers.relaxation import (
     ProvesTangents,
     Relaxation,
     Solution,
+    Solver,
     Tangent,
     Terms,
     prices_only,
@@ -68,12 +70,14 @@ class BuiltinEngine:
         """An engine that shares this one's model, and has a solver of its own."""
         twin = copy(self)
         vars(twin).pop("_appraiser", None)
-        if isinstance(solver := vars(twin).pop("_solver", None), HasTwins):
-            twin._solver = solver.twin()
+        for name in ("_solver", "_searcher"):
+            if isinstance(solver := vars(twin).pop(name, None), HasTwins):
+                vars(twin)[name] = solver.twin()
         return twin
 
     def solve(self, terms: Terms, fixings: Fixings) -> Optimum:
-        return self._optimum(terms, self._solver.solve(terms, fixings))
+        solver = self._solver if (fixings == FREE).all() else self._searcher
+        return self._optimum(terms, solver.solve(terms, fixings))
 
     def end_prices(
         self, on: Bools, exports_mw: Floats, proposed: Floats, shortfall_price: float
@@ -140,7 +144,7 @@ class BuiltinEngine:
         if task.offer.HasField("bids"):
             on = commit_against_bids(self._problem, task, fixings, on, self._settings)
             fixings = on.astype(np.int8)
-        return Offer(net_exports_mw(self._solver, self.terms, task, fixings), on)
+        return Offer(net_exports_mw(self._searcher, self.terms, task, fixings), on)
 
     def nearest_plan(self, terms: Terms, on: Bools, task: ConfirmTask, search_s: float) -> Optimum:
         diver = self._diver(terms, task.seed, search_s)
@@ -164,7 +168,18 @@ class BuiltinEngine:
 
     @cached_property
     def _appraiser(self) -> Appraiser:
-        return Appraiser(self._problem, self._solver_name)
+        if isinstance(self._searcher, BackedDispatcher):
+            return Appraiser(self._problem, self._searcher.with_ties)
+        if isinstance(self._solver, BackedRelaxation):
+            return Appraiser(self._problem, self._solver.searcher().with_ties)
+        return Appraiser(self._problem, choose_solver(self._solver_name))
+
+    @cached_property
+    def _searcher(self) -> Solver:
+        """The solver for all that leads to a plan."""
+        solver = self._solver
+        is_large = self.decisions * self._problem.periods >= self._settings.dispatched_unit_periods
+        return solver.searcher() if is_large and isinstance(solver, BackedRelaxation) else solver
 
     def base_commitment(self) -> Bools | None:
         """A unit that the base version lacks is off, and so is one that has since broken down."""
@@ -179,7 +194,7 @@ class BuiltinEngine:
         return on
 
     def _diver(self, terms: Terms, seed: int, search_s: float) -> Diver:
-        return Diver(self._solver, self._problem, terms, seed, search_s, self._settings)
+        return Diver(self._searcher, self._problem, terms, seed, search_s, self._settings)
 
     def _optimum(self, terms: Terms, solution: Solution) -> Optimum:
         return Optimum(
@@ -197,7 +212,7 @@ class BuiltinEngine:
         """Finish the solve that made a plan, and leave the solver's warm state as it is."""
         if self._problem.market_flows:  # The prices at its buses include what those are worth.
             return None
-        solver = self._solver.twin() if isinstance(self._solver, HasTwins) else self._solver
+        solver = self._searcher.twin() if isinstance(self._searcher, HasTwins) else self._searcher
         exact = solver.solve(replace(terms, exact_prices=True), solution.on.round().astype(np.int8))
         is_near = np.abs(exact.exports_mw - solution.exports_mw).max(initial=0) <= REACH_MW
         return exact.marginal_cost if is_near else None
@@ -233,15 +248,15 @@ def _search_large_network(diver: Diver, node: Node, missed: Bools, task: Confirm
 def _worth_a_search(diver: Diver, node: Node, task: ConfirmTask) -> Bools:
     """The periods near which another unit commitment may do better.
 
-    A small miss in a large network, or one on loops, is mostly a full line's, which the coordinator
-    soon gets round. And mostly the flows can follow a market flow. So those count only later.
+    The coordinator soon gets round a large area's small miss, or one on loops, which is mostly a
+    full line's. And mostly the flows can follow a market flow. So those count only later.
     """
     off_mw, settings = np.abs(node.solution.exports_mw - diver.terms.targets_mw), diver.settings
     is_short = node.solution.shortfall_mw > NOISE_MW
     if diver.problem.market_flows is None:
-        if task.seed or not diver.has_large_network:
+        if task.seed or not diver.large:
             return diver.misses(node)
-        far_mw = NOISE_MW + settings.large_network_miss_share * np.abs(diver.problem.demand_mw)
+        far_mw = NOISE_MW + settings.large_area_miss_share * np.abs(diver.problem.demand_mw)
         return np.asarray(is_short | (off_mw.sum(axis=0) > far_mw))
     if task.seed >= settings.patient_tries:
         return np.asarray(diver.misses(node) | (off_mw > settings.market_flow_miss_mw).any(axis=0))

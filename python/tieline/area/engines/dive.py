@@ -8,17 +8,19 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW
+from tieline.area.engines.patience import WIDEST_GAP
+from tieline.area.engines.rounding import idles_free, rounded
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.model.stretch import Stretch, fractional, stretches
 from tieline.common.arrays import Bools
-from tieline.solvers.problem import AreaProblem, Unit
+from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
     OFF,
     ON,
     Fixings,
     ImpossibleFixingsError,
-    Relaxation,
     Solution,
+    Solver,
     Terms,
 )
 
@@ -51,7 +53,7 @@ class Diver:
 
     def __init__(
         self,
-        solver: Relaxation,
+        solver: Solver,
         problem: AreaProblem,
         terms: Terms,
         seed: int,
@@ -61,7 +63,6 @@ class Diver:
         self.problem, self.terms, self.settings = problem, terms, settings
         self._solver = solver
         self.sizes_mw = np.array([unit.maximum_mw for unit in problem.units])
-        self._idles_free = np.array([_idles_free(unit) for unit in problem.units], bool)
         self._random, self._spread = np.random.default_rng(seed), 0.5 * bool(seed)
         self.luck = self._random.lognormal(0, self._spread, len(problem.units))
         self._priorities = self.sizes_mw * self.luck
@@ -76,13 +77,16 @@ class Diver:
         return max(self._until_s - time.monotonic(), 0)
 
     @property
+    def work(self) -> int:
+        """Counted, not timed, so that results repeat."""
+        problem = self.problem
+        return self.solves * problem.periods * (len(problem.units) + len(problem.load_share))
+
+    @property
     def _impatience(self) -> float:
-        """The factor by which a long dive in a large network accepts dearer roundings."""
-        settings, buses = self.settings, len(self.problem.load_share)
-        if not self.has_large_network:
-            return 1
-        excess = max(self.solves * buses - settings.patient_bus_solves, 0)
-        return float(2 ** min(excess / settings.doubling_bus_solves, 7))
+        """The factor by which a long dive in a large area accepts dearer roundings."""
+        excess = max(self.work - self.settings.patient_work, 0) if self.large else 0
+        return float(2 ** min(excess / self.settings.doubling_work, 7))
 
     def negligible(self, node: Node) -> float:
         """A change in the objective that is not worth a solve."""
@@ -151,17 +155,22 @@ class Diver:
 
         Large units come first, so that smaller ones can make up the difference. A whole size class
         is rounded at once if that is cheap, as it mostly is in a large area. Each time that it is
-        not, more single steps come before the next try.
+        not, more single steps come before the next try. An impatient dive goes back to the best
+        such rounding, unless that would leave it as far off as a solver that gave up.
         """
-        batch, refusals, wait = 1, 0, 0
+        root, spare, batch, refusals, wait = node, None, 1, 0, 0
         while fractional(node.solution.on[units]).any():
-            sibling = None
-            if wait == 0 and (rounded := self._round_class(node, units)):
-                node, refusals = rounded, 0
+            sibling, share = None, self.settings.class_share
+            if wait == 0 and (found := self._round_class(node, units)):
+                spare = min(spare or found, found)
+            haste = self._impatience if root.is_near(spare, WIDEST_GAP) else 1
+            if spare and node.is_near(spare, share * haste):
+                node, spare, refusals, wait = spare, None, 0, 0
             else:
                 refusals += wait == 0
                 wait = wait - 1 if wait else 2 ** (refusals - 1)
                 node, sibling, batch = self._step(node, units, batch)
+                spare = spare if self.large else None
             yield node, sibling
 
     def _round_class(self, node: Node, units: Bools) -> Node | None:
@@ -170,25 +179,20 @@ class Diver:
         The integral ones must be fixed too, or they would take over the fractions: in a fleet of
         hundreds of small units that went on for over a thousand solves.
         """
-        on = node.solution.on
-        units = units & (self.sizes_mw >= self.sizes_mw[fractional(on).any(axis=1)].max() / 2)
-        nearest = (on > 0.5) | fractional(on) & self._idles_free[:, None]
-        upward = nearest | (on > self.settings.least_rounded_up)
-
-        def fix(states: Bools) -> Node | None:
-            return self.fix(np.where(units[:, None], states, node.fixings).astype(np.int8), [])
-
-        share = self.settings.class_share * self._impatience
-        if node.is_near(rounded := fix(nearest), share):
-            return rounded
-        may_lack = not rounded or rounded.has_shortfall or self.terms.pin_prices.any()
-        if (
-            may_lack
-            and (nearest != upward)[units].any()
-            and node.is_near(rounded := fix(upward), share)
-        ):
-            return rounded
-        return None
+        on, settings = node.solution.on, self.settings
+        is_open = fractional(on).any(axis=1)
+        units = units & (self.sizes_mw >= self.sizes_mw[is_open].max() / 2)
+        doubtful, best, tried = np.flatnonzero(units & is_open), None, np.empty((0, 0), bool)
+        for threshold in (0.5, settings.least_rounded_up):
+            states = rounded([self.problem.units[u] for u in doubtful], on[doubtful], threshold)
+            fixings = np.where(units[:, None], on > 0.5, node.fixings).astype(np.int8)
+            fixings[doubtful] = states
+            if not np.array_equal(states, tried) and (found := self.fix(fixings, [])):
+                best = min(best or found, found)
+            if node.is_near(best, settings.class_share):
+                break
+            tried = states
+        return best
 
     def _step(self, node: Node, units: Bools, batch: int) -> tuple[Node, Node | None, int]:
         """Round one stretch each of so many units, or branch on the first if that is not nearly
@@ -226,11 +230,6 @@ class Diver:
         return sorted(by_unit.values(), key=lambda stretch: -self._priorities[stretch.unit])
 
     def _nearest(self, stretch: Stretch) -> int:
-        return ON if stretch.fraction >= 0.5 or self._idles_free[stretch.unit] else OFF
-
-
-def _idles_free(unit: Unit) -> bool:
-    """Such a unit is on by no more than its load, so a small fraction is no reason to stop it. If
-    it is the marginal one, that would push the flows past a step in another area's costs."""
-    starts_free = not any(startup.cost > 0 for startup in unit.startups)
-    return bool(unit.minimum_mw == 0 and unit.curve_cost[0] <= 0 and starts_free)
+        return (
+            ON if stretch.fraction >= 0.5 or idles_free(self.problem.units[stretch.unit]) else OFF
+        )

@@ -8,7 +8,7 @@ from tieline.common.arrays import Bools, Floats
 from tieline.solvers.plain.net_bids import NetBids, commit_against
 from tieline.solvers.plain.search import Effort
 from tieline.solvers.problem import AreaProblem
-from tieline.solvers.relaxation import Fixings, Relaxation, prices_only
+from tieline.solvers.relaxation import Fixings, Solver, prices_only
 from tieline.v1.border_pb2 import Task
 
 
@@ -17,7 +17,7 @@ def makes_offers(problem: AreaProblem, settings: SearchSettings) -> bool:
     return units < settings.offering_units and buses < settings.offering_buses
 
 
-def net_exports_mw(solver: Relaxation, reader: TermsReader, task: Task, fixings: Fixings) -> Floats:
+def net_exports_mw(solver: Solver, reader: TermsReader, task: Task, fixings: Fixings) -> Floats:
     """What the area exports at each of the task's levels of price, [level, period]."""
     multipliers = reader.table(task.offer.multipliers)
     levels = multipliers - np.reshape(task.offer.shifts, (-1, 1, reader.shape[1]))

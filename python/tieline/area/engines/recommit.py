@@ -38,12 +38,10 @@ def follow_prices(diver: Diver, best: Node, periods: Bools, steps: int) -> Node:
     want to change in the given periods, but their minimum times may reach far beyond those.
     """
     settings, tried = diver.settings, np.zeros(len(best.fixings), bool)
-    started, most_solves = diver.solves, settings.patient_bus_solves / len(diver.problem.load_share)
+    most_work = diver.work + settings.patient_work
     for _ in range(steps):
         on = best.solution.on > 0.5
-        if not (
-            best.solution.best_responses and diver.left_s and diver.solves - started < most_solves
-        ):
+        if not (best.solution.best_responses and diver.left_s and diver.work < most_work):
             break
         wanted, gains = best.solution.best_responses()
         changes = _reaching(wanted != on, periods)

@@ -20,6 +20,8 @@ class SearchSettings:
     # A neighbour's shedding price may be above all of those, and must not buy a shortfall here.
     shortfall_in_border_prices: float = 3
 
+    # A smaller area dives faster by column generation than by a dispatch with moves.
+    dispatched_unit_periods: int = 9600
     # A rounding that costs less than this is not worth trying the other way.
     negligible_share: float = 1e-5
     # The most that it may cost to round all units of about one size at once.
@@ -45,12 +47,13 @@ class SearchSettings:
     hopeless_factor: float = 3
     # From so many buses it does not polish.
     unpolished_buses: int = 600
-    # A solve takes longer the more buses there are. Once a call's solves times its buses reach the
-    # first number, the two shares above double with every so many more.
-    patient_bus_solves: float = 30_000
-    doubling_bus_solves: float = 15_000
-    # There the first try at confirming searches only where it misses by this share of demand.
-    large_network_miss_share: float = 0.01
+    # A solve's work is its periods times the units and buses. Once a call in a large area has done
+    # the first amount, the two shares above double with every so much more.
+    patient_work: float = 600_000
+    doubling_work: float = 150_000
+    # In a large area the first try at confirming searches only where it misses by this share of
+    # demand.
+    large_area_miss_share: float = 0.01
 
     # Branch and bound goes on only while it could gain this much.
     search_gap_share: float = 2e-4

@@ -93,4 +93,4 @@ class EnginePrices:
 
     @cached_property
     def _appraiser(self) -> Appraiser:
-        return Appraiser(build_problem(self._inputs), "default")
+        return Appraiser(build_problem(self._inputs))

@@ -2,10 +2,12 @@
 
 import numpy as np
 
+from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.columns.take_turns import compile_in_turn
 from tieline.solvers.problem import AreaProblem, Startup, Unit
+from tieline.solvers.relaxation import FREE, OFF, prices_only
 
 
 def fill_cache() -> None:
@@ -37,4 +39,8 @@ def _solve_smallest_area() -> None:
     area = AreaProblem(1, one, 0 * one, one, lines=(), units=(unit,), renewables=(), ties=())
     for compact in (False, True):
         ColumnRelaxation(area, compact=compact).bound(np.zeros((0, 1)), shortfall_price=100)
+    # The unit is off at first, so that it takes a move to start it.
+    terms, dispatcher = prices_only(np.zeros((0, 1)), shortfall_price=100), Dispatcher(area)
+    for state in (OFF, FREE):
+        dispatcher.solve(terms, np.full((1, 1), state, np.int8))
     FirstOrderRelaxation(area).bound(np.zeros((0, 1)), shortfall_price=100)

@@ -1,0 +1,161 @@
+"""The solver for dives and plans. See journal/dispatch.md.
+
+Column generation needs many schedules to put a unit at the right output in every period. Here the
+outputs of one commitment are variables, and only changes to the commitment are generated.
+"""
+
+from copy import copy
+from dataclasses import replace
+from functools import partial
+from typing import Self
+
+import numpy as np
+
+from tieline.common.arrays import Bools, Floats
+from tieline.solvers.columns.coupling import Coupling
+from tieline.solvers.columns.dispatch.commitment import Commitment
+from tieline.solvers.columns.dispatch.programme import ROUNDING_PRICE, optimise
+from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
+from tieline.solvers.columns.network import Network
+from tieline.solvers.columns.unit_dp import cheapest_schedules
+from tieline.solvers.losses import without_burning
+from tieline.solvers.money import money_unit, typical_price
+from tieline.solvers.problem import AreaProblem
+from tieline.solvers.relaxation import OFF, ON, Fixings, Solution, Terms
+
+# These two are in units of money, each a hundredth of the typical price.
+_NEAR_PRICE = 5.0  # an output may move if its price is this near its cost
+_LEAST_GAIN = 0.01
+_LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieves the others
+# No more moves are sought once all would gain this share of the cost, or after so many passes.
+_TOLERANCE, _MOST_PASSES = 2e-5, 30
+
+
+class Dispatcher:
+    """An integral solution is the exact dispatch of its commitment, with exact prices. A fractional
+    one is near the optimum of the convex hull, and proves nothing."""
+
+    def __init__(self, problem: AreaProblem, origin: Coupling | None = None) -> None:
+        """It begins at the prices and the watched lines of another solver, if it is given them."""
+        self._network = Network(problem)
+        self._problem = problem = self._network.on_sites(problem)
+        self._fleet = Fleet.of(problem.units, problem.periods)
+        self._own_masks = Masks.of(problem.units, problem.periods)
+        self._own_price = typical_price(problem.units)
+        self._units, self._origin = Commitment(problem, self._fleet), origin
+        self._has_begun = False
+        self._coupling: Coupling
+
+    def twin(self) -> Self:
+        """Return a solver in the same state. Neither is changed by the other's later solves."""
+        twin = copy(self)
+        twin._units = self._units.copy()
+        return twin
+
+    def with_ties(self, problem: AreaProblem) -> Self:
+        """Return a twin for a problem that differs as `Coupling.resume` allows."""
+        twin, own = self.twin(), self._problem
+        ties = (replace(new, bus=old.bus) for new, old in zip(problem.ties, own.ties, strict=True))
+        flows = problem.market_flows and own.market_flows
+        twin._problem = replace(own, ties=tuple(ties), market_flows=flows)
+        if self._has_begun:
+            twin._origin, twin._has_begun = self._coupling, False
+        return twin
+
+    def solve(self, terms: Terms, fixings: Fixings) -> Solution:
+        """Minimise cost plus terms."""
+        return without_burning(self._relaxed(terms, fixings), terms, self._relaxed)
+
+    def _relaxed(self, terms: Terms, fixings: Fixings) -> Solution:
+        own, units = self._own_masks, self._units
+        masks = Masks(own.may_be_on & (fixings != OFF), own.may_be_off & (fixings != ON))
+        self._begin(terms)
+        units.obey(masks, self._prices())
+        units.outputs.forget()
+        if (masks.may_be_on & masks.may_be_off).any():
+            self._seek_moves(masks)
+            if units.is_fractional():
+                return self._solution()
+            units.adopt_whole_moves()
+        units.drop_moves()
+        self._dispatch()
+        return self._solution()
+
+    def _begin(self, terms: Terms) -> None:
+        self._money = money_unit(self._own_price or terms.shortfall_price / 100)
+        if self._has_begun:
+            self._coupling = copy(self._coupling)  # a twin may share it
+            self._coupling.set_terms(terms)
+        else:
+            guess = np.full(self._problem.periods, self._own_price or 0.0)
+            self._coupling = Coupling(self._problem, self._network, terms, guess)
+            if self._origin:
+                self._coupling.resume(self._origin)
+        self._has_begun = True
+        self._coupling.forget_slack_lines()
+
+    def _seek_moves(self, masks: Masks) -> None:
+        units = self._units
+        enough = _TOLERANCE * abs(units.schedules().cost.sum())
+        for _ in range(_MOST_PASSES):
+            self._choose()
+            is_feasible = self._pass()
+            units.adopt_whole_moves()
+            found, gains = units.best_moves(masks, self._prices(), _LEAST_GAIN * self._money)
+            if gains.sum() > enough:
+                units.add(found)
+            elif is_feasible and not self._choose():
+                return
+        self._dispatch()
+
+    def _dispatch(self) -> None:
+        """Solve with the known moves. Each pass only adds to the programme, so this ends."""
+        is_feasible = False
+        while self._choose() or not is_feasible:
+            is_feasible = self._pass()
+
+    def _choose(self) -> bool:
+        """Let more outputs move. Return whether any of them could gain."""
+        gain = self._units.outputs.choose(self._prices(), _NEAR_PRICE * self._money)
+        return gain > ROUNDING_PRICE * self._money
+
+    def _pass(self) -> bool:
+        """Solve once, and watch the lines and ramps that it broke. Say if there were none."""
+        coupling, units = self._coupling, self._units
+        sections = units.sections(self._prices())
+        units.move_to(*optimise(coupling, units.supply_mw(), sections, self._money))
+        overloads = coupling.watch_overloads(units.supply_mw(), _LINES_AT_ONCE)
+        return not (units.outputs.watch_broken_ramps() or overloads)
+
+    def _prices(self) -> Prices:
+        return self._coupling.prices(self._coupling.vertex.duals)
+
+    def _solution(self) -> Solution:
+        coupling, moves, now = self._coupling, self._units.moves, self._units.schedules()
+        cost = float(now.cost.sum() + moves.weight @ moves.cost)
+        return Solution(
+            objective=cost + coupling.cost(),
+            cost=cost + coupling.own_cost(),
+            exports_mw=coupling.exports_mw(),
+            marginal_cost=coupling.marginal_cost(coupling.vertex.duals),
+            on=now.on + moves.total(moves.on, len(now.on)),
+            output_mw=now.output_mw + moves.total(moves.output_mw, len(now.on)),
+            reserve_mw=now.reserve_mw + moves.total(moves.reserve_mw, len(now.on)),
+            renewable_mw=coupling.renewable_mw(),
+            shortfall_mw=coupling.shortfall_mw(),
+            relief_mw=coupling.relief_mw(),
+            quantities=coupling.quantities(),
+            burnt_mw=coupling.burnt_mw(),
+            best_responses=partial(
+                _best_responses, self._fleet, self._own_masks, now, self._prices(), self._money
+            ),
+        )
+
+
+def _best_responses(
+    fleet: Fleet, masks: Masks, now: Schedules, prices: Prices, money: float
+) -> tuple[Bools, Floats]:
+    known = prices.values(fleet.bus, now.cost, now.output_mw, now.reserve_mw)
+    cutoffs = known - _LEAST_GAIN * money
+    found, values = cheapest_schedules(fleet, prices, masks, cutoffs)
+    return now.updated(found).on, cutoffs - values

@@ -1,0 +1,81 @@
+"""What a fixed commitment leaves open to each unit. Outputs are measured above the minimum."""
+
+from collections.abc import Sequence
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from tieline.common.arrays import Bools, Floats, Ints
+from tieline.solvers.columns.compiled import compiled
+from tieline.solvers.columns.fleet import Fleet
+from tieline.solvers.problem import Unit
+
+LOW, KNEE, HIGH = 0, 1, 2
+
+
+class Ranges(NamedTuple):
+    """Tables are [unit, period].
+
+    A unit's reserve is min(cap, last output + ramp) - output. So an output adds to the next
+    period's reserve up to a *knee*, and no further. With one variable below the knee and one above
+    it, reserve is linear in the outputs, and needs neither variables nor rows of its own.
+    """
+
+    on: Bools
+    edges_mw: Floats  # [unit, period, (LOW, KNEE, HIGH)], within reach of every start and stop
+    cap_mw: Floats  # on output plus reserve
+    available_mw: Floats
+    cost_factor: Floats
+
+    @classmethod
+    def all_off(cls, units: Sequence[Unit], periods: int) -> Self:
+        shape = len(units), periods
+        ranges = cls(np.zeros(shape, np.bool_), np.zeros((*shape, 3)), *np.zeros((3, *shape)))
+        for u, unit in enumerate(units):
+            most_mw = unit.maximum_mw if unit.available_mw is None else unit.available_mw
+            ranges.available_mw[u] = most_mw - unit.minimum_mw
+            ranges.cost_factor[u] = 1 if unit.cost_factor is None else unit.cost_factor
+        return ranges
+
+    def commit(self, fleet: Fleet, units: Ints, on: Bools) -> None:
+        """Give these units other commitments, which must be possible."""
+        self.on[units] = on
+        self.edges_mw[units], self.cap_mw[units] = self._limits(fleet, units, on)
+
+    def changed_by(self, fleet: Fleet, units: Ints, on: Bools) -> Bools:
+        """Mark the periods in which these commitments would change the units' ranges."""
+        old_edges, old_cap = self._limits(fleet, units, self.on[units])
+        edges, cap = self._limits(fleet, units, on)
+        is_other = (on != self.on[units]) | (cap != old_cap)
+        return np.asarray(is_other | (edges[..., HIGH] != old_edges[..., HIGH]))
+
+    def _limits(self, fleet: Fleet, units: Ints, on: Bools) -> tuple[Floats, Floats]:
+        edges_mw, cap_mw = np.empty((*on.shape, 3)), self.available_mw[units]
+        _find_edges(fleet, units, on, edges_mw, cap_mw)
+        return edges_mw, cap_mw
+
+
+@compiled
+def _find_edges(fleet: Fleet, units: Ints, is_on: Bools, edges_mw: Floats, cap_mw: Floats) -> None:
+    """Fill in the edges, and lower the caps at starts and stops."""
+    periods = is_on.shape[1]
+    for row, u in enumerate(units):
+        on, edges, cap = is_on[row], edges_mw[row], cap_mw[row]
+        up, down, was_on = fleet.ramp_up_mw[u], fleet.ramp_down_mw[u], fleet.initially_on[u]
+        low = high = fleet.initial_mw[u] if was_on else 0.0
+        for t in range(periods):
+            shuts_down = t + 1 < periods and not on[t + 1] and t + 1 != fleet.trips_at[u]
+            cap[t] = min(
+                cap[t],
+                np.inf if was_on else fleet.startup_cap_mw[u],
+                fleet.shutdown_cap_mw[u] if shuts_down else np.inf,
+            )
+            low, high = max(low - down, 0.0), min(high + up, cap[t], down if shuts_down else np.inf)
+            if not on[t]:
+                low = high = cap[t] = 0.0
+            edges[t, LOW], edges[t, HIGH], was_on = low, high, on[t]
+        for t in range(periods - 1, -1, -1):
+            low, high, knee = edges[t, LOW], edges[t, HIGH], 0.0
+            if t + 1 < periods and on[t + 1]:
+                high, knee = min(high, edges[t + 1, HIGH] + down), cap[t + 1] - up
+            edges[t, KNEE], edges[t, HIGH] = max(min(knee, high), low), max(high, low)
