@@ -19,10 +19,10 @@ def compiled(function: _Function) -> _Function:
 
 
 def helper(function: _Function) -> _Function:
-    """Compile a function that only compiled code calls."""
-    return register_jitable(**_OPTIONS)(function)
+    """Compile a function that only compiled code calls. A real call would copy all its tuples."""
+    return register_jitable(forceinline=True, **_OPTIONS)(function)
 
 
 def summing_helper(function: _Function) -> _Function:
     """Compile a helper that may add in any order, and so several numbers at once."""
-    return register_jitable(fastmath={"reassoc"}, **_OPTIONS)(function)
+    return register_jitable(forceinline=True, fastmath={"reassoc"}, **_OPTIONS)(function)

@@ -3,7 +3,7 @@
 A nonbasic variable rests at the kink that its price calls for, and a basic one is priced at the
 slope of one segment. Since all are bounded, every basis is dual feasible. A pivot takes a basic
 variable that lies outside its segment, and moves the duals as far as the dual objective rises,
-across any number of kinks.
+across any number of kinks. It touches few periods, so its vectors mark where they are not zero.
 
 See Fourer, A simplex algorithm for piecewise-linear programming I, 1985, doi:10.1007/BF01582246,
 and Koberstein, The dual simplex method, PhD thesis, Paderborn, 2005, for the steepest edge.
@@ -12,10 +12,12 @@ and Koberstein, The dual simplex method, PhD thesis, Paderborn, 2005, for the st
 from typing import NamedTuple, Self
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled, helper, summing_helper
 from tieline.solvers.columns.factors import Etas, Factoriser, Factors
+from tieline.solvers.columns.jit import leading_zeros, trailing_zeros
 from tieline.solvers.columns.last_resort import solve_with_highs
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sparse import Indices, Sparse
@@ -30,6 +32,18 @@ _LEAST_NOISE, _MOST_NOISE = 1e-14, 1e-8  # in a price, relative to its terms and
 _LEAST_PIVOT, _PIVOT_THRESHOLD = 1e-9, 1e-5
 _LEAST_WEIGHT = 1e-10
 _WEIGHT_ERROR = 4  # a weight that is too low by less than this factor may decide a pivot
+
+_Marks = NDArray[np.uint64]  # a set of small numbers, as bits
+_BIT = np.uint64(1)
+
+
+class _Vector(NamedTuple):
+    value: Floats  # [row]
+    marks: _Marks  # the ranks of the rows that have been written
+
+    @classmethod
+    def sized(cls, size: int) -> Self:
+        return cls(np.zeros(size), np.zeros(size // 64 + 1, np.uint64))
 
 
 class _Segments(NamedTuple):
@@ -59,14 +73,14 @@ class _Rows(NamedTuple):
     metric: Floats
     is_suspect: Bools  # of lying outside its segment
     suspects: Ints  # those rows; the last element counts them
-    listed: Indices  # where a vector is not zero
+    listed: Indices  # where a vector is not zero; the last element counts them
     value: Floats
     lower: Floats
     upper: Floats
     weight: Floats
     dual: Floats
-    inverse: Floats  # the leaving variable's row of the inverse
-    column: Floats
+    inverse: _Vector  # the leaving variable's row of the inverse
+    column: _Vector
 
     @classmethod
     def sized(cls, metric: Floats) -> Self:
@@ -74,15 +88,16 @@ class _Rows(NamedTuple):
         lists = (
             np.empty(size, np.bool_),
             np.empty(size + 2, np.int64),
-            np.empty(size + 1, np.uint32),
+            np.empty(size + 2, np.uint32),
         )
-        return cls(metric, *lists, *np.empty((7, size)))
+        return cls(metric, *lists, *np.empty((5, size)), _Vector.sized(size), _Vector.sized(size))
 
 
 class _Search(NamedTuple):
     """A line search: how fast each price moves, and a heap of the steps to their next kinks."""
 
     rate: Floats
+    marks: _Marks  # the variables whose rates have been written
     moving: Indices
     heap: Indices
     heap_step: Floats
@@ -92,7 +107,7 @@ class _Search(NamedTuple):
     def sized(cls, variables: int, segments: int) -> Self:
         moving, heap = np.empty((2, variables + 1), np.uint32)
         passed = np.empty(segments, np.int64)
-        return cls(np.zeros(variables), moving, heap, np.empty(variables + 1), passed)
+        return cls(*_Vector.sized(variables), moving, heap, np.empty(variables + 1), passed)
 
 
 def minimise(
@@ -204,6 +219,8 @@ def _iterate(
         used = updates.size[0]
         if not is_sound or used == _MOST_UPDATES or updates.start[used] + size > len(updates.value):
             break
+    _clear(factors, by_row.inverse)  # while the marks still fit the factors
+    _clear(factors, by_row.column)
     for i in range(size):
         j = factors.variable[i]
         at = segments.at[j]
@@ -262,7 +279,8 @@ def _find_values(
     by_row.suspects[-1] = len(rhs)
     for j in range(len(variables.basic)):
         if not variables.basic[j] and variables.value[j] != 0:
-            _add_column(columns, j, -variables.value[j], by_row.value)
+            for e in range(columns.start[j], columns.start[j + 1]):
+                by_row.value[columns.row[e]] -= variables.value[j] * columns.value[e]
     _apply(factors.forward, by_row.value)
 
 
@@ -299,12 +317,13 @@ def _choose_row(factors: Factors, updates: Etas, by_row: _Rows) -> int:
         if row < 0:
             return row
         inverse = by_row.inverse
-        _clear(inverse)
-        inverse[row] = 1.0
-        _apply_transposed(updates, inverse)
-        _apply(factors.transposed, inverse)
-        assumed = weight[row]
-        weight[row] = max(_squared_norm(inverse, by_row.metric), _LEAST_WEIGHT)
+        _clear(factors, inverse)
+        _add(factors, inverse, row, 1.0)
+        _solve_transposed(factors, updates, inverse)
+        assumed, norm = weight[row], 0.0
+        for i in by_row.listed[: _list_nonzeros(factors, inverse, by_row.listed)]:
+            norm += by_row.metric[i] * inverse.value[i] ** 2
+        weight[row] = max(norm, _LEAST_WEIGHT)
         if not weight[row] > _WEIGHT_ERROR * assumed:
             return row
 
@@ -324,11 +343,11 @@ def _steepest_suspect(by_row: _Rows) -> int:
 
 
 @helper
-def _move_values(by_row: _Rows, multiple: float) -> int:
+def _move_values(factors: Factors, by_row: _Rows, multiple: float) -> int:
     """Take a multiple of the column from the basic values. Count the rows, which are listed."""
-    moved, count = _list_nonzeros(by_row.column, by_row.listed), by_row.suspects[-1]
+    moved, count = _list_nonzeros(factors, by_row.column, by_row.listed), by_row.suspects[-1]
     for i in by_row.listed[:moved]:
-        by_row.value[i] -= multiple * by_row.column[i]
+        by_row.value[i] -= multiple * by_row.column.value[i]
         by_row.suspects[count] = i
         count += not by_row.is_suspect[i]
         by_row.is_suspect[i] = True
@@ -339,12 +358,17 @@ def _move_values(by_row: _Rows, multiple: float) -> int:
 @helper
 def _find_rates(rows: Sparse, by_row: _Rows, direction: float, search: _Search) -> int:
     """Find how the prices move with the leaving variable's. Return how many do."""
-    for i in by_row.listed[: _list_nonzeros(by_row.inverse, by_row.listed)]:
-        _add_column(rows, i, direction * by_row.inverse[i], search.rate)
+    for i in by_row.listed[: by_row.listed[-1]]:
+        pull = direction * by_row.inverse.value[i]
+        for e in range(rows.start[i], rows.start[i + 1]):
+            search.rate[rows.row[e]] += pull * rows.value[e]
+            _mark(search.marks, rows.row[e])
     moving = 0
-    for j in range(len(search.rate)):
-        search.moving[moving] = j
-        moving += search.rate[j] != 0
+    for word in range(len(search.marks)):
+        while search.marks[word]:
+            search.moving[moving] = j = _lowest_mark(word, search.marks[word])
+            search.marks[word] &= search.marks[word] - _BIT
+            moving += search.rate[j] != 0
     return moving
 
 
@@ -410,31 +434,29 @@ def _pivot(
         variables.price[j] += step * search.rate[j]
         search.rate[j] = 0.0
 
-    _clear(column)
+    _clear(factors, column)
     has_moved = False
     for j in search.passed[: passed - 1]:
         if j != entering:
             before = variables.value[j]
             _rest(segments, variables, j, segments.at[j])
             if j != leaving and variables.value[j] != before:
-                _add_column(columns, j, variables.value[j] - before, column)
+                _add_column(factors, columns, j, variables.value[j] - before, column)
                 has_moved = True
     if has_moved:
-        _apply(factors.forward, column)
-        _apply(updates, column)
-        _move_values(by_row, 1.0)
-        _clear(column)
+        _solve(factors, updates, column)
+        _move_values(factors, by_row, 1.0)
+        _clear(factors, column)
     _enter(segments, variables, by_row, entering, row, segment)
     if entering == leaving:
         return True
 
-    _add_column(columns, entering, 1.0, column)
-    _apply(factors.forward, column)
-    _apply(updates, column)
+    _add_column(factors, columns, entering, 1.0, column)
+    _solve(factors, updates, column)
     factors.variable[row] = entering
-    if abs(abs(column[row]) - abs(rate)) > 1e-6 * abs(rate):
+    if abs(abs(column.value[row]) - abs(rate)) > 1e-6 * abs(rate):
         return False
-    change = (by_row.value[row] - variables.value[leaving]) / column[row]
+    change = (by_row.value[row] - variables.value[leaving]) / column.value[row]
     _exchange(factors, updates, by_row, row, change)
     by_row.value[row] = variables.value[entering] + change
     return True
@@ -443,14 +465,13 @@ def _pivot(
 @helper
 def _exchange(factors: Factors, updates: Etas, by_row: _Rows, row: int, change: float) -> None:
     """Bring the entering column into the inverse, the weights and the values."""
-    column, overlap, weight = by_row.column, by_row.inverse, by_row.weight
-    for i in range(len(overlap)):
+    column, overlap, weight = by_row.column.value, by_row.inverse.value, by_row.weight
+    for i in by_row.listed[: _list_nonzeros(factors, by_row.inverse, by_row.listed)]:
         overlap[i] *= by_row.metric[i]
-    _apply(factors.forward, overlap)
-    _apply(updates, overlap)
+    _solve(factors, updates, by_row.inverse)
     step, scale = updates.size[0], 1 / column[row]
     end, column[row] = np.int64(updates.start[step]), 0.0
-    for i in by_row.listed[: _move_values(by_row, change)]:
+    for i in by_row.listed[: _move_values(factors, by_row, change)]:
         ratio = column[i] * scale
         weight[i] = max(weight[i] + ratio * (ratio * weight[row] - 2 * overlap[i]), _LEAST_WEIGHT)
         updates.target[end], updates.value[end] = i, column[i]
@@ -470,42 +491,100 @@ def _apply(etas: Etas, vector: Floats) -> None:
                 vector[etas.target[e]] -= multiple * etas.value[e]
 
 
+@helper
+def _solve(factors: Factors, updates: Etas, vector: _Vector) -> None:
+    _apply_marked(factors, factors.forward, vector)
+    for step in range(updates.size[0]):
+        _apply_step(factors, updates, np.uint64(step), vector)
+
+
 @summing_helper
-def _apply_transposed(etas: Etas, vector: Floats) -> None:
-    for step in range(etas.size[0] - 1, -1, -1):
-        total = 0.0
-        for e in range(etas.start[step], etas.start[step + 1]):
-            total += etas.value[e] * vector[etas.target[e]]
-        vector[etas.row[step]] = (vector[etas.row[step]] - total) * etas.scale[step]
+def _solve_transposed(factors: Factors, updates: Etas, vector: _Vector) -> None:
+    for step in range(updates.size[0] - 1, -1, -1):
+        row = updates.row[step]
+        total = vector.value[row]
+        for e in range(updates.start[step], updates.start[step + 1]):
+            total -= updates.value[e] * vector.value[updates.target[e]]
+        vector.value[row] = 0.0
+        if total != 0:
+            _add(factors, vector, row, total * updates.scale[step])
+    _apply_marked(factors, factors.transposed, vector)
 
 
 @helper
-def _add_column(matrix: Sparse, j: int, multiple: float, vector: Floats) -> None:
+def _apply_marked(factors: Factors, etas: Etas, vector: _Vector) -> None:
+    """Take the steps of the marked rows alone. Each marks only rows whose turn is still to come."""
+    marks, last = vector.marks, np.uint64(etas.size[0] - 1)
+    for word in range(len(marks)):
+        done = np.uint64(0)
+        while marks[word] != done:
+            rank = _lowest_mark(word, marks[word] ^ done)
+            _apply_step(factors, etas, rank, vector)
+            done |= _bit(rank)
+    for word in range(len(marks) - 1, -1, -1):
+        done = np.uint64(0)
+        while marks[word] != done:
+            rank = np.uint64(64 * word + 63 - np.int64(leading_zeros(marks[word] ^ done)))
+            _apply_step(factors, etas, last - rank, vector)
+            done |= _bit(rank)
+
+
+@helper
+def _apply_step(factors: Factors, etas: Etas, step: np.uint64, vector: _Vector) -> None:
+    row = etas.row[step]
+    if abs(vector.value[row]) > _ROUNDING:
+        vector.value[row] = multiple = vector.value[row] * etas.scale[step]
+        for e in range(etas.start[step], etas.start[step + _BIT]):
+            _add(factors, vector, etas.target[e], -multiple * etas.value[e])
+
+
+@helper
+def _add_column(factors: Factors, matrix: Sparse, j: int, multiple: float, vector: _Vector) -> None:
     for e in range(matrix.start[j], matrix.start[j + 1]):
-        vector[matrix.row[e]] += multiple * matrix.value[e]
+        _add(factors, vector, matrix.row[e], multiple * matrix.value[e])
 
 
 @helper
-def _list_nonzeros(vector: Floats, listed: Indices) -> int:
+def _add(factors: Factors, vector: _Vector, row: int, value: float) -> None:
+    vector.value[row] += value
+    _mark(vector.marks, factors.rank[row])
+
+
+@helper
+def _list_nonzeros(factors: Factors, vector: _Vector, listed: Indices) -> int:
     count = 0
-    for i in range(len(vector)):
-        listed[count] = i
-        count += abs(vector[i]) > _ROUNDING
+    for word in range(len(vector.marks)):
+        bits = vector.marks[word]
+        while bits:
+            listed[count] = row = factors.forward.row[_lowest_mark(word, bits)]
+            count += abs(vector.value[row]) > _ROUNDING
+            bits &= bits - _BIT
+    listed[-1] = count
     return count
 
 
-@summing_helper
-def _squared_norm(vector: Floats, metric: Floats) -> float:
-    total = 0.0
-    for i in range(len(vector)):
-        total += metric[i] * vector[i] * vector[i]
-    return total
+@helper
+def _clear(factors: Factors, vector: _Vector) -> None:
+    for word in range(len(vector.marks)):
+        bits, vector.marks[word] = vector.marks[word], 0
+        while bits:
+            vector.value[factors.forward.row[_lowest_mark(word, bits)]] = 0.0
+            bits &= bits - _BIT
 
 
 @helper
-def _clear(vector: Floats) -> None:
-    for i in range(len(vector)):
-        vector[i] = 0.0
+def _mark(marks: _Marks, number: int) -> None:
+    marks[np.uint64(number) // np.uint64(64)] |= _bit(np.uint64(number))
+
+
+@helper
+def _bit(number: np.uint64) -> np.uint64:
+    return _BIT << number % np.uint64(64)
+
+
+@helper
+def _lowest_mark(word: int, bits: np.uint64) -> np.uint64:
+    return np.uint64(64 * word) + np.uint64(trailing_zeros(bits))
 
 
 @helper

@@ -38,11 +38,15 @@ class Etas(NamedTuple):
 
 
 class Factors(NamedTuple):
-    """The steps that multiply by the inverse, and by its transpose."""
+    """The steps that multiply by the inverse, and by its transpose.
+
+    Either has a step for each row in order of rank, and then another in the opposite order.
+    """
 
     variable: Ints  # [row]: the basic variable
     forward: Etas
     transposed: Etas
+    rank: Ints  # [row]
 
 
 class _Work(NamedTuple):
@@ -88,7 +92,7 @@ class Factoriser:
             listed=np.empty(rows, np.int64),
         )
         both_ways = (Etas.sized(2 * rows, entries) for _ in range(2))
-        self._factors = Factors(np.empty(rows, np.int64), *both_ways)
+        self._factors = Factors(np.empty(rows, np.int64), *both_ways, self._work.rank)
 
 
 @compiled
@@ -283,15 +287,13 @@ def _spread(lu: Etas, rank: Ints, is_transposed: bool, ends: Ints, etas: Etas) -
     for step in range(size):
         for e in range(lu.start[step], lu.start[step + 1]):
             ends[_slot(rank[lu.target[e]], step, is_transposed, last)] += 1
-    steps = total = 0
+    total = 0
     for slot in range(2 * size):
         step, is_upper = min(slot, last - slot), (slot < size) == is_transposed
-        if is_upper or ends[slot] > 0:
-            etas.row[steps], etas.start[steps] = lu.row[step], total
-            etas.scale[steps] = lu.scale[step] if is_upper else 1.0
-            steps += 1
+        etas.row[slot], etas.start[slot] = lu.row[step], total
+        etas.scale[slot] = lu.scale[step] if is_upper else 1.0
         total, ends[slot] = total + ends[slot], total
-    etas.size[0], etas.start[steps] = steps, total
+    etas.size[0], etas.start[2 * size] = 2 * size, total
     for step in range(size):
         for e in range(lu.start[step], lu.start[step + 1]):
             i = lu.target[e]

@@ -7,6 +7,7 @@ import_without_settings("numba").config._config_fname = ""
 
 from numba import njit  # noqa: E402
 from numba.core import event  # noqa: E402
+from numba.cpython.unsafe.numbers import leading_zeros, trailing_zeros  # noqa: E402
 from numba.extending import register_jitable  # noqa: E402
 
-__all__ = ["event", "njit", "register_jitable"]
+__all__ = ["event", "leading_zeros", "njit", "register_jitable", "trailing_zeros"]
