@@ -9,6 +9,7 @@ from numpy.random import Generator
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.solvers.builder import Builder
+from tieline.solvers.columns.arcs import cut_into_arcs
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.start_cost import start_cost
 from tieline.solvers.columns.unit_dp import cheapest_schedules
@@ -69,6 +70,7 @@ def assert_feasible(unit: Unit, found: Schedules, masks: Masks) -> None:
     assert np.where(on, masks.may_be_on, masks.may_be_off).all()
     assert (above_mw > -1e-6).all() and (reserve_mw >= 0).all()
     assert (loaded_mw <= unit.maximum_mw * on).all()
+    assert unit.available_mw is None or (loaded_mw <= unit.available_mw).all()
     assert (loaded_mw[on & ~was_on] <= unit.startup_limit_mw).all()
     assert (loaded_mw[:-1][on[:-1] & ~on[1:]] <= unit.shutdown_limit_mw).all()
     assert (rise_mw + reserve_mw <= unit.ramp_up_mw + 1e-6).all()
@@ -88,6 +90,8 @@ def assert_exact(unit: Unit, rng: Generator) -> None:
 
     assert_feasible(unit, found, masks)
     production = np.interp(found.output_mw - unit.minimum_mw, unit.curve_mw, unit.curve_cost)
+    production *= 1 if unit.cost_factor is None else unit.cost_factor
+    assert cut_into_arcs(fleet, found).cost.sum() == pytest.approx(found.cost[0], abs=1e-5)
     assert found.cost[0] == pytest.approx(
         production[found.on].sum() + start_cost(unit, found.on[0]), abs=1e-5
     )
@@ -101,6 +105,17 @@ def test_finds_the_optimum_of_awkward_units(seed: int) -> None:
     rng = np.random.default_rng(seed)
     for _ in range(UNITS_A_SEED):
         assert_exact(random_unit(rng, int(rng.choice([1, 2, 9, 20]))), rng)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_finds_the_optimum_where_capacity_and_costs_change(seed: int) -> None:
+    rng = np.random.default_rng(seed)
+    for _ in range(UNITS_A_SEED):
+        unit = random_unit(rng, periods := int(rng.choice([1, 2, 9, 20])))
+        shares = np.where(rng.random(periods) < 0.5, 1, rng.random(periods))
+        available_mw = unit.minimum_mw + shares * (unit.maximum_mw - unit.minimum_mw)
+        cost_factor = rng.choice([0, 0.5, 1, 1, 2], periods)
+        assert_exact(replace(unit, available_mw=available_mw, cost_factor=cost_factor), rng)
 
 
 def test_brackets_the_optimum_where_an_earlier_stop_can_matter() -> None:

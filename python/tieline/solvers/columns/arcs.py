@@ -66,7 +66,9 @@ def _cut(fleet: Fleet, units: Ints, periods: int, levels: int, arcs: Arcs) -> No
             arc, cell = row * periods + t, u * periods + t
             is_on, above_mw = arcs.on[arc], arcs.output_mw[arc] - fleet.minimum_mw[u]
             if is_on:
-                arcs.cost[arc] += _production_cost(fleet.curve[u], above_mw)
+                arcs.cost[arc] = fleet.cost_factor[u, t] * _production_cost(
+                    fleet.curve[u], above_mw
+                )
             # A start is charged to the period before it, after which the time off is forgotten.
             if is_on and not was_on:
                 arcs.cost[arc - (t > 0)] += _start_cost(fleet, u, t, held)

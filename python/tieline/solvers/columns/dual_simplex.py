@@ -90,7 +90,7 @@ class _Rows(NamedTuple):
             np.empty(size + 2, np.int64),
             np.empty(size + 2, np.uint32),
         )
-        return cls(metric, *lists, *np.empty((5, size)), _Vector.sized(size), _Vector.sized(size))
+        return cls._make([metric, *lists, *np.empty((5, size)), *map(_Vector.sized, (size, size))])
 
 
 class _Search(NamedTuple):

@@ -91,8 +91,8 @@ class Factoriser:
             is_listed=np.zeros(rows, np.bool_),
             listed=np.empty(rows, np.int64),
         )
-        both_ways = (Etas.sized(2 * rows, entries) for _ in range(2))
-        self._factors = Factors(np.empty(rows, np.int64), *both_ways, self._work.rank)
+        forward, transposed = (Etas.sized(2 * rows, entries) for _ in range(2))
+        self._factors = Factors(np.empty(rows, np.int64), forward, transposed, self._work.rank)
 
 
 @compiled

@@ -17,6 +17,8 @@ class Fleet(NamedTuple):
     bus: Ints
     minimum_mw: Floats
     range_mw: Floats
+    cap_mw: Floats  # [unit, period]: the part of the range that is available
+    cost_factor: Floats  # [unit, period]
     ramp_up_mw: Floats
     ramp_down_mw: Floats
     startup_cap_mw: Floats  # negative if the unit can never start
@@ -44,12 +46,21 @@ class Fleet(NamedTuple):
             cap_mw = np.minimum(floats(field), maximum_mw) - minimum_mw
             return np.where(cap_mw < -NOISE_MW, cap_mw, np.maximum(cap_mw, 0))
 
+        def series(field: str, defaults: Floats) -> Floats:
+            table = np.repeat(defaults[:, None], periods, axis=1)
+            for row, unit in zip(table, units, strict=True):
+                if (given := getattr(unit, field)) is not None:
+                    row[:] = given
+            return table
+
         categories = (len(units), max((len(unit.startups) for unit in units), default=1))
         minimum_mw, maximum_mw = floats("minimum_mw"), floats("maximum_mw")
         fleet = cls(
             bus=floats("bus").astype(np.int64),
             minimum_mw=minimum_mw,
             range_mw=maximum_mw - minimum_mw,
+            cap_mw=series("available_mw", maximum_mw) - minimum_mw[:, None],
+            cost_factor=series("cost_factor", np.ones(len(units))),
             ramp_up_mw=floats("ramp_up_mw"),
             ramp_down_mw=floats("ramp_down_mw"),
             startup_cap_mw=cap("startup_limit_mw"),

@@ -1,5 +1,7 @@
 """Numba, without the settings that it would take from the current folder."""
 
+from typing import Any
+
 from tieline.common.named_code import import_without_settings
 
 # It looks for the file again whenever it compiles, and has no documented way to be told not to.
@@ -7,7 +9,10 @@ import_without_settings("numba").config._config_fname = ""
 
 from numba import njit  # noqa: E402
 from numba.core import event  # noqa: E402
-from numba.cpython.unsafe.numbers import leading_zeros, trailing_zeros  # noqa: E402
+from numba.cpython.unsafe import numbers  # noqa: E402
 from numba.extending import register_jitable  # noqa: E402
+
+leading_zeros: Any = numbers.leading_zeros
+trailing_zeros: Any = numbers.trailing_zeros
 
 __all__ = ["event", "leading_zeros", "njit", "register_jitable", "trailing_zeros"]

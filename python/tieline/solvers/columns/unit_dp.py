@@ -3,12 +3,16 @@
 A schedule is a sequence of spells: stretches of periods in which the unit is on. Within a spell,
 the least value so far is a convex piecewise linear function of the present output, which is carried
 forward a period at a time. Spells are then chained through minimum down times and start-up costs.
-See Frangioni and Gentile, Operations Research 54(4), 2006; reserve is our addition.
+See Frangioni and Gentile, Operations Research 54(4), 2006; reserve is our addition. All spells
+advance together, and one goes once it is hopeless or another is as good at every output. Few then
+live at a time, so the work is about linear in the horizon.
 
 A *value* is cost less earnings. Output is measured above the minimum. A function is an array of
 knots (MW, value, slope to the right) and a count; a count of zero means infeasible.
 """
 
+from functools import lru_cache
+from threading import get_ident
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +24,9 @@ from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 MW, VALUE, SLOPE = 0, 1, 2
 ROUNDING_MW = 1e-6  # by which a limit may be missed, so that data exactly on one is feasible
 BEFORE = -1  # the start of a spell, or the stop, that precedes period 0
+# A first search looks no further above the lower bound than these shares of it and of a start.
+_HOPED_SHARE, _HOPED_STARTS = 0.03, 0.3
+_FIRST, _MIDDLE, _LAST = 0, 1, 2  # the places of a period in its spell
 
 
 def cheapest_schedules(
@@ -34,7 +41,7 @@ def cheapest_schedules(
     shape = masks.may_be_on.shape
     on, output_mw, reserve_mw = np.empty(shape, np.bool_), np.empty(shape), np.empty(shape)
     values = cutoffs.copy()
-    scratch = _Scratch.sized(shape[1], fleet.curve.shape[1])
+    scratch = _scratch(shape[1], fleet.curve.shape[1], get_ident())
     _schedule_fleet(fleet, prices, masks, scratch, values, on, output_mw, reserve_mw)
     better = np.flatnonzero(values < cutoffs)
     output_mw, reserve_mw = output_mw[better], reserve_mw[better]
@@ -45,10 +52,17 @@ def cheapest_schedules(
 
 
 class _Unit(NamedTuple):
-    """One unit's limits."""
+    """One unit's limits, costs and prices."""
 
+    curve: Floats
+    cost_factor: Floats
+    energy_price: Floats
+    reserve_price: Floats
+    may_be_on: Bools
+    may_be_off: Bools
+    cheapest_start: float
     minimum_mw: float
-    range_mw: float
+    cap_mw: Floats
     ramp_up_mw: float
     ramp_down_mw: float
     startup_cap_mw: float
@@ -62,7 +76,12 @@ class _Unit(NamedTuple):
 class _Scratch(NamedTuple):
     """Working space, reused from unit to unit. A spell that lasts to the end stops at `periods`."""
 
-    functions: Floats
+    functions: Floats  # [slot]; the last three are for passing results
+    knots: Ints  # [slot]
+    start: Ints  # [slot]
+    slots: Ints  # those of the live spells, oldest first, and then the free ones
+    best_mw: Floats  # [place, period]: the output, were there no ramps
+    least: Floats  # [place, period]: the value at that output
     # [period]: lower bounds on the value from this period on, by what the unit does in it.
     rest_if_on: Floats
     rest_if_off: Floats
@@ -75,22 +94,29 @@ class _Scratch(NamedTuple):
     stop_before: Ints  # [start]
     best_before_mw: Floats  # [start, period]: the best output before it, were there no ramps
 
-    @classmethod
-    def sized(cls, periods: int, knots: int) -> "_Scratch":
-        times = periods + 1
-        return cls(
-            functions=np.empty((3, times * (knots + 3) + 4, 3)),
-            rest_if_on=np.empty(times),
-            rest_if_off=np.empty(times),
-            rest_if_started=np.empty(times),
-            rest_if_stopped=np.empty(times),
-            rest_if_always_on=np.empty(times),
-            stop_value=np.empty(times),
-            start_of=np.empty(times, np.int64),
-            last_mw=np.empty((times, 2)),
-            stop_before=np.empty(times, np.int64),
-            best_before_mw=np.empty((times, periods)),
-        )
+
+@lru_cache(maxsize=4)
+def _scratch(periods: int, knots: int, _thread: int) -> _Scratch:
+    """Little of it is ever touched, but to map that afresh would take as long as a search."""
+    times = periods + 1
+    return _Scratch(
+        functions=np.empty((times + 3, times * (knots + 3) + 5, 3)),
+        knots=np.empty(times, np.int64),
+        start=np.empty(times, np.int64),
+        slots=np.arange(times),
+        best_mw=np.empty((3, periods)),
+        least=np.empty((3, periods)),
+        rest_if_on=np.empty(times),
+        rest_if_off=np.empty(times),
+        rest_if_started=np.empty(times),
+        rest_if_stopped=np.empty(times),
+        rest_if_always_on=np.empty(times),
+        stop_value=np.empty(times),
+        start_of=np.empty(times, np.int64),
+        last_mw=np.empty((times, 2)),
+        stop_before=np.empty(times, np.int64),
+        best_before_mw=np.empty((times, periods)),
+    )
 
 
 @compiled
@@ -108,9 +134,19 @@ def _schedule_fleet(
     for u in range(len(values)):
         if values[u] == -np.inf:
             continue
+        cheapest_start = np.inf
+        for cost in fleet.startup_cost[u]:
+            cheapest_start = min(cheapest_start, cost)
         unit = _Unit(
+            fleet.curve[u],
+            fleet.cost_factor[u],
+            prices.energy[fleet.bus[u]],
+            prices.reserve,
+            masks.may_be_on[u],
+            masks.may_be_off[u],
+            cheapest_start,
             fleet.minimum_mw[u],
-            fleet.range_mw[u],
+            fleet.cap_mw[u],
             fleet.ramp_up_mw[u],
             fleet.ramp_down_mw[u],
             fleet.startup_cap_mw[u],
@@ -120,7 +156,7 @@ def _schedule_fleet(
             fleet.min_down_periods[u],
             fleet.trips_at[u],
         )
-        value, stop = _schedule_unit(fleet, u, unit, prices, masks, scratch, values[u])
+        value, stop = _schedule_unit(fleet, u, unit, scratch, values[u])
         if value < values[u]:
             values[u] = value
             for t in range(on.shape[1]):
@@ -133,18 +169,33 @@ def _schedule_fleet(
 
 @helper
 def _schedule_unit(
-    fleet: Fleet, u: int, unit: _Unit, prices: Prices, masks: Masks, scratch: _Scratch, best: float
+    fleet: Fleet, u: int, unit: _Unit, scratch: _Scratch, cutoff: float
 ) -> tuple[float, int]:
-    """Return the unit's least value and its last stop, if that value is below `best`."""
-    energy, reserve, curve = prices.energy[fleet.bus[u]], prices.reserve, fleet.curve[u]
-    may_be_on, may_be_off = masks.may_be_on[u], masks.may_be_off[u]
-    periods = len(reserve)
-    cheapest_start = np.inf
-    for cost in fleet.startup_cost[u]:
-        cheapest_start = min(cheapest_start, cost)
-    _bound_rest(unit, curve, energy, reserve, cheapest_start, may_be_on, may_be_off, scratch)
+    """Return the unit's least value and its last stop, if that value is below the cutoff."""
+    _bound_periods(unit, scratch)
+    _bound_rest(unit, scratch)
+    if fleet.initially_on[u]:
+        credit = unit.reserve_price[0] * min(unit.cap_mw[0], unit.initial_mw + unit.ramp_up_mw)
+        bound = min(scratch.rest_if_on[0] - credit, scratch.rest_if_stopped[0])
+    else:
+        bound = min(scratch.rest_if_off[0], unit.cheapest_start + scratch.rest_if_started[0])
+    if bound >= cutoff:
+        return np.inf, BEFORE
+    reach = _HOPED_SHARE * abs(bound) + _HOPED_STARTS * min(abs(unit.cheapest_start), abs(bound))
+    tried = bound + reach + 1e-6 if bound + 4 * reach + 1e-6 < cutoff else cutoff
+    while True:
+        value, stop = _search(fleet, u, unit, scratch, tried)
+        if value < tried or tried >= cutoff:
+            return value, stop
+        tried = cutoff = min(cutoff, value + 1e-9 * abs(value) + 1e-6)
 
-    stop_value = scratch.stop_value
+
+@helper
+def _search(
+    fleet: Fleet, u: int, unit: _Unit, scratch: _Scratch, cutoff: float
+) -> tuple[float, int]:
+    """Return the value and the last stop of a schedule, which is the best if below the cutoff."""
+    stop_value, periods, live = scratch.stop_value, len(unit.cap_mw), 0
     for t in range(periods + 1):
         stop_value[t] = np.inf
     # Of the ways to be off since some stop and free to start, the best so far.
@@ -153,20 +204,22 @@ def _schedule_unit(
         idle_value = np.inf
         if -unit.ramp_up_mw <= unit.initial_mw <= unit.ramp_down_mw + ROUNDING_MW:
             stop_value[0] = 0.0
-        best = _run_spell(unit, curve, energy, reserve, BEFORE, 0.0, best, scratch)
+        live = _begin_spell(scratch, live, BEFORE, unit.initial_mw, 0.0)
 
     earliest_stop = 0
     for t in range(periods):
         latest_stop = t - unit.min_down_periods
         if latest_stop >= earliest_stop and stop_value[latest_stop] < idle_value:
             idle_value, idle_since = stop_value[latest_stop], latest_stop
-        if idle_value + cheapest_start + scratch.rest_if_started[t] < best:
+        if idle_value + unit.cheapest_start + scratch.rest_if_started[t] < cutoff:
             value, scratch.stop_before[t] = _start(
                 fleet, u, t, idle_value, idle_since, earliest_stop, stop_value
             )
-            best = _run_spell(unit, curve, energy, reserve, t, value, best, scratch)
-        if not may_be_off[t]:
+            if value + scratch.rest_if_started[t] < cutoff:
+                live = _begin_spell(scratch, live, t, 0.0, value)
+        if not unit.may_be_off[t]:
             idle_value, earliest_stop = np.inf, t + 1
+        live = _advance_spells(unit, t, live, cutoff, scratch) if unit.may_be_on[t] else 0
 
     for stop in range(earliest_stop, periods + 1):
         if stop_value[stop] < idle_value:
@@ -175,33 +228,72 @@ def _schedule_unit(
 
 
 @helper
-def _bound_rest(
-    unit: _Unit,
-    curve: Floats,
-    energy: Floats,
-    reserve: Floats,
-    start_cost: float,
-    may_be_on: Bools,
-    may_be_off: Bools,
-    scratch: _Scratch,
-) -> None:
-    """Fill in the bounds on the rest, by ignoring ramps and the dearer starts."""
+def _bound_periods(unit: _Unit, scratch: _Scratch) -> None:
+    """Find each period's least value, were its output free of the last one's.
+
+    Reserve is min(cap, last output + ramp up) - output. What the first term earns, the *credit*,
+    is counted in the period before. These loops have no branches, so they run on vectors.
+    """
+    curve, energy, reserve = unit.curve, unit.energy_price, unit.reserve_price
+    factor, cap_mw, periods = unit.cost_factor, unit.cap_mw, len(energy)
+    first, middle, last = scratch.best_mw[_FIRST], scratch.best_mw[_MIDDLE], scratch.best_mw[_LAST]
+    for t in range(periods):
+        middle[t] = last[t] = 0.0
+    pieces = 0
+    while curve[pieces, MW] < np.inf:
+        slope, end_mw = curve[pieces, SLOPE], curve[pieces + 1, MW]
+        for t in range(periods):
+            last[t] = end_mw if factor[t] * slope < energy[t] - reserve[t] else last[t]
+        for t in range(periods - 1):
+            pays = factor[t] * slope < energy[t] - reserve[t] + reserve[t + 1]
+            middle[t] = end_mw if pays else middle[t]
+        pieces += 1
+    first_mw = max(min(unit.startup_cap_mw, unit.ramp_up_mw), 0.0)
+    last_mw = max(min(unit.shutdown_cap_mw, unit.ramp_down_mw), 0.0)
+    for t in range(periods - 1):
+        credited_mw = min(cap_mw[t + 1] - unit.ramp_up_mw, middle[t])
+        middle[t] = min(max(credited_mw, last[t]), cap_mw[t])
+    for t in range(periods):
+        first[t] = min(middle[t], first_mw)
+        last[t] = min(last[t], cap_mw[t], last_mw if _shuts_down(unit, t + 1, periods) else np.inf)
+
+    for place in range(3):
+        mw, least = scratch.best_mw[place], scratch.least[place]
+        for t in range(periods):
+            least[t] = -np.inf
+        for k in range(pieces):
+            at_zero, slope = _along(curve, k, 0.0), curve[k, SLOPE]
+            for t in range(periods):
+                least[t] = max(least[t], at_zero + slope * mw[t])
+        for t in range(periods):
+            earnings = energy[t] * (unit.minimum_mw + mw[t]) - reserve[t] * mw[t]
+            least[t] = factor[t] * least[t] - earnings
+        for t in range(0 if place == _LAST else periods - 1):
+            least[t] -= reserve[t + 1] * min(cap_mw[t + 1], mw[t] + unit.ramp_up_mw)
+
+
+@helper
+def _bound_rest(unit: _Unit, scratch: _Scratch) -> None:
+    """Chain those values, with the cheapest starts. `rest_if_on` lacks its first credit."""
     on, off, always_on = scratch.rest_if_on, scratch.rest_if_off, scratch.rest_if_always_on
-    started, stopped, periods = scratch.rest_if_started, scratch.rest_if_stopped, len(energy)
+    started, stopped, periods = scratch.rest_if_started, scratch.rest_if_stopped, len(unit.cap_mw)
     on[periods] = off[periods] = started[periods] = stopped[periods] = always_on[periods] = 0.0
+    least, first_mw = scratch.least, max(min(unit.startup_cap_mw, unit.ramp_up_mw), 0.0)
+    least[_FIRST, -1] = least[_MIDDLE, -1] = least[_LAST, -1]
     for t in range(periods - 1, -1, -1):
-        margin, k = energy[t] - reserve[t], 0
-        while curve[k, SLOPE] < margin and curve[k + 1, MW] < np.inf:
-            k += 1
-        mw = unit.range_mw if curve[k, SLOPE] < margin else curve[k, MW]
-        earnings = energy[t] * unit.minimum_mw + reserve[t] * unit.range_mw + margin * mw
-        value = _along(curve, k, mw) - earnings
-        always_on[t] = value + always_on[t + 1]
-        on[t] = value + min(on[t + 1], stopped[t + 1]) if may_be_on[t] else np.inf
-        off[t] = min(off[t + 1], start_cost + started[t + 1]) if may_be_off[t] else np.inf
-        up, down = min(t + unit.min_up_periods, periods), min(t + unit.min_down_periods, periods)
-        started[t] = max(on[t], always_on[t] - always_on[up] + min(on[up], stopped[up]))
-        stopped[t] = max(off[t], off[down - 1])
+        always_on[t] = least[_MIDDLE, t] + always_on[t + 1]
+        on[t] = off[t] = started[t] = np.inf
+        if unit.may_be_on[t]:
+            ending = least[_LAST, t] + stopped[t + 1]
+            on[t] = min(least[_MIDDLE, t] + on[t + 1], ending)
+            rest = min(least[_FIRST, t] + on[t + 1], ending)
+            if unit.min_up_periods > 1:
+                up = min(t + unit.min_up_periods - 1, periods)
+                rest = least[_FIRST, t] + max(on[t + 1], always_on[t + 1] - always_on[up] + on[up])
+            started[t] = rest - unit.reserve_price[t] * first_mw
+        if unit.may_be_off[t]:
+            off[t] = min(off[t + 1], unit.cheapest_start + started[t + 1])
+        stopped[t] = max(off[t], off[min(t + unit.min_down_periods, periods) - 1])
 
 
 @helper
@@ -231,76 +323,118 @@ def _start(
 
 
 @helper
-def _run_spell(
-    unit: _Unit,
-    curve: Floats,
-    energy: Floats,
-    reserve: Floats,
-    start: int,
-    value: float,
-    best: float,
-    scratch: _Scratch,
-) -> float:
-    """Carry a spell forward while it might beat `best`, and record the stops that it improves.
+def _begin_spell(scratch: _Scratch, live: int, start: int, mw: float, value: float) -> int:
+    slot = scratch.slots[live]
+    scratch.start[slot], scratch.knots[slot] = start, 1
+    _set_knot(scratch.functions[slot], 0, mw, value, 0.0)
+    return live + 1
 
-    Return the new `best`.
+
+@helper
+def _advance_spells(unit: _Unit, t: int, live: int, cutoff: float, scratch: _Scratch) -> int:
+    """Take the spells through a period, and count those that live on.
+
+    Only a spell that may stop as soon as another can replace it. The likeliest to do so are the
+    next older one, and the best of those that are past their minimum time.
     """
-    so_far, spread, trial = scratch.functions[0], scratch.functions[1], scratch.functions[2]
-    periods, knots = len(energy), 1
-    _set_knot(so_far, 0, unit.initial_mw if start == BEFORE else 0.0, value, 0.0)
-    for t in range(max(start, 0), periods):
-        if value + scratch.rest_if_on[t] >= best:
-            break
-        stop = t + 1
-        at_end = stop == periods
-        shuts_down = _shuts_down(unit, stop, periods)
-        # The cap on output plus reserve, and the cap on output alone, if this period is the last.
-        cap_mw = _cap_mw(unit, t == start, shuts_down)
-        top_mw = min(cap_mw, unit.ramp_down_mw) if shuts_down else cap_mw
-        may_stop = at_end or start == BEFORE or stop - start >= unit.min_up_periods
-        least = value + scratch.rest_if_always_on[t] - scratch.rest_if_always_on[stop]
-        may_pay = least < scratch.stop_value[stop] and least + scratch.rest_if_stopped[stop] < best
-        if may_stop and may_pay:
-            count, before_mw = _ramp(so_far, knots, unit, cap_mw, reserve[t], spread)
-            count = _produce(spread, count, unit, curve, energy[t], reserve[t], top_mw, trial)
-            k = _lowest(trial, count)
-            if count > 0 and trial[k, VALUE] < scratch.stop_value[stop]:
-                scratch.stop_value[stop], scratch.start_of[stop] = trial[k, VALUE], start
-                scratch.last_mw[stop, 0], scratch.last_mw[stop, 1] = before_mw, trial[k, MW]
-        if at_end:
-            return min(best, scratch.stop_value[stop])
+    slots, kept, leader, leading_value = scratch.slots, 0, -1, np.inf
+    for i in range(live):
+        slot = slots[i]
+        value = _advance_spell(unit, t, slot, cutoff, scratch)
+        if value < np.inf and not (kept > 0 and _dominates(scratch, slots[kept - 1], slot)):
+            slots[i], slots[kept], kept = slots[kept], slot, kept + 1
+            if value < leading_value and _may_stop(unit, scratch.start[slot], t + 2):
+                leader, leading_value = slot, value
+    if leader < 0 or kept == 1:
+        return kept
+    live, kept = kept, 0
+    for i in range(live):
+        slot = slots[i]
+        if slot == leader or not _dominates(scratch, leader, slot):
+            slots[i], slots[kept], kept = slots[kept], slot, kept + 1
+    return kept
 
-        cap_mw = _cap_mw(unit, t == start, False)
-        count, scratch.best_before_mw[start, t] = _ramp(
-            so_far, knots, unit, cap_mw, reserve[t], spread
-        )
-        knots = _produce(spread, count, unit, curve, energy[t], reserve[t], cap_mw, so_far)
-        value = so_far[_lowest(so_far, knots), VALUE] if knots > 0 else np.inf
-    return best
+
+@helper
+def _advance_spell(unit: _Unit, t: int, slot: int, cutoff: float, scratch: _Scratch) -> float:
+    """Record a stop after this period if it is the best so far, and then go on instead.
+
+    Return the spell's least value, or infinity if it cannot beat the cutoff.
+    """
+    so_far, spread = scratch.functions[slot], scratch.functions[-1]
+    start, stop, cap_mw = scratch.start[slot], t + 1, _cap_mw(unit, t, scratch.start[slot], False)
+    count, scratch.best_before_mw[start, t], value = _ramp(
+        so_far, scratch.knots[slot], unit, cap_mw, unit.reserve_price[t], spread
+    )
+    if value + scratch.rest_if_on[t] >= cutoff:
+        return np.inf
+    least = value + scratch.least[_LAST, t]
+    may_pay = least < scratch.stop_value[stop] and least + scratch.rest_if_stopped[stop] < cutoff
+    if may_pay and _may_stop(unit, start, stop):
+        _end_spell(unit, t, slot, scratch)
+    scratch.knots[slot] = knots = _produce(spread, count, unit, t, cap_mw, so_far)
+    return so_far[_lowest(so_far, knots), VALUE] if knots > 0 else np.inf
+
+
+@helper
+def _end_spell(unit: _Unit, t: int, slot: int, scratch: _Scratch) -> None:
+    so_far, spread, ended = scratch.functions[slot], scratch.functions[-2], scratch.functions[-3]
+    start, stop, shuts_down = scratch.start[slot], t + 1, _shuts_down(unit, t + 1, len(unit.cap_mw))
+    # The cap on output plus reserve, and the cap on output alone.
+    cap_mw = _cap_mw(unit, t, start, shuts_down)
+    top_mw = min(cap_mw, unit.ramp_down_mw) if shuts_down else cap_mw
+    count, before_mw, _ = _ramp(
+        so_far, scratch.knots[slot], unit, cap_mw, unit.reserve_price[t], spread
+    )
+    count = _produce(spread, count, unit, t, top_mw, ended)
+    k = _lowest(ended, count)
+    if count > 0 and ended[k, VALUE] < scratch.stop_value[stop]:
+        scratch.stop_value[stop], scratch.start_of[stop] = ended[k, VALUE], start
+        scratch.last_mw[stop, 0], scratch.last_mw[stop, 1] = before_mw, ended[k, MW]
+
+
+@helper
+def _dominates(scratch: _Scratch, slot: int, other_slot: int) -> bool:
+    """Tell whether a function is nowhere above another. Being convex, it is if not at the knots."""
+    one, other = scratch.functions[slot], scratch.functions[other_slot]
+    last, other_last, i = scratch.knots[slot] - 1, scratch.knots[other_slot] - 1, 0
+    if other[0, MW] < one[0, MW] or other[other_last, MW] > one[last, MW]:
+        return False
+    for k in range(other_last + 1):
+        while i < last and one[i + 1, MW] <= other[k, MW]:
+            i += 1
+        if _along(one, i, other[k, MW]) > other[k, VALUE]:
+            return False
+    return True
+
+
+@helper
+def _may_stop(unit: _Unit, start: int, stop: int) -> bool:
+    return start == BEFORE or stop >= min(start + unit.min_up_periods, len(unit.cap_mw))
 
 
 @helper
 def _shuts_down(unit: _Unit, stop: int, periods: int) -> bool:
     """Tell whether a spell ends in good order, and not with the horizon or in a trip."""
-    return stop < periods and stop != unit.trips_at
+    return (stop < periods) & (stop != unit.trips_at)
 
 
 @helper
-def _cap_mw(unit: _Unit, starting: bool, stopping: bool) -> float:
+def _cap_mw(unit: _Unit, t: int, start: int, stopping: bool) -> float:
     """Return the cap on output plus reserve."""
-    cap_mw = unit.startup_cap_mw if starting else unit.range_mw
+    cap_mw: float = min(unit.cap_mw[t], unit.startup_cap_mw if t == start else np.inf)
     return min(cap_mw, unit.shutdown_cap_mw) if stopping else cap_mw
 
 
 @helper
 def _ramp(
     so_far: Floats, knots: int, unit: _Unit, cap_mw: float, reserve_price: float, out: Floats
-) -> tuple[int, float]:
+) -> tuple[int, float, float]:
     """Turn a function of the last period's output q into one of this period's output p.
 
     Reserve is min(cap, q + ramp up) - p, and the first term is credited here. Taking the best q
     within reach of each p then moves the falling part of the function left, and the rising part
-    right. Return the number of knots, and the best q of all.
+    right. Return the number of knots, the best q of all, and its value.
     """
     count, kink_mw = 0, cap_mw - unit.ramp_up_mw
     for k in range(knots):
@@ -320,25 +454,17 @@ def _ramp(
     out[lowest, SLOPE] = 0.0
     for k in range(lowest + 1):
         out[k, MW] -= unit.ramp_down_mw
-    return count + 1, best_mw
+    return count + 1, best_mw, out[lowest, VALUE]
 
 
 @helper
-def _produce(
-    reachable: Floats,
-    knots: int,
-    unit: _Unit,
-    curve: Floats,
-    energy_price: float,
-    reserve_price: float,
-    top_mw: float,
-    out: Floats,
-) -> int:
+def _produce(reachable: Floats, knots: int, unit: _Unit, t: int, top_mw: float, out: Floats) -> int:
     """Add this period's value to a function, on outputs from 0 to `top_mw`. Count the knots."""
     mw, top_mw = max(0.0, reachable[0, MW]), min(top_mw, reachable[knots - 1, MW])
     if mw > top_mw + ROUNDING_MW:
         return 0
-    margin = energy_price - reserve_price
+    curve, factor, energy_price = unit.curve, unit.cost_factor[t], unit.energy_price[t]
+    margin = energy_price - unit.reserve_price[t]
     count = i = j = 0
     while True:
         while i + 2 < knots and reachable[i + 1, MW] <= mw:
@@ -346,8 +472,8 @@ def _produce(
         while curve[j + 1, MW] <= mw:
             j += 1
         earnings = energy_price * unit.minimum_mw + margin * mw
-        value = _along(reachable, i, mw) + _along(curve, j, mw) - earnings
-        _set_knot(out, count, mw, value, reachable[i, SLOPE] + curve[j, SLOPE] - margin)
+        value = _along(reachable, i, mw) + factor * _along(curve, j, mw) - earnings
+        _set_knot(out, count, mw, value, reachable[i, SLOPE] + factor * curve[j, SLOPE] - margin)
         count += 1
         if mw >= top_mw:
             return count
@@ -370,7 +496,7 @@ def _trace_spell(
         is_last = t == stop - 1
         before_mw = scratch.last_mw[stop, 0] if is_last else scratch.best_before_mw[start, t]
         before_mw = min(max(before_mw, mw - unit.ramp_up_mw), mw + unit.ramp_down_mw)
-        cap_mw = _cap_mw(unit, t == start, is_last and _shuts_down(unit, stop, len(on)))
+        cap_mw = _cap_mw(unit, t, start, is_last and _shuts_down(unit, stop, len(on)))
         on[t], output_mw[t] = True, unit.minimum_mw + mw
         reserve_mw[t] = max(0.0, min(cap_mw, before_mw + unit.ramp_up_mw) - mw)
         mw = before_mw
