@@ -47,7 +47,7 @@ class Outputs:
     def __init__(self, problem: AreaProblem, fleet: Fleet) -> None:
         units, periods = len(problem.units), problem.periods
         self._fleet, self._periods, self._sites = fleet, periods, len(problem.load_share)
-        self._ranges = Ranges.all_off(problem.units, periods)
+        self._ranges = Ranges.all_off((units, periods))
         shape = 2, units, periods, 2
         self._parts = _Parts(*np.zeros(shape), *np.zeros(shape, np.bool_))
         by_ramp = units, periods + 1
@@ -220,7 +220,7 @@ def _choose(
                     price += prices.reserve[t + 1]
                 parts.price[u, t, part] = price
                 if not parts.chosen[u, t, part]:
-                    mw, factor = parts.mw[u, t, part], ranges.cost_factor[u, t]
+                    mw, factor = parts.mw[u, t, part], fleet.cost_factor[u, t]
                     gain = _gain(curve, factor, price, mw, low, high)
                     parts.chosen[u, t, part], most = is_ramped or gain > -near, max(most, gain)
     return most
@@ -251,7 +251,7 @@ def _list_segments(fleet: Fleet, ranges: Ranges, chosen: Ints, variable: Ints, o
         for k in range(_piece(curve, mw), len(curve)):
             variable[count], out[0, count] = j, mw
             out[1, count] = mw = min(curve[k + 1, _MW], high)
-            out[2, count] = ranges.cost_factor[u, t] * curve[k, _SLOPE]
+            out[2, count] = fleet.cost_factor[u, t] * curve[k, _SLOPE]
             count += 1
             if mw >= high:
                 break
@@ -281,7 +281,7 @@ def _read_schedules(fleet: Fleet, ranges: Ranges, mw: Floats, out: Schedules) ->
                 out.output_mw[row, t] = fleet.minimum_mw[u] + output
                 out.reserve_mw[row, t] = max(min(ranges.cap_mw[u, t], reach) - output, 0.0)
                 cost = curve[k, _COST] + curve[k, _SLOPE] * (output - curve[k, _MW])
-                out.cost[row] += ranges.cost_factor[u, t] * cost
+                out.cost[row] += fleet.cost_factor[u, t] * cost
             before = output
 
 

@@ -1,6 +1,5 @@
 """What a fixed commitment leaves open to each unit. Outputs are measured above the minimum."""
 
-from collections.abc import Sequence
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -8,7 +7,6 @@ import numpy as np
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled
 from tieline.solvers.columns.fleet import Fleet
-from tieline.solvers.problem import Unit
 
 LOW, KNEE, HIGH = 0, 1, 2
 
@@ -24,18 +22,10 @@ class Ranges(NamedTuple):
     on: Bools
     edges_mw: Floats  # [unit, period, (LOW, KNEE, HIGH)], within reach of every start and stop
     cap_mw: Floats  # on output plus reserve
-    available_mw: Floats
-    cost_factor: Floats
 
     @classmethod
-    def all_off(cls, units: Sequence[Unit], periods: int) -> Self:
-        shape = len(units), periods
-        ranges = cls(np.zeros(shape, np.bool_), np.zeros((*shape, 3)), *np.zeros((3, *shape)))
-        for u, unit in enumerate(units):
-            most_mw = unit.maximum_mw if unit.available_mw is None else unit.available_mw
-            ranges.available_mw[u] = most_mw - unit.minimum_mw
-            ranges.cost_factor[u] = 1 if unit.cost_factor is None else unit.cost_factor
-        return ranges
+    def all_off(cls, shape: tuple[int, int]) -> Self:
+        return cls(np.zeros(shape, np.bool_), np.zeros((*shape, 3)), np.zeros(shape))
 
     def commit(self, fleet: Fleet, units: Ints, on: Bools) -> None:
         """Give these units other commitments, which must be possible."""
@@ -50,7 +40,7 @@ class Ranges(NamedTuple):
         return np.asarray(is_other | (edges[..., HIGH] != old_edges[..., HIGH]))
 
     def _limits(self, fleet: Fleet, units: Ints, on: Bools) -> tuple[Floats, Floats]:
-        edges_mw, cap_mw = np.empty((*on.shape, 3)), self.available_mw[units]
+        edges_mw, cap_mw = np.empty((*on.shape, 3)), fleet.cap_mw[units]
         _find_edges(fleet, units, on, edges_mw, cap_mw)
         return edges_mw, cap_mw
 
