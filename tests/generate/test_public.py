@@ -234,3 +234,30 @@ def test_rts_gmlc_has_its_units_and_ties(tmp_path: Path) -> None:
     assert sum(area["reserves"][0] for area in study.areas.values()) == pytest.approx(97.87, 1e-4)
     with pytest.raises(InputError, match="--date: must be one of 2020-01-27"):
         rts_gmlc_study("2020-01-28", reactances=False)
+
+
+def test_rts_gmlc_is_a_little_cheaper_with_its_storage(tmp_path):
+    costs = []
+    for storage in (False, True):
+        study = rts_gmlc_study("2020-07-06", reactances=False, storage=storage)
+        study.write(tmp_path)
+        costs.append(relax_central(load_study(tmp_path)).bound or 0)
+    assert [len(area["storage"]) for area in study.areas.values()] == [6, 10, 5]
+    assert 0.97 * costs[0] < costs[1] < 0.999 * costs[0]
+
+
+def test_rts_gmlc_in_quarter_hours_is_the_same_system(tmp_path):
+    study = rts_gmlc_study("2020-07-06", reactances=False, period_minutes=15)
+    study.write(tmp_path)
+    assert load_study(tmp_path).grid.periods == 192
+    fine = study.areas["area-1"]
+    hourly = rts_gmlc_study("2020-07-06", reactances=False).areas["area-1"]
+    assert sum(fine["demand"]) == pytest.approx(4 * sum(hourly["demand"]))
+    for name, unit in fine["thermal_generators"].items():
+        for key, factor in (("time_up_minimum", 4), ("time_down_t0", 4), ("ramp_up_limit", 0.25)):
+            assert unit[key] == pytest.approx(factor * hourly["thermal_generators"][name][key])
+
+
+def test_rts_gmlc_needs_periods_that_divide_an_hour():
+    with pytest.raises(InputError, match="--period-minutes: must divide an hour"):
+        rts_gmlc_study("2020-07-06", reactances=False, period_minutes=45)

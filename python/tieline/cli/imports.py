@@ -57,13 +57,24 @@ def import_rts_gmlc(
     date: Annotated[
         str, Option(help="The first day: one of the twelve in pglib-uc.")
     ] = "2020-07-06",
+    period_minutes: Annotated[int, Option(help="The length of a period: an hour, or a part.")] = 60,
+    storage: Annotated[
+        bool,
+        Option(
+            "--storage/--no-storage",
+            help="Keep the battery and give the hydro units reservoirs, or follow pglib-uc.",
+        ),
+    ] = True,
     reactances: Reactances = None,
     as_json: options.Json = False,
 ) -> None:
     """Write two days of the RTS-GMLC test system as a study of three areas."""
     from tieline.generate.public import rts_gmlc_study
 
-    _write(rts_gmlc_study(date, reactances=reactances), out, [], as_json=as_json)
+    study = rts_gmlc_study(
+        date, reactances=reactances, period_minutes=period_minutes, storage=storage
+    )
+    _write(study, out, [], as_json=as_json)
 
 
 def _write(study: "GeneratedStudy", out: Path, remarks: list[str], *, as_json: bool) -> None:

@@ -187,7 +187,7 @@ def _area_document(draft: Draft, name: str) -> Document:
         "time_periods": draft.settings.periods,
         "reserves": np.maximum(reserves, 0).tolist(),
         **_weather(draft, name, BASE),
-        "thermal_generators": {key: _unit_document(key, unit) for key, unit in area.units.items()},
+        "thermal_generators": {key: unit_document(key, unit) for key, unit in area.units.items()},
         **area.shortage_prices,
     }
     if area.stores:
@@ -199,7 +199,7 @@ def _area_document(draft: Draft, name: str) -> Document:
     return document
 
 
-def _unit_document(name: str, unit: ThermalGenerator) -> Document:
+def unit_document(name: str, unit: ThermalGenerator) -> Document:
     flags = {"must_run": int(unit.must_run), "unit_on_t0": int(unit.unit_on_t0)}
     return {"name": name} | unit.model_dump() | flags
 

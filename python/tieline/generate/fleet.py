@@ -55,7 +55,7 @@ def draw_fleet(
     else:
         hourly = _library_fleet(random, count, source)
     price = fuel_price * LIBRARY_MONEY.get(source, 1.0)
-    return {name: _localised(unit, settings, price) for name, unit in hourly.items()}
+    return {name: localised(unit, settings, price) for name, unit in hourly.items()}
 
 
 def _synthetic_fleet(random: np.random.Generator, count: int) -> dict[str, ThermalGenerator]:
@@ -118,7 +118,7 @@ def _library(source: Fleet) -> dict[str, Any]:
     return units
 
 
-def _localised(unit: ThermalGenerator, settings: Settings, price: float) -> ThermalGenerator:
+def localised(unit: ThermalGenerator, settings: Settings, price: float) -> ThermalGenerator:
     """Restate an hourly unit for the study's periods, the area's fuel price and the money scale."""
     hours = settings.period_hours
 

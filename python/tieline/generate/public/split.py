@@ -1,6 +1,6 @@
 """One system's day and network, cut into the files of a study."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -27,7 +27,9 @@ class SystemDay:
     reserve_share: Floats  # [period]: of each area's demand
     thermal: dict[str, Document]
     renewable: dict[str, Document]
-    bus: dict[str, int]  # of each generator
+    bus: dict[str, int]  # of each generator and store
+    storage: dict[str, Document] = field(default_factory=dict)
+    period_minutes: int = 60
 
 
 def split(case: Case, area: Ints, day: SystemDay, *, reactances: bool | None) -> GeneratedStudy:
@@ -46,7 +48,7 @@ def split(case: Case, area: Ints, day: SystemDay, *, reactances: bool | None) ->
     reactances = bool(reactances)
     grid = {
         "periods": len(day.load_shape),
-        "period_minutes": 60,
+        "period_minutes": day.period_minutes,
         "areas": [_name(label) for label in labels],
         "ties": {tie.name: _tie(tie, area, reactances=reactances) for tie in ties},
     }
@@ -84,7 +86,7 @@ def _area(case: Case, is_own: Bools, ties: list[Branch], day: SystemDay) -> Docu
         return f"b{case.numbers[bus]}"
 
     thermal, renewable, buses = own(day.thermal), own(day.renewable), np.flatnonzero(is_own)
-    load_mw = case.load_mw[buses].clip(min=0)
+    storage, load_mw = own(day.storage), case.load_mw[buses].clip(min=0)
     shares = load_mw / load_mw.sum() if load_mw.any() else np.full(len(buses), 1 / len(buses))
     demand_mw = load_mw.sum() * day.load_shape
     range_mw = sum(u["power_output_maximum"] - u["power_output_minimum"] for u in thermal.values())
@@ -102,10 +104,11 @@ def _area(case: Case, is_own: Bools, ties: list[Branch], day: SystemDay) -> Docu
         .tolist(),
         "thermal_generators": thermal,
         "renewable_generators": renewable,
+        **({"storage": storage} if storage else {}),
         "network": {
             "load_share": dict(zip(map(label, buses.tolist()), shares.tolist(), strict=True)),
             "lines": lines,
-            "generator_bus": {name: label(day.bus[name]) for name in thermal | renewable},
+            "generator_bus": {name: label(day.bus[name]) for name in thermal | renewable | storage},
             "tie_bus": {t.name: label(b) for t in ties for b in (t.start, t.end) if is_own[b]},
         },
     }
