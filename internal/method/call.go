@@ -163,6 +163,9 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	theveninSize := 0
 	if task.GetSurvey() != nil && len(answer.GetThevenin()) > 0 {
 		theveninSize = (len(a.Ends) - a.Ties) * (len(a.Ends) - a.Ties)
+		if len(answer.GetThevenin()) > theveninSize { // Its lines go in or out of service.
+			theveninSize *= periods
+		}
 	}
 	offeredSize := 0
 	if len(answer.GetOfferedMw()) > 0 {

@@ -93,11 +93,13 @@ def with_lines(zero: str, *ends: str) -> dict[str, Any]:
 
 
 @pytest.mark.parametrize("ends", [("xy", "yx"), ("xy", "yz", "zx", "zw")])
-def test_a_limit_of_zero_is_rejected_on_a_loop_until_the_line_is_removed(
+def test_a_limit_of_zero_is_rejected_on_a_loop_until_the_line_is_out(
     tmp_path: Path, ends: tuple[str, ...]
 ) -> None:
-    write(tmp_path, with_lines("xy", *ends), {"network": {"lines": {"xy": None}}})
-    with pytest.raises(InputError, match=r"network.lines.xy.limit_mw: is 0 in period 1.*remove it"):
+    write(tmp_path, with_lines("xy", *ends), {"network": {"lines": {"xy": {"in_service": [1, 0]}}}})
+    with pytest.raises(
+        InputError, match=r"network.lines.xy.limit_mw: is 0 in period 1.*in_service"
+    ):
         load_study(tmp_path)
     load_study(tmp_path, "s")
 

@@ -24,13 +24,14 @@ type loopLaw struct {
 	reactance mat.LU
 }
 
-// law returns that of a period. Periods with the same ties in service share one.
+// law returns that of a period. Periods with the same ties and lines in service share one.
 func (c *Coupling) law(t int) *loopLaw {
 	if c.loops == nil {
 		c.loops = make([]*loopLaw, c.Periods)
 	}
 	if c.loops[t] == nil {
-		if t > 0 && !slices.ContainsFunc(c.Ties, func(tie Tie) bool { return tie.conducts(t) != tie.conducts(t-1) }) {
+		if t > 0 && !slices.ContainsFunc(c.Ties, func(tie Tie) bool { return tie.conducts(t) != tie.conducts(t-1) }) &&
+			!slices.ContainsFunc(c.Meshes, func(mesh Mesh) bool { return mesh.changesAt(t) }) {
 			c.loops[t] = c.law(t - 1)
 		} else {
 			c.loops[t] = c.newLaw(t)
@@ -50,7 +51,7 @@ func (c *Coupling) newLaw(t int) *loopLaw {
 	law.rows = table.Zeros(len(law.cycles), len(c.Ties))
 	for l, cycle := range law.cycles {
 		for area := range c.Meshes {
-			for i, weight := range c.angleWeights(area, cycle) {
+			for i, weight := range c.angleWeights(area, t, cycle) {
 				law.rows[l][c.Ends[area][i].Tie] += c.Ends[area][i].Sign * weight
 			}
 		}
@@ -92,11 +93,11 @@ func (c *Coupling) cycles(t int) (cycles table.Table, chords []int) {
 
 // angleWeights returns, for each of an area's rows, its weight in the sum of the area's midpoint angles times
 // a circulation. At flows that obey the law, those sums add up to zero over the areas.
-func (c *Coupling) angleWeights(area int, circulation []float64) []float64 {
+func (c *Coupling) angleWeights(area, t int, circulation []float64) []float64 {
 	mesh, weights := c.Meshes[area], make([]float64, len(c.Ends[area]))
 	out := mapped(mesh.Ends, func(i int) float64 { return c.Ends[area][i].Sign * circulation[c.Ends[area][i].Tie] })
 	for i, end := range mesh.Ends {
-		weights[end], weights[c.marketFlow(area, i)] = -floats.Dot(mesh.Reactance[i], out), floats.Dot(mesh.Drive[i], out)
+		weights[end], weights[c.marketFlow(area, i)] = -floats.Dot(mesh.in(t).Reactance[i], out), floats.Dot(mesh.in(t).Drive[i], out)
 	}
 	return weights
 }
@@ -140,13 +141,13 @@ func (c *Coupling) lawsShare(prices table.Table) []table.Table {
 		for l, chord := range law.chords {
 			side, price := c.Ties[chord].Sides[0], 0.0
 			mesh := c.Meshes[side.Area]
-			for i, admittance := range mesh.Admittance[slices.Index(mesh.Ends, side.End)] {
+			for i, admittance := range mesh.in(t).Admittance[slices.Index(mesh.Ends, side.End)] {
 				price += admittance * prices[c.Ends[side.Area][c.marketFlow(side.Area, i)].Tie][t]
 			}
 			floats.AddScaled(circulation, price, law.cycles[l])
 		}
 		for area, share := range shares {
-			for i, weight := range c.angleWeights(area, circulation) {
+			for i, weight := range c.angleWeights(area, t, circulation) {
 				share[i][t] = weight
 			}
 		}

@@ -20,11 +20,24 @@ const largestMarketFlowMW = 1e7
 type Mesh struct {
 	// Ends are those ties among the area's own. Its market flows are its last len(Ends) rows.
 	Ends []int
+	// Equivalents has one for each period, or one for all if the area's network does not change.
+	Equivalents []Equivalent
+	// OneBus says that the ties meet at one bus. The market flows are then zero, whatever the dispatch.
+	OneBus bool
+}
+
+// An Equivalent is an area's network as its ties see it.
+type Equivalent struct {
 	// Reactance is the area's Thevenin matrix, plus half of each tie's reactance. Drive is the same with
 	// the means of its rows and columns taken out, and Admittance is the pseudo-inverse of that.
 	Reactance, Drive, Admittance table.Table
-	// OneBus says that the ties meet at one bus. The market flows are then zero, whatever the dispatch.
-	OneBus bool
+}
+
+func (m Mesh) in(t int) Equivalent { return m.Equivalents[t%len(m.Equivalents)] }
+
+// changesAt reports whether the network differs from that of the period before.
+func (m Mesh) changesAt(t int) bool {
+	return len(m.Equivalents) > 1 && !slices.EqualFunc(m.in(t).Reactance, m.in(t-1).Reactance, slices.Equal)
 }
 
 // addMeshes gives each area that needs them its rows of market flows. They come after all real ties.
@@ -74,13 +87,27 @@ func mapped[T, U any](items []T, f func(T) U) (result []U) {
 	return result
 }
 
-// Describe takes in an area's Thevenin matrix, flattened. An empty one stands for a single bus.
+// Describe takes in an area's Thevenin matrix, or one for each period, flattened. None stands for a single bus.
 func (c *Coupling) Describe(area int, thevenin []float64) error {
+	mesh := Mesh{Ends: c.Meshes[area].Ends, OneBus: len(thevenin) == 0}
+	size := len(mesh.Ends) * len(mesh.Ends)
+	if mesh.OneBus {
+		thevenin = make([]float64, size)
+	}
+	for matrix := range slices.Chunk(thevenin, size) {
+		equivalent, err := c.equivalent(area, matrix)
+		if err != nil && !mesh.OneBus {
+			return errors.New("is singular")
+		}
+		mesh.Equivalents = append(mesh.Equivalents, equivalent)
+	}
+	c.Meshes[area], c.loops = mesh, nil
+	return nil
+}
+
+func (c *Coupling) equivalent(area int, thevenin []float64) (Equivalent, error) {
 	mesh := c.Meshes[area]
 	n := len(mesh.Ends)
-	if mesh.OneBus = len(thevenin) == 0; mesh.OneBus {
-		thevenin = make([]float64, n*n)
-	}
 	withTies := func(size func(float64) float64) table.Table {
 		x := table.Of(n, n, func(i, j int) float64 { return (thevenin[i*n+j] + thevenin[j*n+i]) / 2 })
 		for i, end := range mesh.Ends {
@@ -89,15 +116,11 @@ func (c *Coupling) Describe(area int, thevenin []float64) error {
 		return x
 	}
 	// Drive only turns angles into MW, so it does without the signs that could make it singular.
-	mesh.Reactance, mesh.Drive = withTies(func(x float64) float64 { return x }), centred(withTies(math.Abs))
+	reactance, drive := withTies(func(x float64) float64 { return x }), centred(withTies(math.Abs))
 	var inverse mat.Dense
-	shift := mesh.Drive.Largest()
-	if inverse.Inverse(dense(mesh.Drive.Map(func(i, j int) float64 { return mesh.Drive[i][j] + shift }))) != nil && !mesh.OneBus {
-		return errors.New("is singular")
-	}
-	mesh.Admittance = centred(table.Of(n, n, inverse.At))
-	c.Meshes[area], c.loops = mesh, nil
-	return nil
+	shift := drive.Largest()
+	err := inverse.Inverse(dense(drive.Map(func(i, j int) float64 { return drive[i][j] + shift })))
+	return Equivalent{reactance, drive, centred(table.Of(n, n, inverse.At))}, err
 }
 
 // centred takes the means of the rows and the columns out of a symmetric matrix.

@@ -6,9 +6,9 @@ from typing import NamedTuple
 import numpy as np
 
 from tieline.area.validator.findings import Findings
-from tieline.area.validator.physical import PHYSICAL_MW, tolerated_mw
-from tieline.common.arrays import Bools, Floats
-from tieline.common.power_flow import PowerFlow
+from tieline.area.validator.physical import PHYSICAL_MW, planned_limits_mw, tolerated_mw
+from tieline.common.arrays import Floats
+from tieline.common.power_flow import SwitchedPowerFlow
 from tieline.study.grid_file import Tie
 from tieline.study.network import Network
 
@@ -46,13 +46,24 @@ def check_physics(
             limits_mw = tie.limit_mw, tie.reverse_limit_mw
             branches.append(_Branch(f"flows/{name}", (start, end), tie.reactance, *limits_mw))
             scheduled_mw.append(schedule[name])
-    in_service = np.array([(b.limit_mw != 0) | (b.reverse_limit_mw != 0) for b in branches])
+    in_service = [(b.limit_mw != 0) | (b.reverse_limit_mw != 0) for b in branches]
+    as_scheduled_mw = injections_mw.copy()
+    for branch, mw in zip(branches, scheduled_mw, strict=True):
+        as_scheduled_mw[list(branch.ends)] += np.outer([-1, 1], mw)
     for area, (network, _) in areas.items():
-        for name, line in network.lines.items() if network else ():
-            ends, limit_mw = (bus[area, line.from_bus], bus[area, line.to_bus]), line.limit_mw
-            branches.append(_Branch(f"{area}/lines/{name}", ends, line.reactance, *[limit_mw] * 2))
+        if network is None or not network.lines:
+            continue
+        in_service.extend(network.in_service())
+        own_mw = as_scheduled_mw[[bus[area, name] for name in network.load_share]]
+        for (name, line), mw in zip(
+            network.lines.items(), planned_limits_mw(network, own_mw), strict=True
+        ):
+            ends = bus[area, line.from_bus], bus[area, line.to_bus]
+            branches.append(_Branch(f"{area}/lines/{name}", ends, line.reactance, mw, mw))
 
-    flows_mw, names = _flows_mw(branches, in_service, injections_mw), [b.name for b in branches]
+    names, all_ends, reactances, *_ = zip(*branches, strict=True)
+    power_flow = SwitchedPowerFlow(len(bus), all_ends, reactances, np.array(in_service))
+    flows_mw = power_flow.flows_mw(injections_mw)
     forward_mw = flows_mw - tolerated_mw(np.array([b.limit_mw for b in branches]))
     reverse_mw = -flows_mw - tolerated_mw(np.array([b.reverse_limit_mw for b in branches]))
     message = "its physical flow exceeds the tolerated overload"
@@ -74,19 +85,3 @@ def _number_buses(areas: Mapping[str, Loaded]) -> dict[tuple[str, str], int]:
 
 def _tie_bus(area: Loaded, tie: str) -> str:
     return area.network.tie_bus[tie] if area.network else ""
-
-
-def _flows_mw(branches: list[_Branch], in_service: Bools, injections_mw: Floats) -> Floats:
-    """[branch, period]. The ties come first, and `in_service` covers only them."""
-    flows_mw = np.zeros((len(branches), injections_mw.shape[1]))
-    for case in np.unique(in_service, axis=1).T:
-        periods = np.flatnonzero((in_service == case[:, None]).all(axis=0))
-        closed = np.delete(np.arange(len(branches)), np.flatnonzero(~case))
-        ends, reactances = (
-            [branches[b].ends for b in closed],
-            [branches[b].reactance for b in closed],
-        )
-        if len(closed):
-            power_flow = PowerFlow(len(injections_mw), ends, reactances)
-            flows_mw[np.ix_(closed, periods)] = power_flow.flows_mw(injections_mw[:, periods])
-    return flows_mw

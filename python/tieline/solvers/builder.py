@@ -1,5 +1,6 @@
 """Assembly of a sparse linear programme from whole tables of variables and rows at a time."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import highspy
@@ -10,6 +11,8 @@ from scipy import sparse
 from tieline.common.arrays import Floats, Ints
 
 Shape = int | tuple[int, ...]
+LazyRows = tuple[sparse.csr_array, Floats]
+"""Rows in terms of all variables, and their upper limits."""
 
 
 @dataclass
@@ -34,6 +37,8 @@ class Builder:
     """Hands out arrays of indices for variables and rows. Every argument broadcasts."""
 
     def __init__(self) -> None:
+        # Each is shown the values of a solution, and gives the rows left out that those break.
+        self.lazy_sources: list[Callable[[Floats], LazyRows]] = []
         self._variables = _Ranges()
         self._rows = _Ranges()
         self._costs: list[Floats] = []

@@ -7,10 +7,12 @@ and Brown, Linear optimal power flow using cycle flows, 2018, doi:10.1016/j.epsr
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import compress
 
 import numpy as np
 
-from tieline.common.arrays import Ints
+from tieline.common.arrays import Bools, Ints
+from tieline.common.power_flow import topologies
 from tieline.solvers.builder import Builder
 from tieline.solvers.problem import Line
 
@@ -18,30 +20,43 @@ Path = dict[int, int]
 """Lines by index: 1 for one that is walked from `from_bus` to `to_bus`, -1 for the other way."""
 
 
-def add_network(builder: Builder, lines: Sequence[Line], balances: Ints) -> Ints:
+def in_service(lines: Sequence[Line], periods: int) -> Bools:
+    """Return [line, period]."""
+    closed = np.ones((len(lines), periods), np.bool_)
+    for index, line in enumerate(lines):
+        if line.in_service is not None:
+            closed[index] = line.in_service
+    return closed
+
+
+def add_network(
+    builder: Builder, lines: Sequence[Line], balances: Ints, *, limited: bool = True
+) -> Ints:
     """Let power move between the buses whose balance rows are `balances`, [bus, period].
 
     Return the variables of the flows, [line, period].
     """
     if not lines:
         return balances[:0]
-    periods = balances.shape[1]
-    limits_mw = np.array([line.limit_mw for line in lines])
-    flows = builder.variables((len(lines), periods), -limits_mw, limits_mw)
+    closed = in_service(lines, balances.shape[1])
+    limits_mw = np.where(closed, [line.limit_mw for line in lines] if limited else np.inf, 0)
+    flows = builder.variables(closed.shape, -limits_mw, limits_mw)
     builder.add(balances[[line.from_bus for line in lines]], flows, -1)
     builder.add(balances[[line.to_bus for line in lines]], flows)
 
-    for cycle in _cycles(lines):
-        drops = np.array([sign * lines[index].reactance for index, sign in cycle.items()])
-        drops /= np.abs(drops).max()
-        builder.add(builder.rows(periods, 0, 0), flows[list(cycle)], drops[:, None])
+    for topology, periods in topologies(closed):
+        for cycle in cycles(lines, topology):
+            drops = np.array([sign * lines[index].reactance for index, sign in cycle.items()])
+            drops /= np.abs(drops).max()
+            rows = builder.rows(len(periods), 0, 0)
+            builder.add(rows, flows[list(cycle)][:, periods], drops[:, None])
     return flows
 
 
-def _cycles(lines: Sequence[Line]) -> Iterator[Path]:
-    """Yield the cycle that each line outside a spanning tree closes."""
-    path_to = spanning_tree(lines)
-    for index, line in enumerate(lines):
+def cycles(lines: Sequence[Line], closed: Bools) -> Iterator[Path]:
+    """Yield the cycle that each line in service, outside a spanning tree, closes."""
+    path_to = spanning_tree(lines, closed)
+    for index, line in compress(enumerate(lines), closed):
         walk = Counter(path_to[line.from_bus])
         walk[index] += 1
         walk.subtract(path_to[line.to_bus])
@@ -49,10 +64,10 @@ def _cycles(lines: Sequence[Line]) -> Iterator[Path]:
             yield cycle
 
 
-def spanning_tree(lines: Sequence[Line]) -> dict[int, Path]:
+def spanning_tree(lines: Sequence[Line], closed: Bools) -> dict[int, Path]:
     """Return a path from bus 0 to every bus. Searching breadth first keeps the cycles short."""
     exits = defaultdict(list)
-    for index, line in enumerate(lines):
+    for index, line in compress(enumerate(lines), closed):
         exits[line.from_bus].append((line.to_bus, index, 1))
         exits[line.to_bus].append((line.from_bus, index, -1))
 

@@ -82,6 +82,7 @@ class Need(IntEnum):
 
     DEMAND = 0
     RESERVE = 1
+    LINE_CAPACITY = 2  # Its relief, the sum of all lines' overloads, comes last and has no maximum.
 
 
 @dataclass(frozen=True)
@@ -143,6 +144,14 @@ class Line:
     to_bus: int
     reactance: float
     limit_mw: Floats
+    in_service: Bools | None = None  # None if it always is
+    emergency_limit_mw: Floats | None = None  # None if it is `limit_mw`
+    # Its loss must leave the others within their emergency limits, unless it splits the network.
+    is_contingency: bool = False
+
+    @property
+    def limit_after_loss_mw(self) -> Floats:
+        return self.limit_mw if self.emergency_limit_mw is None else self.emergency_limit_mw
 
 
 @dataclass(frozen=True)
@@ -168,6 +177,7 @@ class MarketFlows:
     """Linear functions of the dispatch, on which the coordinator sets terms as it does on exports.
 
     They are by_bus @ (the output at each bus, less the exports there) + by_tie @ exports.
+    Either table has a third axis, of periods, if it is not the same in all.
     """
 
     by_bus: Floats  # [market flow, bus]; a MW that is spread like the load adds nothing
@@ -181,7 +191,8 @@ class AreaProblem:
     periods: int
     demand_mw: Floats
     reserve_mw: Floats
-    load_share: Floats  # one a bus; an area without a network has one bus and no lines
+    # [bus], or [bus, period] if they vary. An area without a network has one bus and no lines.
+    load_share: Floats
     lines: tuple[Line, ...]
     units: tuple[Unit, ...]
     renewables: tuple[Renewable, ...]
@@ -190,6 +201,15 @@ class AreaProblem:
     # If there are any, every table of terms or of exports has their rows after those of the ties.
     market_flows: MarketFlows | None = None
     components: tuple[Component, ...] = ()
+
+    @property
+    def load_shares(self) -> Floats:
+        """[bus, period], or [bus, 1] if they do not vary."""
+        return self.load_share.reshape(len(self.load_share), -1)
+
+    @property
+    def overload_price(self) -> float | None:
+        return next((r.price for r in self.reliefs if r.need == Need.LINE_CAPACITY), None)
 
 
 def without_costs(problem: AreaProblem) -> AreaProblem:

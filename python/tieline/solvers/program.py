@@ -56,6 +56,7 @@ class Program:
         """`presolve` matters only while there is no basis."""
         self.money_unit = money_unit
         self.highs = load_highs(builder.assemble(money_unit))
+        self.lazy_sources = builder.lazy_sources
         self._options = {"presolve": "on" if presolve else "off", "solver": "simplex"}
 
     def set_costs(self, variables: Ints, costs: ArrayLike) -> None:
@@ -85,6 +86,20 @@ class Program:
             return self._optimum_of_nothing()
         # HiGHS compares the limit with a clock that runs on from one solve to the next.
         self.highs.setOptionValue("time_limit", self.highs.getRunTime() + max(time_limit_s, 0))
+        while self.add_broken_rows((optimum := self._solve_once()).values):
+            pass
+        return optimum
+
+    def add_broken_rows(self, values: Floats) -> bool:
+        """Add the lazy rows that a solution breaks. Return whether there were any."""
+        before = self.highs.getNumRow()
+        for rows, upper in (source(values) for source in self.lazy_sources):
+            if count := len(upper):
+                lower, start, index = np.full(count, -np.inf), rows.indptr, rows.indices
+                self.highs.addRows(count, lower, upper, rows.nnz, start, index, rows.data)
+        return self.highs.getNumRow() > before
+
+    def _solve_once(self) -> Optimum:
         verdicts = []
         for options in (self._options, *_RETRIES):
             for name, value in options.items():

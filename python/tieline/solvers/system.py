@@ -11,6 +11,7 @@ from tieline.solvers.lossy_ends import LossyEnds
 from tieline.solvers.network import add_network
 from tieline.solvers.problem import AreaProblem, Need, Relief, Renewable, TieEnd
 from tieline.solvers.program import Optimum
+from tieline.solvers.security import Contingencies, add_overloads
 
 
 class System:
@@ -23,10 +24,13 @@ class System:
 
     def __init__(self, builder: Builder, problem: AreaProblem) -> None:
         self.problem = problem
-        demand_mw = np.outer(problem.load_share, problem.demand_mw)
+        demand_mw = problem.load_shares * problem.demand_mw
         self.balances = builder.rows(demand_mw.shape, demand_mw, demand_mw)
         self.reserves = builder.rows(problem.periods, lower=problem.reserve_mw)
-        self.line_flows = add_network(builder, problem.lines, self.balances)
+        self.line_flows = add_network(
+            builder, problem.lines, self.balances, limited=problem.overload_price is None
+        )
+        self._overloads: Ints | None = None
 
         self._renewables = self._add_injections(builder, problem.renewables, sign=1)
         self.exports = self._add_injections(builder, problem.ties, sign=-1)
@@ -41,6 +45,8 @@ class System:
         for exports, tie in zip(self.exports, problem.ties, strict=True):
             if tie.ramp_mw is not None:
                 _add_ramp(builder, exports, tie.ramp_mw, tie.initial_mw)
+        if any(line.is_contingency for line in problem.lines):
+            builder.lazy_sources.append(Contingencies(problem, self.line_flows, self._overloads))
         self._market_rows, self.market_flows = self._add_market_flows(builder)
 
     def renewable_mw(self, values: Floats) -> Floats:
@@ -57,7 +63,8 @@ class System:
         cost = self.losses.marginal_cost(cost, optimum)
         if flows := self.problem.market_flows:
             duals = optimum.duals[self._market_rows]
-            return np.vstack([cost - flows.by_tie.T @ duals, duals])
+            by_flows = (np.atleast_3d(flows.by_tie) * duals[:, None]).sum(axis=0)
+            return np.vstack([cost - by_flows, duals])
         return cost
 
     def _add_market_flows(self, builder: Builder) -> tuple[Ints, Ints]:
@@ -68,8 +75,8 @@ class System:
         if flows:
             ends = np.array([(line.from_bus, line.to_bus) for line in lines])
             by_line = flows.by_bus[:, ends[:, 0]] - flows.by_bus[:, ends[:, 1]]
-            builder.add(rows[:, None], self.line_flows, by_line[..., None].round(10))
-            builder.add(rows[:, None], self.exports, flows.by_tie[..., None])
+            builder.add(rows[:, None], self.line_flows, np.atleast_3d(by_line).round(10))
+            builder.add(rows[:, None], self.exports, np.atleast_3d(flows.by_tie))
             builder.add(rows, variables, -1)
         return rows, variables
 
@@ -88,9 +95,11 @@ class System:
     def _add_relief(self, builder: Builder, relief: Relief) -> Ints:
         used = builder.variables(self.problem.periods, upper=relief.maximum_mw, cost=relief.price)
         if relief.need == Need.DEMAND:
-            builder.add(self.balances, used, self.problem.load_share[:, None])
-        else:
+            builder.add(self.balances, used, self.problem.load_shares)
+        elif relief.need == Need.RESERVE:
             builder.add(self.reserves, used)
+        else:
+            self._overloads = add_overloads(builder, self.problem, self.line_flows, used)
         return used
 
 

@@ -2,19 +2,32 @@
 
 import math
 from collections.abc import Iterable
-from typing import Literal, Self
+from itertools import compress
+from typing import Annotated, Literal, Self
 
 import numpy as np
-from pydantic import Field, model_validator
+from pydantic import AfterValidator, Field, PlainValidator, model_validator
 
-from tieline.common.power_flow import PowerFlow
+from tieline.common.arrays import Bools, Floats
+from tieline.common.power_flow import SwitchedPowerFlow, topologies
 from tieline.study.errors import FieldError
-from tieline.study.fields import AmountSeries, Model, Number
+from tieline.study.fields import AmountSeries, Model, Number, Positive, Series, forbid
 
 # Shares written with a few digits miss 1 slightly. The first bus takes up the difference.
 SHARE_TOLERANCE = 1e-3
 SMALLEST_REACTANCE = 1e-12
 LARGEST_SHIFT_FACTOR = 1e9
+
+
+def _flags(series: Floats) -> Floats:
+    forbid((series != 0) & (series != 1), "is neither 0 nor 1")
+    return series
+
+
+def _contingencies(value: object) -> object:
+    if value != "all" and not (isinstance(value, list) and {*map(type, value)} <= {str}):
+        raise FieldError('must be a list of the names of lines, or "all"')
+    return value
 
 
 class Line(Model):
@@ -24,6 +37,8 @@ class Line(Model):
     to_bus: str = Field(alias="to")
     reactance: Number
     limit_mw: AmountSeries
+    emergency_limit_mw: AmountSeries | None = None  # after a contingency; by default `limit_mw`
+    in_service: Annotated[Series, AfterValidator(_flags)] | None = None
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -37,16 +52,26 @@ class Line(Model):
 class Network(Model):
     """Buses and lines. Entries for generators or ties that no longer exist are ignored."""
 
-    load_share: dict[str, Number]
+    load_share: dict[str, Series]
     lines: dict[str, Line]
     generator_bus: dict[str, str] = Field(default_factory=dict)
     tie_bus: dict[str, str] = Field(default_factory=dict)
+    contingencies: Annotated[list[str] | str, PlainValidator(_contingencies)] | None = None
+    # For each MW, line and period. Without it no line may pass a limit, and a network that cannot
+    # be made secure has the run refused. It is off because a line is then overloaded whenever that
+    # is cheapest. Set it if a schedule with reported overloads is better than none. See
+    # journal/network-security.md.
+    overload_price: Positive | None = None
 
     @model_validator(mode="after")
     def _check(self) -> Self:
-        total = math.fsum(self.load_share.values())
-        if abs(total - 1) > SHARE_TOLERANCE:
-            raise FieldError(f"must sum to 1, not {total:g}", "load_share")
+        totals = np.atleast_1d(np.sum(list(self.load_share.values()), axis=0))
+        for period in np.flatnonzero(np.abs(totals - 1) > SHARE_TOLERANCE):
+            when = f" in period {period}" if np.ptp(totals) else ""
+            raise FieldError(f"must sum to 1, not {totals[period]:g}{when}", "load_share")
+        for place, name in enumerate(self.contingencies or ()):
+            if self.contingencies != "all" and name not in self.lines:
+                raise FieldError(f"{name!r} is not one of lines", "contingencies", place)
         for name, line in self.lines.items():
             self._check_bus(line.from_bus, "lines", name, "from")
             self._check_bus(line.to_bus, "lines", name, "to")
@@ -71,15 +96,40 @@ class Network(Model):
         anywhere = dict.fromkeys(set(names) - placed, next(iter(self.load_share)))
         return self.model_copy(update={"tie_bus": self.tie_bus | anywhere})
 
-    def power_flow(self) -> PowerFlow:
-        """Its buses and lines are in the order of the file."""
+    def power_flow(self) -> SwitchedPowerFlow:
+        """Its buses and lines are in the order of the file. It must have a line."""
         index = {bus: number for number, bus in enumerate(self.load_share)}
         ends = [(index[line.from_bus], index[line.to_bus]) for line in self.lines.values()]
-        return PowerFlow(len(index), ends, [line.reactance for line in self.lines.values()])
+        reactances = [line.reactance for line in self.lines.values()]
+        return SwitchedPowerFlow(len(index), ends, reactances, self.in_service())
 
-    def cut_off_without(self, name: str) -> list[str]:
-        """The buses that only this line joins to the first. It is on a loop if there are none."""
-        return self._cut_off(line for other, line in self.lines.items() if other != name)
+    def in_service(self) -> Bools:
+        """[line, period]."""
+        closed = np.ones((len(self.lines), len(next(iter(self.load_share.values())))), np.bool_)
+        for index, line in enumerate(self.lines.values()):
+            if line.in_service is not None:
+                closed[index] = line.in_service
+        return closed
+
+    def limits_mw(self) -> Floats:
+        """[line, period]."""
+        return np.array([line.limit_mw for line in self.lines.values()])
+
+    def emergency_limits_mw(self) -> Floats:
+        """[line, period]."""
+        both = ((line.limit_mw, line.emergency_limit_mw) for line in self.lines.values())
+        return np.array([usual if stated is None else stated for usual, stated in both])
+
+    def is_contingency(self) -> Bools:
+        """[line]."""
+        listed = set(self.lines if self.contingencies == "all" else self.contingencies or ())
+        return np.array([name in listed for name in self.lines], np.bool_)
+
+    def cut_off_without(self, name: str, closed: Bools) -> list[str]:
+        """The buses that only this one of the closed lines joins to the first. It is on a loop if
+        there are none."""
+        lines = compress(self.lines.items(), closed)
+        return self._cut_off(line for other, line in lines if other != name)
 
     def _check_bus(self, bus: str, *path: str) -> None:
         if bus not in self.load_share:
@@ -89,6 +139,13 @@ class Network(Model):
         for island in self._cut_off(self.lines.values()):
             first = next(iter(self.load_share))
             raise FieldError(f"are not connected: no path from {first!r} to {island!r}", "lines")
+        for closed, periods in topologies(self.in_service()):
+            beyond = () if closed.all() else self._cut_off(compress(self.lines.values(), closed))
+            for name, line in compress(self.lines.items(), ~closed):
+                if (line.from_bus in beyond) != (line.to_bus in beyond):
+                    ends = f"{line.from_bus!r} to {line.to_bus!r}"
+                    reason = f"is 0 in period {periods[0]}, which leaves no path from {ends}"
+                    raise FieldError(reason, "lines", name, "in_service")
 
     def _cut_off(self, lines: Iterable[Line]) -> list[str]:
         """The buses that these lines do not join to the first."""
@@ -104,8 +161,9 @@ class Network(Model):
     def _check_solvable(self) -> None:
         """Where reactances cancel but for rounding, a MW drives a vast flow round their loop."""
         probe_mw = np.random.default_rng(0).random((len(self.load_share), 1))
+        probe_mw = np.tile(probe_mw / probe_mw.sum(), self.in_service().shape[1])
         try:
-            gain = np.abs(self.power_flow().flows_mw(probe_mw / probe_mw.sum())).max()
+            gain = np.abs(self.power_flow().flows_mw(probe_mw)).max()
         except RuntimeError:
             gain = math.inf
         if not gain < LARGEST_SHIFT_FACTOR:

@@ -31,7 +31,7 @@ def own_network(engine: Engine, brief: Brief) -> Network | None:
         raise FieldError("has ties with a reactance at buses that no lines join", "tie_bus")
     if not landings:
         return None
-    kept = {bus: 0.0 for bus in buses if island[bus] == island[landings[0]]}
+    kept = {bus: np.zeros(brief.periods) for bus in buses if island[bus] == island[landings[0]]}
     past_mw = np.full(brief.from_period, np.inf)
     lines = {
         name: Line.model_construct(

@@ -3,8 +3,12 @@
 The file of a stored version is not held to these rules, so that the version can still be read.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
+import numpy as np
+
+from tieline.common.arrays import Bools
+from tieline.common.power_flow import topologies
 from tieline.study.errors import FieldError
 from tieline.study.network import Network
 from tieline.v1.border_pb2 import Brief
@@ -35,16 +39,11 @@ def check_zero_limits(network: Network, meshed_ties: Collection[str]) -> None:
 
     An area cannot see where ties with reactances lead, so any on both sides may close a loop.
     """
-    for name, line in network.lines.items():
-        if not (is_zero := line.limit_mw == 0).any():
-            continue
-        beyond = network.cut_off_without(name)
+    for name, closed, period in _zero_limits(network):
+        beyond = network.cut_off_without(name, closed)
         sides = {bus in beyond: tie for tie, bus in network.tie_bus.items() if tie in meshed_ties}
         if not beyond:
-            blocked = (
-                "the others on its loop: if it is out of service, remove it from `lines` (with "
-                "null in a patch), and put it back when it returns"
-            )
+            blocked = "the others on its loop: if it is out of service, set `in_service` to 0 then"
         elif len(sides) == 2:
             blocked = (
                 f"any loop through ties {sides[False]!r} and {sides[True]!r}: while it is out of "
@@ -52,5 +51,13 @@ def check_zero_limits(network: Network, meshed_ties: Collection[str]) -> None:
             )
         else:
             continue
-        reason = f"is 0 in period {is_zero.argmax()}, which does not disconnect the line but blocks"
+        reason = f"is 0 in period {period}, which does not disconnect the line but blocks"
         raise FieldError(f"{reason} {blocked}", "network", "lines", name, "limit_mw")
+
+
+def _zero_limits(network: Network) -> Iterator[tuple[str, Bools, int]]:
+    """Each line in service without capacity, with all in service then and the first period."""
+    names, is_zero = list(network.lines), network.limits_mw() == 0
+    for closed, periods in topologies(network.in_service()) if is_zero.any() else ():
+        for line in np.flatnonzero(closed & is_zero[:, periods].any(axis=1)):
+            yield names[line], closed, periods[is_zero[line, periods].argmax()]

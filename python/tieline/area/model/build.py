@@ -23,7 +23,7 @@ from tieline.area.model.build_store import build_store
 from tieline.area.model.build_unit import build_unit
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.overhead import overhead
-from tieline.area.model.plan import RESERVE_SHORT, SHED, UnitPlan
+from tieline.area.model.plan import OVERLOAD, RESERVE_SHORT, SHED, UnitPlan
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import (
     AreaProblem,
@@ -63,23 +63,18 @@ def build_problem(inputs: AreaInputs) -> AreaProblem:
         )
         for name, farm in file.renewable_generators.items()
     )
-    lines = (
-        Line(bus[line.from_bus], bus[line.to_bus], line.reactance, line.limit_mw[start:])
-        for line in (network.lines.values() if network else ())
-    )
     ties = (
         tie_end(inputs, tie, bus[network.tie_bus[tie.name]] if network else 0)
         for tie in inputs.brief.ties
     )
-    factors = (
-        inputs.mesh.factors(_load_share(network), len(inputs.brief.ties)) if inputs.mesh else None
-    )
+    load_share = _load_share(network, start)
+    factors = inputs.mesh.factors(load_share, len(inputs.brief.ties)) if inputs.mesh else None
     return AreaProblem(
         periods=inputs.brief.periods - start,
         demand_mw=file.demand[start:],
         reserve_mw=np.maximum(file.reserves[start:], 0),
-        load_share=_load_share(network),
-        lines=tuple(lines),
+        load_share=load_share,
+        lines=_lines(network, bus, start) if network else (),
         units=tuple(unit for unit in units if unit is not None),
         renewables=tuple(renewables),
         ties=tuple(ties),
@@ -97,21 +92,40 @@ def study_problem(study: Study, area: str) -> AreaProblem:
 def _reliefs(inputs: AreaInputs) -> tuple[Relief, ...]:
     """The kinds of shortage that the file puts a price on."""
     file, start = inputs.file, inputs.brief.from_period
+    overload_price = file.network.overload_price if file.network and file.network.lines else None
     return tuple(
         Relief(name, need, np.maximum(needed_mw[start:], 0), price)
         for name, need, needed_mw, price in (
             (SHED, Need.DEMAND, file.demand, file.shedding_price),
             (RESERVE_SHORT, Need.RESERVE, file.reserves, file.reserve_shortfall_price),
+            (OVERLOAD, Need.LINE_CAPACITY, np.full(len(file.demand), np.inf), overload_price),
         )
         if price is not None
     )
 
 
-def _load_share(network: Network | None) -> Floats:
+def _lines(network: Network, bus: dict[str, int], start: int) -> tuple[Line, ...]:
+    return tuple(
+        Line(
+            bus[line.from_bus],
+            bus[line.to_bus],
+            line.reactance,
+            line.limit_mw[start:],
+            None if line.in_service is None else line.in_service[start:] == 1,
+            None if line.emergency_limit_mw is None else line.emergency_limit_mw[start:],
+            bool(is_listed),
+        )
+        for line, is_listed in zip(network.lines.values(), network.is_contingency(), strict=True)
+    )
+
+
+def _load_share(network: Network | None, start: int) -> Floats:
     """Shares that sum to 1 exactly: the first bus takes up the file's rounding."""
-    shares = np.array(list(network.load_share.values()) if network else [1.0])
-    shares[0] += 1 - shares.sum()
-    return shares
+    if network is None:
+        return np.ones(1)
+    shares = np.array(list(network.load_share.values()))[:, start:]
+    shares[0] += 1 - shares.sum(axis=0)
+    return shares if np.ptp(shares, axis=1).any() else shares[:, 0].copy()
 
 
 def tie_end(inputs: AreaInputs, tie: border_pb2.Tie, bus: int = 0) -> TieEnd:

@@ -17,6 +17,7 @@ from tieline.study.times import time_text
 
 # A plan's series of demand that is not served, and of reserve that is not held.
 SHED, RESERVE_SHORT = "shed_mw", "reserve_short_mw"
+OVERLOAD = "overload_mw"  # and of the sum of its lines' priced overloads
 IDLE_MW = 1e-3  # a unit that produced no more than this does not contradict a maximum of 0
 
 
@@ -88,7 +89,7 @@ class Plan:
     series: Mapping[str, Floats] = field(default_factory=dict)  # from an area's own solver
     start: datetime | None = None  # None in a study without times
     initial: Initial | None = None  # a stored plan without times may lack it
-    shortage_mw: Mapping[str, Floats] = field(default_factory=dict)  # SHED and RESERVE_SHORT
+    shortage_mw: Mapping[str, Floats] = field(default_factory=dict)  # by those three names
     storage: Mapping[str, StorePlan] = field(default_factory=dict)
 
     def shortage(self, name: str) -> Floats | float:
@@ -147,7 +148,11 @@ class Plan:
                 on = unit.on == 1
                 forbid(~on & (unit.on != 0), "is neither 0 nor 1", "thermal", name, "on")
                 thermal[name] = UnitPlan(on, unit.mw, unit.reserve_mw)
-            shortage_mw = {SHED: read.shed_mw, RESERVE_SHORT: read.reserve_short_mw}
+            shortage_mw = {
+                SHED: read.shed_mw,
+                RESERVE_SHORT: read.reserve_short_mw,
+                OVERLOAD: read.overload_mw,
+            }
             return Plan(
                 read.area,
                 read.flows,
@@ -185,6 +190,7 @@ class _Dispatch(Model):
     storage: dict[str, _StoreDispatch] = Field(default_factory=dict)
     shed_mw: Series | None = None
     reserve_short_mw: Series | None = None
+    overload_mw: Series | None = None
     # Earlier builds published larger numbers than a plan may have now.
     series: dict[str, FiniteSeries] = Field(default_factory=dict)
     start: Time | None = None

@@ -33,7 +33,7 @@ class MeshedTasks:
     def do(self, job: Job) -> FinishJobRequest:
         mesh = self._inputs.mesh
         if job.task.HasField("survey"):
-            return _without_solver(Answer(thevenin=mesh.thevenin.flat if mesh else []))
+            return _without_solver(Answer(thevenin=mesh.shared_thevenin().flat if mesh else []))
         if mesh is None:
             _resize(job.task, self._size, self._on_ties)
             reply = self._do(job)

@@ -8,7 +8,8 @@ from dataclasses import replace
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import Plan
+from tieline.area.model.plan import OVERLOAD, Plan
+from tieline.area.validator.lines import flows_after_losses, overloads_mw
 from tieline.area.validator.system import injections_mw
 from tieline.common.arrays import Floats
 
@@ -30,7 +31,7 @@ def with_transit(
     transit_mw *= _within_ties(inputs, exports_mw, transit_mw)
     shares = _within_lines(inputs, plan, _with_exports(inputs, plan, exports_mw + transit_mw))
     exports_mw = exports_mw + transit_mw * _within_ramps(inputs, plan, transit_mw, shares)
-    return _with_exports(inputs, plan, exports_mw), exports_mw
+    return _with_overloads(inputs, _with_exports(inputs, plan, exports_mw)), exports_mw
 
 
 def _signs(inputs: AreaInputs) -> Floats:
@@ -89,15 +90,35 @@ def _within_lines(inputs: AreaInputs, plan: Plan, moved: Plan) -> Floats:
     network, start = inputs.file.network, inputs.brief.from_period
     if network is None or not network.lines:
         return np.ones(inputs.brief.periods - start)
-    before_mw, after_mw = (
-        network.power_flow().flows_mw(injections_mw(inputs, network, each))[:, start:]
-        for each in (plan, moved)
+    power_flow = network.power_flow()
+    flows_mw = np.array(
+        [power_flow.flows_mw(injections_mw(inputs, network, p)) for p in (plan, moved)]
     )
-    limits_mw = np.array([line.limit_mw[start:] for line in network.lines.values()])
+    shares = np.fmin.reduce(_until_full(flows_mw, network.limits_mw()), axis=0, initial=1)
+    emergency_mw = network.emergency_limits_mw()
+    for line, _, period, after_mw in flows_after_losses(network, flows_mw):
+        np.fmin.at(shares, period, _until_full(after_mw, emergency_mw[line, period]))
+    return np.asarray(shares[start:])
+
+
+def _with_overloads(inputs: AreaInputs, plan: Plan) -> Plan:
+    """A transit never adds to a priced overload, but may relieve one."""
+    network, start = inputs.file.network, inputs.brief.from_period
+    if network is None or not plan.total_shortage_mw(OVERLOAD, start):
+        return plan
+    flows_mw = network.power_flow().flows_mw(injections_mw(inputs, network, plan))
+    total_mw = overloads_mw(network, flows_mw).sum(axis=0)
+    total_mw[:start] = plan.shortage_mw[OVERLOAD][:start]
+    return replace(plan, shortage_mw={**plan.shortage_mw, OVERLOAD: total_mw})
+
+
+def _until_full(flows_mw: Floats, limits_mw: Floats) -> Floats:
+    """The share of the way between two flows at which each meets its limit, or NaN if never."""
+    before_mw, after_mw = flows_mw
     change_mw = after_mw - before_mw
     spare_mw = (limits_mw + _NOISE_MW - np.sign(change_mw) * before_mw).clip(min=0)
     needed_mw = np.where(np.abs(change_mw) > _NOISE_MW**2, np.abs(change_mw), np.nan)
-    return np.asarray(np.fmin.reduce(spare_mw / needed_mw, axis=0, initial=1))
+    return np.asarray(spare_mw / needed_mw)
 
 
 def _within_ramps(inputs: AreaInputs, plan: Plan, transit_mw: Floats, shares: Floats) -> Floats:

@@ -8,7 +8,7 @@ from itertools import pairwise
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import RESERVE_SHORT, SHED, Plan, UnitPlan
+from tieline.area.model.plan import OVERLOAD, RESERVE_SHORT, SHED, Plan, UnitPlan
 from tieline.area.validator.stores import storage_cost
 from tieline.common.arrays import Floats
 from tieline.study.area_file import ThermalGenerator
@@ -29,6 +29,7 @@ def shortage_cost(inputs: AreaInputs, plan: Plan) -> float:
     """Load shedding and reserve shortfall at the file's prices, from `from_period` on."""
     file, start = inputs.file, inputs.brief.from_period
     prices = {SHED: file.shedding_price, RESERVE_SHORT: file.reserve_shortfall_price}
+    prices[OVERLOAD] = file.network.overload_price if file.network else None
     return math.fsum(
         (prices[name] or 0) * mw[start:].clip(min=0).sum() for name, mw in plan.shortage_mw.items()
     )

@@ -20,6 +20,14 @@ def tolerated_mw(limit_mw: Floats) -> Floats:
     return np.asarray(limit_mw + np.maximum(OVERLOAD_MW, OVERLOAD_SHARE * np.abs(limit_mw)))
 
 
+def planned_limits_mw(network: Network, at_buses_mw: Floats) -> Floats:
+    """[line, period]: the limits, raised to a plan's flows where it pays for an overload."""
+    if network.overload_price is None:
+        return network.limits_mw()
+    flows_mw = network.power_flow().flows_mw(at_buses_mw)
+    return np.asarray(np.maximum(network.limits_mw(), np.abs(flows_mw)))
+
+
 def market_flows_mw(inputs: AreaInputs, plan: Plan) -> Floats:
     """[tie that has one, open period]. It has no rows if they are all zero."""
     start, periods = inputs.brief.from_period, inputs.brief.periods
@@ -27,7 +35,7 @@ def market_flows_mw(inputs: AreaInputs, plan: Plan) -> Floats:
         return np.zeros((0, periods - start))
     exports_mw = np.array([sign * plan.flows_mw[tie] for tie, sign in _signs(inputs).items()])
     at_buses_mw = injections_at_mw(inputs, inputs.network, plan, plan.flows_mw)
-    return inputs.mesh.market_flows_mw(at_buses_mw, exports_mw)[:, start:]
+    return inputs.mesh.market_flows_mw(at_buses_mw[:, start:], exports_mw[:, start:])
 
 
 def overloads(inputs: AreaInputs, plan: Plan, exports_mw: Floats, margins_mw: Floats) -> Bools:
@@ -39,7 +47,7 @@ def overloads(inputs: AreaInputs, plan: Plan, exports_mw: Floats, margins_mw: Fl
         for (tie, sign), mw in zip(_signs(inputs).items(), exports_mw, strict=True)
     }
     at_buses_mw = injections_at_mw(inputs, network, plan, flows_mw)
-    limits_mw = np.array([line.limit_mw for line in network.lines.values()])
+    limits_mw = planned_limits_mw(network, injections_at_mw(inputs, network, plan, plan.flows_mw))
     spare_mw = tolerated_mw(limits_mw) - np.abs(network.power_flow().flows_mw(at_buses_mw))
     return np.asarray(~(spare_mw[:, start:] >= margins_mw).all(axis=0))
 

@@ -3,8 +3,9 @@
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import RESERVE_SHORT, SHED, Plan
+from tieline.area.model.plan import OVERLOAD, RESERVE_SHORT, SHED, Plan
 from tieline.area.validator.findings import TOLERANCE_MW, Findings
+from tieline.area.validator.lines import check_lines
 from tieline.common.arrays import Floats
 from tieline.study.network import Network
 from tieline.v1 import border_pb2
@@ -20,6 +21,8 @@ def check_system(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     check_flows(findings, inputs, plan)
     _check_shortage(findings, plan, SHED, file.demand, file.shedding_price)
     _check_shortage(findings, plan, RESERVE_SHORT, file.reserves, file.reserve_shortfall_price)
+    overload_price = file.network.overload_price if file.network else None
+    _check_shortage(findings, plan, OVERLOAD, np.array(np.inf), overload_price)
 
     imbalance = np.abs(surplus_mw(inputs, plan))
     by_units = sum(plan.thermal[name].reserve_mw for name in file.thermal_generators)
@@ -28,7 +31,7 @@ def check_system(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
     findings.limit("balance", [""], imbalance, "supply misses demand")
     findings.limit("reserve", [""], missing, "reserve is short")
     if file.network is not None and file.network.lines:
-        _check_lines(findings, file.network, injections_mw(inputs, file.network, plan))
+        check_lines(findings, file.network, plan, injections_mw(inputs, file.network, plan))
 
 
 def _check_shortage(
@@ -107,10 +110,3 @@ def injections_mw(inputs: AreaInputs, network: Network, plan: Plan) -> Floats:
     for name, mw in _imports_mw(inputs, plan):
         at[network.tie_bus[name]] += mw
     return np.array(list(at.values()))
-
-
-def _check_lines(findings: Findings, network: Network, at_buses_mw: Floats) -> None:
-    """A DC power flow, in which the first bus has angle zero and takes up any imbalance."""
-    flows_mw = network.power_flow().flows_mw(at_buses_mw)
-    excess = np.abs(flows_mw) - np.array([line.limit_mw for line in network.lines.values()])
-    findings.limit("line_limit", [f"lines/{n}" for n in network.lines], excess, "is overloaded")

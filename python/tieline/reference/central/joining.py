@@ -7,7 +7,8 @@ from scipy.linalg import block_diag, null_space
 
 from tieline.area.model.mesh import Mesh
 from tieline.common.arrays import Floats
-from tieline.common.power_flow import PowerFlow
+from tieline.common.power_flow import SwitchedPowerFlow
+from tieline.solvers.network import in_service
 from tieline.solvers.problem import AreaProblem
 
 
@@ -16,36 +17,42 @@ class Joining:
 
     def __init__(self, problems: Sequence[AreaProblem]) -> None:
         ends = [(area, tie) for area, problem in enumerate(problems) for tie in problem.ties]
-        self._one, other = np.argsort([tie.name for _, tie in ends]).reshape(-1, 2).T
+        self._one, self._other = np.argsort([tie.name for _, tie in ends]).reshape(-1, 2).T
         self._ties = [tie for _, tie in ends]
-        angles = [_midpoint_angles(problem) for problem in problems]
-        exports = block_diag(*(np.eye(*each.shape) for each in angles))
+        self._angles = [_midpoint_angles(problem) for problem in problems]
+        exports = block_diag(*(np.eye(*each.shape[1:]) for each in self._angles))
         self.is_export = exports.sum(axis=0)  # 1 or 0
-        self._agreement = exports[self._one] + exports[other]
-        self._drops = block_diag(*angles)[self._one] - block_diag(*angles)[other]
+        self._agreement = exports[self._one] + exports[self._other]
         areas = np.eye(len(problems))[[area for area, _ in ends]]
-        self._incidence = areas[self._one] - areas[other]
+        self._incidence = areas[self._one] - areas[self._other]
 
     def equations(self, period: int) -> Floats:
         """The ends of a tie agree, and round a loop the differences in angle sum to zero."""
         conducts = np.array([self._ties[end].conducts()[period] for end in self._one], bool)
         if not conducts.any():
             return np.asarray(self._agreement)
-        loops = null_space(self._incidence[conducts].T).T @ self._drops[conducts]
+        angles = block_diag(*(each[period % len(each)] for each in self._angles))
+        drops = angles[self._one] - angles[self._other]
+        loops = null_space(self._incidence[conducts].T).T @ drops[conducts]
         return np.vstack([self._agreement, loops / np.linalg.norm(loops, axis=1, keepdims=True)])
 
 
 def _midpoint_angles(problem: AreaProblem) -> Floats:
-    """[tie, export or market flow], apart from a constant."""
+    """[period or 1, tie, export or market flow], apart from a constant."""
     angles = np.diag([-tie.reactance / 2 for tie in problem.ties]).reshape(2 * [len(problem.ties)])
     if problem.market_flows is None:
-        return angles
+        return angles[None]
     ties = np.flatnonzero([tie.conducts().any() for tie in problem.ties])
     ends = [(line.from_bus, line.to_bus) for line in problem.lines]
-    network = PowerFlow(len(problem.load_share), ends, [line.reactance for line in problem.lines])
+    reactances, closed = (
+        [line.reactance for line in problem.lines],
+        in_service(problem.lines, problem.periods),
+    )
+    network = SwitchedPowerFlow(len(problem.load_share), ends, reactances, closed)
     buses = np.array([problem.ties[tie].bus for tie in ties])
     mesh = Mesh.on(network, ties, buses, -2 * angles.diagonal()[ties])
-    angles[np.ix_(ties, ties)] -= mesh.thevenin
-    by_market_flow = np.zeros((len(angles), len(ties)))
-    by_market_flow[ties] = np.linalg.pinv(mesh.admittance, 1e-12)
-    return np.hstack([angles, by_market_flow])
+    by_export = np.tile(angles, (len(mesh.thevenin), 1, 1))
+    by_export[:, ties[:, None], ties] -= mesh.thevenin
+    by_market_flow = np.zeros((*by_export.shape[:2], len(ties)))
+    by_market_flow[:, ties] = np.linalg.pinv(mesh.admittance, 1e-12)
+    return np.concatenate([by_export, by_market_flow], axis=2)

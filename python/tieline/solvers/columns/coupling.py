@@ -5,7 +5,7 @@ variable. A balance, for example, is a level that costs the shortfall price eith
 
     supply     the units' output, [site, period], then their reserve, [period], in one flat array
     rows       balance [period]; reserve [period]; the sources' own; market flows; the watched lines
-    variables  the sources'; then the levels of the rows
+    variables  the sources'; then the levels of the rows; then the lines' priced overloads
 """
 
 from dataclasses import replace
@@ -59,7 +59,8 @@ class Coupling:
         kept, first_own = np.ones(len(other.vertex.duals), np.bool_), 2 * self._periods
         kept[first_own:][self._sources.tie_row_count : other._sources.tie_row_count] = False
         kept[other._first_market + len(self._market or ()) : other._first_line] = False
-        old, variables = other.vertex, np.append(np.ones(len(self._sources), np.bool_), kept)
+        old, others = other.vertex, (len(self._sources), other._lines.overloads)
+        variables = np.pad(kept, others, constant_values=True)
         self.vertex = Vertex(old.values[variables], old.basic[variables], old.duals[kept])
         self._watch(other._lines)
 
@@ -123,7 +124,7 @@ class Coupling:
 
     def watch_overloads(self, supply_mw: Floats, at_once: int) -> bool:
         """Add rows for the most overloaded lines of each period. Return whether there were any."""
-        if len(self._lines.network.limits_mw) == 0:
+        if not self._lines.network.limits:
             return False
         sources, vertex = self._sources, self.vertex
         sources_mw = sources.sign * vertex.values[: len(sources.place)]
@@ -132,9 +133,11 @@ class Coupling:
         lines, flows_mw = self._lines.with_overloads(by_site_mw, at_once)
         if len(flows_mw) == 0:
             return False
+        end, more = self._line_levels.stop, np.zeros(lines.overloads - self._lines.overloads, bool)
+        is_basic = np.ones(len(flows_mw), np.bool_)
         self.vertex = Vertex(
-            np.append(vertex.values, flows_mw),
-            np.append(vertex.basic, np.ones(len(flows_mw), np.bool_)),
+            np.concatenate([vertex.values[:end], flows_mw, vertex.values[end:], more]),
+            np.concatenate([vertex.basic[:end], is_basic, vertex.basic[end:], more]),
             np.append(vertex.duals, np.zeros(len(flows_mw))),
         )
         self._watch(lines)
@@ -148,7 +151,7 @@ class Coupling:
 
     def harden_lines(self, factor: float) -> bool:
         """Make overloads dearer if there are any that are too cheap. Return whether there were."""
-        flows_mw = self.vertex.values[len(self._sources) + self._first_line :]
+        flows_mw = self.vertex.values[self._line_levels]
         price = self._overload_price
         if price >= self._shortfall_price or not self._lines.any_undercharged(flows_mw, price):
             return False
@@ -158,11 +161,13 @@ class Coupling:
 
     def forget_slack_lines(self) -> None:
         """Drop the rows of lines that are well within their limits."""
-        vertex, first = self.vertex, len(self._sources) + self._first_line
-        kept = self._lines.are_loaded(vertex.values[first:]) | ~vertex.basic[first:]
+        vertex, levels = self.vertex, self._line_levels
+        kept = self._lines.are_loaded(vertex.values[levels]) | ~vertex.basic[levels]
+        if priced := self._lines.overloads:
+            kept |= vertex.basic[levels.stop :] | (vertex.values[levels.stop :] > 0)
         if not kept.all():
-            variables = np.append(np.ones(first, np.bool_), kept)
-            duals = vertex.duals[variables[len(self._sources) :]]
+            variables = np.concatenate([np.ones(levels.start, np.bool_), kept, kept[:priced]])
+            duals = vertex.duals[variables[len(self._sources) : levels.stop]]
             self.vertex = Vertex(vertex.values[variables], vertex.basic[variables], duals)
             self._watch(self._lines.only(kept))
 
@@ -194,7 +199,18 @@ class Coupling:
         return self._sources.renewable_mw(self.vertex.values)
 
     def relief_mw(self) -> Floats:
-        return self._sources.relief_mw(self.vertex.values)
+        relief_mw = self._sources.relief_mw(self.vertex.values)
+        if self._lines.network.overload_price is None:
+            return relief_mw
+        return np.vstack([relief_mw, self._lines.by_period(self._overloads_mw())])
+
+    def _overloads_mw(self) -> Floats:
+        return self.vertex.values[self._line_levels.stop :].clip(min=0)
+
+    @property
+    def _line_levels(self) -> slice:
+        first = len(self._sources) + self._first_line
+        return slice(first, first + len(self._lines))
 
     def quantities(self) -> Floats:
         return self._sources.quantities(self.vertex.values)
@@ -203,7 +219,8 @@ class Coupling:
         return self._sources.burnt_mw(self.vertex.values)
 
     def own_cost(self) -> float:
-        return self._sources.own_cost(self.vertex.values)
+        of_overloads = (self._lines.network.overload_price or 0) * float(self._overloads_mw().sum())
+        return self._sources.own_cost(self.vertex.values) + of_overloads
 
     def shortfall_mw(self) -> Floats:
         """Return imbalance, missing reserve and what overloads count as, [period]."""
@@ -211,7 +228,7 @@ class Coupling:
         return np.asarray(
             np.abs(levels[:periods] - self.problem.demand_mw)
             + np.maximum(self.problem.reserve_mw - levels[periods : 2 * periods], 0)
-            + self._lines.shortfall_mw(levels[self._first_line :])
+            + self._lines.shortfall_mw(self.vertex.values[self._line_levels])
         )
 
     def _watch(self, lines: WatchedLines) -> None:
@@ -232,12 +249,13 @@ class Coupling:
         self.feed, market = Sparse.of(len(rows), len(places), *fed), self._market
         self._matrix = Sparse.of(
             len(rows),
-            len(sources) + len(rows),
+            len(sources) + len(rows) + self._lines.overloads,
             self.feed.times_block(sources.injections),
             *sources.need_rows,
             *(block.moved(down=2 * periods) for block in sources.own_rows),
             *([market.by_sources.moved(down=self._first_market)] if market else []),
             Block.filled(rows, len(sources) + rows, -1),
+            self._lines.overload_columns().moved(self._first_line, self._line_levels.stop),
         )
         self._metric = np.append(np.ones(self._first_line), self._lines.mean_square_factors())
         if market:

@@ -49,8 +49,14 @@ class HybridRelaxation:
         return twin
 
     def _choose(self, terms: Terms) -> None:
-        """The first terms decide for good. The first-order method takes no components."""
-        may_suit = len(self._problem.units) > _FEW_UNITS and not self._problem.components
+        """The first terms decide for good."""
+        may_suit = len(self._problem.units) > _FEW_UNITS and _is_uniform(self._problem)
         if not self._has_chosen and may_suit and self._exact.is_congested(terms):
             self._rough = FirstOrderRelaxation(self._problem)
         self._has_chosen = True
+
+
+def _is_uniform(problem: AreaProblem) -> bool:
+    """The first-order method needs one matrix for all periods, and no variables of other kinds."""
+    varies = problem.load_share.ndim > 1 or any(n.in_service is not None for n in problem.lines)
+    return not (varies or problem.components or problem.overload_price is not None)

@@ -3,106 +3,114 @@
 from dataclasses import dataclass, replace
 
 import numpy as np
+from scipy.sparse import csr_array
 
-from tieline.common.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.sparse import Block
+from tieline.solvers.line_limits import ROUNDING_MW, LineRows
 
 _OVERLOAD_IN_SHORTFALLS = 2  # as if the excess were spilt at one end and missing at the other
 _MOST_MARGIN = 0.02  # of the limit
 _WORTH_WATCHING = 0.9  # of the limit
-_ROUNDING_FACTOR = 1e-10
-_ROUNDING_MW = 1e-6
 
 
 @dataclass(frozen=True)
 class WatchedLines:
-    """A network, and the pairs of a line and a period that have a row."""
+    """A network, and those of its limits that have a row.
+
+    If overloads have a price, each row also brings a variable, which relieves all rows of its line
+    and period. So a line pays once, for its worst case.
+    """
 
     network: Network
-    line: Ints
-    period: Ints
+    limits: LineRows
     factors: Floats  # [row, site]
     margin_mw: float = 0  # as in Terms
     margin_price: float = 0
 
     @staticmethod
     def none_of(network: Network) -> "WatchedLines":
-        none = np.zeros(0, np.int64)
-        return WatchedLines(network, none, none, network.shift_factors(none))
+        return WatchedLines(network, LineRows.none(), np.zeros((0, len(network.sites))))
 
     def __len__(self) -> int:
-        return len(self.line)
-
-    @property
-    def limit_mw(self) -> Floats:
-        return self.network.limits_mw[self.line, self.period]
+        return len(self.factors)
 
     @property
     def free_mw(self) -> Floats:
         """The flows that cost nothing."""
-        return self._less_margin(self.limit_mw)
+        return self.limits.limit_mw - self._margins_mw(self.limits.limit_mw)
 
-    def _less_margin(self, limits_mw: Floats) -> Floats:
-        if not self.margin_mw:
-            return limits_mw
-        return np.maximum(limits_mw - self.margin_mw, (1 - _MOST_MARGIN) * limits_mw)
+    @property
+    def overloads(self) -> int:
+        """How many variables the rows bring."""
+        return 0 if self.network.overload_price is None else len(self)
+
+    def _margins_mw(self, limits_mw: Floats) -> Floats | float:
+        if not self.margin_mw or self.network.overload_price is not None:
+            return 0
+        return np.minimum(self.margin_mw, _MOST_MARGIN * limits_mw)
 
     def rows(self) -> Block:
         """Return the watched flows in terms of a flat [site, period] of injections."""
         row, site = np.nonzero(self.factors)
-        place = site * self.network.limits_mw.shape[1] + self.period[row]
+        place = site * self.network.periods + self.limits.period[row]
         return Block(row, place, self.factors[row, site])
 
+    def overload_columns(self) -> Block:
+        """Return the rows in terms of the variables that they bring."""
+        rows = np.arange(self.overloads)
+        if not self.overloads or not self.network.limits:
+            return Block.filled(rows, rows, -1)
+        cells = csr_array((np.ones(len(rows)), (rows, self.network.limits.cells(self.limits))))
+        row, column = np.array((cells @ cells.T).nonzero(), np.int64)
+        return Block.filled(row, column, -1)
+
     def mean_square_factors(self) -> Floats:
-        return np.asarray((self.factors**2).mean(axis=1))
+        return np.asarray(np.einsum("rs,rs->r", self.factors, self.factors) / self.factors.shape[1])
 
     def curves(self, shortfall_price: float, ample_mw: float) -> Curves:
-        kinks_mw, slopes = [self.limit_mw], [_OVERLOAD_IN_SHORTFALLS * shortfall_price]
+        """Return those of the levels, and then those of the priced overloads."""
+        kinks_mw, slopes = [self.limits.limit_mw], [_OVERLOAD_IN_SHORTFALLS * shortfall_price]
         if self.margin_mw:
             kinks_mw.insert(0, self.free_mw)
             slopes.insert(0, min(self.margin_price, slopes[0]))
-        kinks = np.column_stack([*np.negative(kinks_mw[::-1]), *kinks_mw])
         # Round a loop with a negative reactance, a MW can drive a flow of many.
         most_mw = ample_mw * np.abs(self.factors).max(axis=1, initial=1)
-        return Curves.table(kinks, [*np.negative(slopes[::-1]), 0, *slopes], -most_mw, most_mw, 0)
+        levels = Curves.table(np.column_stack(kinks_mw), [0, *slopes], -most_mw, most_mw, 0)
+        if (price := self.network.overload_price) is None:
+            return levels
+        return Curves.stack(levels, Curves.linear(0 * most_mw, most_mw, price + 0 * most_mw))
 
-    def shortfall_mw(self, flows_mw: Floats) -> Floats:
-        """Return what the overloads of the watched flows count as, [period]."""
-        excess_mw = _OVERLOAD_IN_SHORTFALLS * np.maximum(np.abs(flows_mw) - self.limit_mw, 0)
-        return sum_by_index(self.period, excess_mw, self.network.limits_mw.shape[1])
+    def by_period(self, by_row: Floats) -> Floats:
+        return sum_by_index(self.limits.period, by_row, self.network.periods)
+
+    def shortfall_mw(self, levels_mw: Floats) -> Floats:
+        """Return what the overloads without a price count as, [period]."""
+        excess_mw = np.maximum(levels_mw - self.limits.limit_mw, 0)
+        return _OVERLOAD_IN_SHORTFALLS * self.by_period(excess_mw)
 
     def with_overloads(self, injections_mw: Floats, at_once: int) -> tuple["WatchedLines", Floats]:
         """Also watch the worst overloads of injections [site, period]. Return their flows."""
-        flows_mw = self.network.flows_mw(injections_mw)
-        excess_mw = np.abs(flows_mw) - self._less_margin(self.network.limits_mw)
-        excess_mw[self.line, self.period] = 0
-        lines = np.flatnonzero((excess_mw > _ROUNDING_MW).any(axis=1))
-        worst = lines[np.argsort(-excess_mw[lines], axis=0)[:at_once]]
-        rank, period = np.nonzero(np.take_along_axis(excess_mw, worst, 0) > _ROUNDING_MW)
-        line = worst[rank, period]
-        if len(line) == 0:
+        if not (limits := self.network.limits):
             return self, np.zeros(0)
-        more = replace(
-            self,
-            line=np.append(self.line, line),
-            period=np.append(self.period, period),
-            factors=np.vstack([self.factors, self.network.shift_factors(line)]),
-        )
-        return more, flows_mw[line, period]
+        flows_mw = self.network.flows_mw(injections_mw)
+        new = limits.broken(flows_mw, self.limits, at_once, self._margins_mw(limits.limits_mw))
+        if len(new.line) == 0:
+            return self, np.zeros(0)
+        factors = np.vstack([self.factors, self.network.shift_factors(new)])
+        return replace(self, limits=self.limits.then(new), factors=factors), new.levels_mw(flows_mw)
 
-    def any_undercharged(self, flows_mw: Floats, shortfall_price: float) -> bool:
+    def any_undercharged(self, levels_mw: Floats, shortfall_price: float) -> bool:
         """Whether curves with this price, which is lower than the true one, understate a cost."""
         is_margin_cheap = _OVERLOAD_IN_SHORTFALLS * shortfall_price < self.margin_price
-        most_mw = self.free_mw if is_margin_cheap else self.limit_mw
-        return bool((np.abs(flows_mw) > most_mw + _ROUNDING_MW).any())
+        most_mw = self.free_mw if is_margin_cheap else self.limits.limit_mw
+        return bool((levels_mw > most_mw + ROUNDING_MW).any())
 
-    def are_loaded(self, flows_mw: Floats) -> Bools:
-        return np.abs(flows_mw) >= _WORTH_WATCHING * self.limit_mw
+    def are_loaded(self, levels_mw: Floats) -> Bools:
+        return levels_mw >= _WORTH_WATCHING * self.limits.limit_mw
 
     def only(self, kept: Bools) -> "WatchedLines":
-        return replace(
-            self, line=self.line[kept], period=self.period[kept], factors=self.factors[kept]
-        )
+        return replace(self, limits=self.limits.take(kept), factors=self.factors[kept])

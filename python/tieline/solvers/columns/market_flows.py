@@ -21,11 +21,15 @@ class MarketFlowRows:
 
     def __init__(self, flows: MarketFlows, sources: Sources, periods: int) -> None:
         self._periods = periods
-        by_source = flows.by_bus[:, sources.place[::periods] // periods] * sources.sign[::periods]
-        by_source[:, : flows.by_tie.shape[1]] += flows.by_tie
-        self.by_supply = self._in_each_period(flows.by_bus)
+        by_bus, by_tie = (
+            np.broadcast_to(np.atleast_3d(each), (*each.shape[:2], periods))
+            for each in (flows.by_bus, flows.by_tie)
+        )
+        by_source = by_bus[:, sources.place[::periods] // periods] * sources.sign[::periods, None]
+        by_source[:, : by_tie.shape[1]] += by_tie
+        self.by_supply = self._in_each_period(by_bus)
         self.by_sources = self._in_each_period(by_source)
-        self.mean_square_factors = np.repeat((flows.by_bus**2).mean(axis=1) + 1e-6, periods)
+        self.mean_square_factors = (by_bus**2).mean(axis=1).ravel() + 1e-6
         self._largest_factor = max(np.abs(flows.by_bus).max(), np.abs(by_source).max())
 
     def __len__(self) -> int:
@@ -43,9 +47,5 @@ class MarketFlowRows:
         )
 
     def _in_each_period(self, factors: Floats) -> Block:
-        row, column = np.nonzero(np.abs(factors) > _ROUNDING_FACTOR)
-        rows, columns = (
-            (each[:, None] * self._periods + np.arange(self._periods)).ravel()
-            for each in (row, column)
-        )
-        return Block(rows, columns, factors[row, column].repeat(self._periods))
+        row, column, now = places = np.nonzero(np.abs(factors) > _ROUNDING_FACTOR)
+        return Block(row * self._periods + now, column * self._periods + now, factors[places])

@@ -5,13 +5,14 @@ alone. A MW that enters at a site is taken to serve all the loads, in proportion
 """
 
 from dataclasses import replace
+from itertools import groupby
+from operator import itemgetter
 
 import numpy as np
-from scipy.sparse import csr_array, diags_array
-from scipy.sparse.linalg import splu
 
 from tieline.common.arrays import Floats, Ints
-from tieline.solvers.problem import AreaProblem
+from tieline.solvers.line_limits import LineLimits, LineRows
+from tieline.solvers.problem import AreaProblem, Need
 
 _ROUNDING_FACTOR = 1e-10
 
@@ -23,19 +24,14 @@ class Network:
         buses = [unit.bus for unit in problem.units] + [farm.bus for farm in problem.renewables]
         buses += [each.bus for each in problem.components]
         self.sites = np.unique(buses + [tie.bus for tie in problem.ties] or [0])  # their buses
-        self.limits_mw = np.reshape(
-            [each.limit_mw for each in problem.lines], (-1, problem.periods)
-        )
-        self._load_share = problem.load_share
-        self._known: dict[int, Floats] = {}
-        if problem.lines:
-            ends = np.ravel([(line.from_bus, line.to_bus) for line in problem.lines])
-            places = np.arange(len(ends)) // 2, ends
-            # The first bus has angle zero.
-            incidence = csr_array((np.resize([1.0, -1.0], len(ends)), places))[:, 1:]
-            susceptances = diags_array([1 / line.reactance for line in problem.lines])
-            self._flow_per_angle = (susceptances @ incidence).tocsr()
-            self._lu = splu((incidence.T @ self._flow_per_angle).tocsc(), "MMD_AT_PLUS_A")
+        self.periods, self.overload_price = problem.periods, problem.overload_price
+        self.limits = LineLimits(problem) if problem.lines else None
+        self._load_shares = problem.load_shares
+        self._topology = np.zeros(problem.periods, np.int64)  # of each period
+        for index, each in enumerate(self.limits.topologies if self.limits else ()):
+            self._topology[each.periods] = index
+        # By topology and line: the flow of a MW to bus 0 from each site, and then from the loads.
+        self._known: dict[tuple[int, int], Floats] = {}
 
     def on_sites(self, problem: AreaProblem) -> AreaProblem:
         """Return the problem with sites in place of buses. The lines and loads stay here."""
@@ -45,6 +41,7 @@ class Network:
             problem,
             load_share=np.full(len(site), 1 / len(site)),
             lines=(),
+            reliefs=tuple(each for each in problem.reliefs if each.need != Need.LINE_CAPACITY),
             units=tuple(replace(each, bus=site[each.bus]) for each in problem.units),
             renewables=tuple(replace(each, bus=site[each.bus]) for each in problem.renewables),
             ties=tuple(replace(each, bus=site[each.bus]) for each in problem.ties),
@@ -54,17 +51,30 @@ class Network:
 
     def flows_mw(self, injections_mw: Floats) -> Floats:
         """Return [line, period], from [site, period]."""
-        net_mw = np.outer(self._load_share, -injections_mw.sum(axis=0))
+        assert self.limits
+        net_mw = self._load_shares * -injections_mw.sum(axis=0)
         net_mw[self.sites] += injections_mw
-        return np.asarray(self._flow_per_angle @ self._lu.solve(net_mw[1:]))
+        return self.limits.flows_mw(net_mw)
 
-    def shift_factors(self, lines: Ints) -> Floats:
-        """Return [line, site]: the flow of a MW that enters there."""
-        if new := sorted(set(lines.tolist()) - self._known.keys()):
-            factors = np.pad(
-                self._lu.solve(self._flow_per_angle[new].toarray().T).T, ((0, 0), (1, 0))
-            )
-            factors = factors[:, self.sites] - (factors @ self._load_share)[:, None]
-            factors[np.abs(factors) < _ROUNDING_FACTOR] = 0
-            self._known |= zip(new, factors, strict=True)
-        return np.reshape([self._known[line] for line in lines.tolist()], (-1, len(self.sites)))
+    def shift_factors(self, rows: LineRows) -> Floats:
+        """Return [row, site]: what a MW that enters there adds to the row."""
+        factors = self._of_lines(rows.line, rows.period)
+        if rows.share.any():
+            factors += rows.share[:, None] * self._of_lines(rows.lost, rows.period)
+        factors[np.abs(factors) < _ROUNDING_FACTOR] = 0
+        return np.asarray(rows.sign[:, None] * factors)
+
+    def _of_lines(self, lines: Ints, periods: Ints) -> Floats:
+        assert self.limits
+        keys = list(zip(self._topology[periods].tolist(), lines.tolist(), strict=True))
+        for topology, group in groupby(sorted(set(keys) - self._known.keys()), itemgetter(0)):
+            new = list(group)
+            by_bus = self.limits.topologies[topology].shift_factors([line for _, line in new])
+            both = np.hstack([by_bus[:, self.sites], by_bus @ self._load_shares])
+            self._known |= zip(new, both, strict=True)
+        by_site, by_loads = np.hsplit(
+            np.array([self._known[key] for key in keys]), [len(self.sites)]
+        )
+        return np.asarray(
+            by_site - by_loads[np.arange(len(keys)), periods % by_loads.shape[1], None]
+        )

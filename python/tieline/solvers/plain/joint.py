@@ -7,9 +7,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from tieline.common.arrays import Bools, Floats, Ints
+from tieline.common.power_flow import topologies
 from tieline.solvers.builder import Builder
 from tieline.solvers.money import money_unit, typical_price
-from tieline.solvers.network import spanning_tree
+from tieline.solvers.network import in_service, spanning_tree
 from tieline.solvers.plain.fleet import Fleet
 from tieline.solvers.plain.search import Commitment, Effort, search
 from tieline.solvers.plain.switching import Switching
@@ -142,7 +143,8 @@ def _join_angles(builder: Builder, systems: list[System]) -> None:
         if not any(tie.reactance for tie in problem.ties):
             continue
         first_bus = builder.variables(problem.periods, lower=-np.inf)  # its angle
-        path_to = spanning_tree(problem.lines)
+        cases = topologies(in_service(problem.lines, problem.periods))
+        trees = [(spanning_tree(problem.lines, closed), alike) for closed, alike in cases]
         for tie, exports in zip(problem.ties, system.exports, strict=True):
             if not (periods := tie.conducts()).any():
                 continue
@@ -151,6 +153,8 @@ def _join_angles(builder: Builder, systems: list[System]) -> None:
                 rows[tie.name] = builder.rows(int(periods.sum()), 0, 0)
             builder.add(rows[tie.name], first_bus[periods], scale)
             builder.add(rows[tie.name], exports[periods], -scale * tie.reactance / 2)
-            for line, sign in path_to[tie.bus].items():
-                drop = sign * problem.lines[line].reactance
-                builder.add(rows[tie.name], system.line_flows[line, periods], -scale * drop)
+            for path_to, alike in trees:
+                applies = np.isin(np.flatnonzero(periods), alike)
+                for line, sign in path_to[tie.bus].items():
+                    drop = applies * sign * problem.lines[line].reactance
+                    builder.add(rows[tie.name], system.line_flows[line, periods], -scale * drop)

@@ -1,6 +1,7 @@
 """Branch and bound on a copy of a programme, which keeps its own basis for later solves."""
 
-from dataclasses import dataclass
+import time
+from dataclasses import dataclass, replace
 
 import highspy
 import numpy as np
@@ -55,12 +56,18 @@ def search(
         objective = program.solve().objective
         return Commitment(np.zeros(on.shape, bool), objective, objective)
 
-    highs = _load_milp(program, integers, effort)
-    if start is not None:
-        _suggest(highs, program, on, start)
-
-    run_highs(highs)
-    return _read(highs, on, program.money_unit)
+    deadline = time.monotonic() + effort.time_limit_s
+    suggestion = None if start is None else _dispatch(program, on, start)
+    while True:
+        highs = _load_milp(program, integers, effort)
+        if suggestion is not None:
+            highs.setSolution(suggestion)
+        run_highs(highs)
+        found = _read(highs, on, program.money_unit)
+        if found.on is None or found.values is None or not program.add_broken_rows(found.values):
+            return found
+        suggestion = _dispatch(program, on, found.on) or suggestion
+        effort = replace(effort, time_limit_s=deadline - time.monotonic())
 
 
 def _load_milp(program: Program, integers: Ints, effort: Effort) -> highspy.Highs:
@@ -73,13 +80,19 @@ def _load_milp(program: Program, integers: Ints, effort: Effort) -> highspy.High
     return highs
 
 
-def _suggest(highs: highspy.Highs, program: Program, on: Ints, start: Bools) -> None:
-    """Dispatch the start first. HiGHS would do so itself, but drops it if time runs short."""
-    dispatcher, values = load_highs(program.highs.getLp()), start.ravel().astype(np.float64)
-    dispatcher.changeColsBounds(on.size, as_highs_indices(on), values, values)
-    run_highs(dispatcher)
-    if dispatcher.getModelStatus() == Status.kOptimal:
-        highs.setSolution(dispatcher.getSolution())
+def _dispatch(program: Program, on: Ints, start: Bools) -> highspy.HighsSolution | None:
+    """Dispatch a start. HiGHS would do so itself, but drops it if time runs short."""
+    values = start.ravel().astype(np.float64)
+    while True:
+        dispatcher = load_highs(program.highs.getLp())
+        dispatcher.changeColsBounds(on.size, as_highs_indices(on), values, values)
+        run_highs(dispatcher)
+        if dispatcher.getModelStatus() != Status.kOptimal:
+            return None
+        solution = highspy.HighsSolution()  # without rows, of which there may come more
+        solution.col_value = dispatcher.getSolution().col_value
+        if not program.add_broken_rows(np.array(solution.col_value)):
+            return solution
 
 
 def _read(highs: highspy.Highs, on: Ints, money_unit: float) -> Commitment:

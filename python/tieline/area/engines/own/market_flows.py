@@ -16,8 +16,9 @@ def market_flow_sums(inputs: AreaInputs) -> dict[str, WeightedSum]:
     if mesh is None or network is None:
         return {}
     ties = [inputs.brief.ties[tie].name for tie in mesh.ties]
-    by_tie = mesh.admittance @ mesh.thevenin
-    by_line = mesh.admittance @ _angles_by_line(network, [network.tie_bus[tie] for tie in ties])
+    (admittance,), (thevenin,) = mesh.admittance, mesh.thevenin  # its lines are always in service
+    by_tie = admittance @ thevenin
+    by_line = admittance @ _angles_by_line(network, [network.tie_bus[tie] for tie in ties])
     return {
         f"the market flow of {tie}": WeightedSum(
             _named(ties, exports), _named(network.lines, lines)

@@ -5,7 +5,7 @@ initial conditions. It therefore needs no notion of an intraday run, and Tieline
 checks its plans.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from types import SimpleNamespace
 from typing import Any, cast
 
@@ -134,7 +134,7 @@ class PglibView:
 
     def _network(self, network: Network) -> dict[str, Any]:
         lines = {
-            name: line.model_dump(by_alias=True, exclude={"limit_mw"})
+            name: line.model_dump(by_alias=True, include={"from_bus", "to_bus", "reactance"})
             | {"limit_mw": line.limit_mw[self._inputs.brief.from_period :].tolist()}
             for name, line in network.lines.items()
         }
@@ -154,10 +154,22 @@ def _check_expressible(inputs: AreaInputs) -> None:
     beyond = [
         *((source, f"storage.{name}") for name in inputs.file.storage),
         *((source, field) for field, _ in all_series(units, "thermal_generators")),
+        *((source, f"network.{field}") for field in _beyond_plain(inputs.file.network)),
         *(("grid.json", f"ties.{t.name}.loss_factor") for t in inputs.brief.ties if t.loss_factor),
     ]
     for file, field in beyond:
         raise InputError(file, field, "needs the built-in solver, but the worker names a program")
+
+
+def _beyond_plain(network: Network | None) -> Iterator[str]:
+    """The fields that make a network more than fixed lines with hard limits."""
+    if network is None:
+        return
+    yield from (f"load_share.{bus}" for bus, share in network.load_share.items() if np.ptp(share))
+    for name, closed in zip(network.lines, network.in_service(), strict=True):
+        if not closed.all():
+            yield f"lines.{name}.in_service"
+    yield from (field for field in ("contingencies", "overload_price") if getattr(network, field))
 
 
 def _overcharge(unit: Unit, held_periods: int) -> float:

@@ -128,11 +128,13 @@ class DenseCoupling(Coupling):
         periods, lines = self._periods, self._lines
         if not hasattr(self, "_ramps"):
             self._assemble_constants()
-        _, example, kind = np.unique(lines.line, return_index=True, return_inverse=True)
+        limits = lines.limits
+        names = (limits.line * (limits.lost.max(initial=0) + 1) + limits.lost + 1) * limits.sign
+        _, example, kind = np.unique(names, return_index=True, return_inverse=True)
         self._factors = np.vstack([self._fixed_factors, lines.factors[example] @ self._injected])
         self._single_factors = self._factors.astype(np.float32)
         fixed = self._fixed_factors.shape[0] * periods
-        self._cell = np.append(np.arange(fixed), fixed + kind * periods + lines.period)
+        self._cell = np.append(np.arange(fixed), fixed + kind * periods + limits.period)
         self._dense_rows = np.delete(np.arange(self._first_line + len(lines)), self._ramp_rows)
 
     def _assemble_constants(self) -> None:
