@@ -27,6 +27,12 @@ class Schedule(ScheduleData):
 
         return schedule_csv(self)
 
+    def limits_to_csv(self) -> str:
+        """The shared limits' shadow prices."""
+        from tieline.api.exports.tables import limits_csv
+
+        return limits_csv(self)
+
     def to_market_document(self, area: str, codes: Path | str | None = None) -> str:
         """One area's IEC 62325-451-2 document. Without a file of EICs, names stand in for them."""
         from tieline.api.exports.codes import Codes, RegisteredCodes

@@ -1,3 +1,4 @@
+from dataclasses import replace
 from datetime import datetime
 from io import StringIO
 
@@ -70,3 +71,11 @@ def test_a_name_stays_in_its_cell(name):
     ties = {name: Tie(from_area=EAST, to_area=EAST)}
     text = schedule(ties=ties, flows_mw={name: [1.0, 2, 3, 4]}).to_csv()
     assert list(pd.read_csv(StringIO(text)).tie) == [name] * 4
+
+
+def test_shadow_prices_have_a_row_for_each_limit_and_period():
+    priced = replace(schedule(), shadow_prices_per_mwh={"=north": [0, 2.5, 0, 1], "b": [0] * 4})
+    rows = pd.read_csv(StringIO(priced.limits_to_csv()), parse_dates=["start"])
+    assert list(rows.limit.unique()) == ["'=north", "b"]
+    assert list(rows.shadow_price) == [0, 2.5, 0, 1, 0, 0, 0, 0]
+    assert rows.start[0] == START

@@ -52,6 +52,7 @@ function shortages(plan) {
   return html`<section class="card facts" aria-label="Shortages">
     <header><h3>Shortages</h3></header>
     ${line("Load shed", plan.shedMw)} ${line("Reserve lacking", plan.reserveShortMw)}
+    ${plan.overloadMw.some(Boolean) ? line("Lines overloaded", plan.overloadMw) : nothing}
   </section>`;
 }
 

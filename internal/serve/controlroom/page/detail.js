@@ -10,6 +10,7 @@ export function readDetail({ run, grid, flows = [], prices = [], physicalFlows =
   const flowsByTie = new Map(flows.map((flow) => [flow.tie, flow.mw]));
   const physicalByTie = new Map(physicalFlows.map((flow) => [flow.tie, flow.mw.map(Number)]));
   const pricesByTie = new Map(prices.map((price) => [price.tie, price]));
+  const shadowPrices = new Map(run?.shadowPrices?.map(({ limit, perMwh }) => [limit, perMwh]));
   return {
     run,
     open: Boolean(run?.id && !run.outcome),
@@ -25,6 +26,10 @@ export function readDetail({ run, grid, flows = [], prices = [], physicalFlows =
       flowMw: flowsByTie.get(tie.name) ?? [],
       physicalMw: physicalByTie.get(tie.name) ?? [],
       ...readPrices(pricesByTie.get(tie.name) ?? {}),
+    })),
+    limits: (grid?.limits ?? []).map((limit) => ({
+      ...limit,
+      perMwh: shadowPrices.get(limit.name)?.map(Number) ?? [],
     })),
   };
 }

@@ -13,10 +13,16 @@ export function planNotices() {
   const { filesChanged, unitOutages = [], refusedRuns } = changesOf(version);
   const outage = plan && misusedUnits(plan, version, unitOutages);
   const shed = plan && shortageText(plan, plan.shedMw, livePeriods(plan));
+  const overload = plan && shortageText(plan, plan.overloadMw, livePeriods(plan));
   const notices = [
     plan && uncovered(plan, version),
     outage,
     shed && { look: "standing", word: "SHED", headline: `This plan sheds load in ${shed}.` },
+    overload && {
+      look: "standing",
+      word: "OVERLOAD",
+      headline: `This plan overloads lines, as it is or after a contingency, in ${overload}.`,
+    },
     refusedRuns && refusal(refusedRuns, version),
     held.includes(holder.area) && {
       look: "past",

@@ -17,13 +17,19 @@ export function readPlan(area, schedule, { json, inputs }) {
   const units = [
     ...Object.entries(plan.thermal ?? {}).map(([name, unit]) => ({ name, ...unit })),
     ...Object.entries(plan.renewable ?? {}).map(([name, mw]) => ({ name, mw })),
+    ...Object.entries(plan.storage ?? {}).map(([name, store]) => ({
+      name,
+      ...store,
+      mw: store.discharge_mw.map((mw, t) => mw - store.charge_mw[t]),
+    })),
   ];
   // Without the inputs, which way a tie runs is not known, and so neither are exports and demand.
   const ties = Object.entries(plan.flows).map(([name, flowMw]) => {
     const tie = inputs?.brief.ties.find((each) => each.name === name);
     const [sign, neighbour] =
       tie?.fromArea === area ? [1, tie.toArea] : [tie ? -1 : Number.NaN, tie?.fromArea];
-    return { name, neighbour, exportMw: flowMw.map((mw) => sign * mw) };
+    const lossMw = flowMw.map((mw) => ((tie?.lossFactor ?? 0) * Math.abs(mw)) / 2);
+    return { name, neighbour, lossMw, exportMw: flowMw.map((mw) => sign * mw) };
   });
   const periods = (units[0]?.mw ?? ties[0]?.exportMw ?? [0]).length;
   const series = (read) => Array.from({ length: periods }, (_, t) => read(t));
@@ -33,6 +39,7 @@ export function readPlan(area, schedule, { json, inputs }) {
     units.length ? sum(units.map(({ mw }) => mw[t])) : Number.NaN,
   );
   const exportMw = series((t) => sum(ties.map((tie) => tie.exportMw[t])));
+  const lossMw = series((t) => sum(ties.map((tie) => tie.lossMw[t])));
   const shedMw = shortage(plan.shed_mw);
   return {
     periods,
@@ -46,7 +53,8 @@ export function readPlan(area, schedule, { json, inputs }) {
     exportMw,
     shedMw,
     reserveShortMw: shortage(plan.reserve_short_mw),
-    demandMw: series((t) => generationMw[t] - exportMw[t] + shedMw[t]),
+    overloadMw: shortage(plan.overload_mw),
+    demandMw: series((t) => generationMw[t] - exportMw[t] - lossMw[t] + shedMw[t]),
   };
 }
 
@@ -106,8 +114,9 @@ const table = (
   <tbody>${rows.map((cells) => html`<tr>${cells.map((cell) => html`<td>${cell}</td>`)}</tr>`)}</tbody>
 </table></section>`;
 
-/** An own solver's plan and a renewable unit have no `on`. */
-export const runsWhileOut = (unit, t, outages) => unit.on?.[t] && isOut(unit, t, outages);
+/** A renewable unit and a store have no `on`. */
+export const runsWhileOut = (unit, t, outages) =>
+  (unit.on?.[t] ?? Math.abs(unit.mw[t]) >= LEAST_SHORTAGE_MW) && isOut(unit, t, outages);
 
 const isOut = ({ name }, t, outages) =>
   outages.some(
@@ -120,8 +129,9 @@ function unitTable({ units }, t, outages) {
   const breaks = (unit) => Number(Boolean(runsWhileOut(unit, t, outages)));
   const standing = (unit) => {
     if (breaks(unit)) return html`<b class="refused">on, but out of service</b>`;
-    if (!unit.on) return "renewable";
-    return isOut(unit, t, outages) ? "out of service" : unit.on[t] ? "on" : "off";
+    if (isOut(unit, t, outages)) return "out of service";
+    if (unit.level_mwh) return `store, ending at ${whole(unit.level_mwh[t])} MWh`;
+    return unit.on ? (unit.on[t] ? "on" : "off") : "renewable";
   };
   const rows = units
     .toSorted((a, b) => breaks(b) - breaks(a) || b.mw[t] - a.mw[t])

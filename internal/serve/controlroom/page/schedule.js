@@ -6,6 +6,7 @@ import { differences } from "./comparison.js";
 import { matchingPeriod, periodAt, tiesIn } from "./detail.js";
 import { remembering } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { limitTable } from "./limits.js";
 import { legend, map } from "./map.js";
 import { FOLLOW_THE_CLOCK, periods, shownPeriod } from "./periods.js";
 import { latestVersion, state, update } from "./state.js";
@@ -25,7 +26,8 @@ export function schedule() {
       ${note ? html`<p class="note caution">${note}</p>` : nothing}
       ${map(scene)} ${shown.run ? [legend(scene), periods(scene)] : nothing}
     </section>
-    ${shown.run && scene.ties.length ? html`<div class="ties">${tieTable(scene)} ${tieChart(scene)}</div>` : nothing}`;
+    ${shown.run && scene.ties.length ? html`<div class="ties">${tieTable(scene)} ${tieChart(scene)}</div>` : nothing}
+    ${limitTable(scene)}`;
 }
 
 function absence(shown, other) {

@@ -48,10 +48,11 @@ function row(each, chosen, physical) {
   </tr>`;
 }
 
-/** Its kind, and what its name says besides its ends. */
-function distinction({ name, kind, fromArea, toArea }) {
+/** Its kind, what its name says besides its ends, and its loss. */
+function distinction({ name, kind, fromArea, toArea, lossFactor }) {
   const rest = name.replace(`${fromArea}-${toArea}-`, "");
-  return `${kind === "KIND_HVDC" ? "HVDC" : "AC"} ${rest}`;
+  const loss = lossFactor ? `, ${Number((100 * lossFactor).toPrecision(3))}% loss` : "";
+  return `${kind === "KIND_HVDC" ? "HVDC" : "AC"} ${rest}${loss}`;
 }
 
 const priceText = (standing, sign) => prices(along(sign, standing.prices), " → ");

@@ -24,6 +24,7 @@ SCHEDULE_COLUMNS = (
     *_PRICE_COLUMNS,
 )
 PLAN_COLUMNS = "version", "kind", "name", "period", "start", "mw", "on", "reserve_mw"
+LIMIT_COLUMNS = "version", "limit", "period", "start", "shadow_price"
 
 _FORMULA_SIGNS = "=", "+", "-", "@", "'"
 
@@ -32,6 +33,16 @@ Row = tuple[object, ...]
 
 def schedule_csv(schedule: ScheduleData) -> str:
     return _csv(SCHEDULE_COLUMNS, _schedule_rows(schedule))
+
+
+def limits_csv(schedule: ScheduleData) -> str:
+    starts, prices = _starts(schedule), schedule.shadow_prices_per_mwh
+    rows = (
+        (schedule.version, limit, period, starts[period], price)
+        for limit in prices
+        for period, price in enumerate(prices[limit])
+    )
+    return _csv(LIMIT_COLUMNS, rows)
 
 
 def plan_csv(plan: Plan, schedule: ScheduleData) -> str:
@@ -57,6 +68,15 @@ def _plan_rows(plan: Plan, schedule: ScheduleData) -> Iterator[Row]:
             for n, u in plan.thermal.items()
         ),
         *(("renewable", name, mw) for name, mw in plan.renewable_mw.items()),
+        *(
+            item
+            for name, store in plan.storage.items()
+            for item in (
+                ("store", name, store.output_mw, [None] * schedule.periods, store.reserve_mw),
+                ("charge", name, store.charge_mw),
+                ("level", name, store.level_mwh),
+            )
+        ),
         *(("shortage", name, mw) for name, mw in plan.shortage_mw.items()),
         *(("series", name, values) for name, values in plan.series.items()),
         *(("tie", name, mw) for name, mw in plan.flows_mw.items()),
