@@ -76,7 +76,7 @@ class Report:
         return shortage_cost(self._inputs, self.plan) if self.plan.shortage_mw else 0.0
 
     def shortage_mwh(self, name: str) -> float:
-        """The total of the plan's series `shed_mw` or `reserve_short_mw`."""
+        """The total of the plan's series `shed_mw`, `reserve_short_mw` or `overload_mw`."""
         return self.schedule.period_hours * self.plan.total_shortage_mw(name, self.from_period)
 
     @cached_property

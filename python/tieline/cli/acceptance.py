@@ -127,6 +127,7 @@ def _report(run: AnsweredRun) -> dict[str, object]:
         "short_periods": list(run.short_periods),
         "shed": _shortage(run.shed),
         "reserve_short": _shortage(run.reserve_short),
+        "overload": _shortage(run.overload),
         "no_schedule": run.no_schedule,
         "declined": run.declined or None,
     }

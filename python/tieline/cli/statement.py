@@ -29,7 +29,7 @@ def show(report: Report, *, with_alone: bool) -> None:
     screen.show_shadow_prices({n: p[start:] for n, p in schedule.shadow_prices_per_mwh.items()})
     _line("Production and start-ups", report.cost - report.shortage_cost)
     if report.shortage_cost:
-        _line("Shed load and short reserve", report.shortage_cost)
+        _line("Shortages and overloads", report.shortage_cost)
     _line("Income at the border prices", report.income)
     _line("Net cost", report.net_cost)
     if with_alone:

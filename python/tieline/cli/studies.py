@@ -233,7 +233,10 @@ def check(
     if as_json:
         figures = {"cost": verdict.cost, "mismatch_mw": verdict.mismatch_mw}
         figures |= {"shed_mwh": verdict.shed_mwh, "reserve_short_mwh": verdict.reserve_short_mwh}
-        figures |= {"physical_error_mw": verdict.physical_error_mw}
+        figures |= {
+            "overload_mwh": verdict.overload_mwh,
+            "physical_error_mw": verdict.physical_error_mw,
+        }
         print(json.dumps({"valid": verdict.valid, **figures, "violations": violations}))
     elif violations:
         print(*violations[:_SHOWN_VIOLATIONS], f"Violations: {len(violations)}.", sep="\n")
@@ -246,6 +249,8 @@ def check(
                 f"That includes {verdict.shed_mwh:,.2f} MWh of LOAD SHEDDING "
                 f"and {verdict.reserve_short_mwh:,.2f} MWh of RESERVE SHORTFALL."
             )
+        if round(verdict.overload_mwh, 2):
+            print(f"That includes {verdict.overload_mwh:,.2f} MWh of LINE OVERLOAD.")
     if violations:
         raise Exit(Status.INVALID_RESULT)
 

@@ -177,6 +177,7 @@ def _facts(found: Report, *, with_alone: bool) -> dict[str, object]:
         "cost": _known(found.cost),
         "shed_mwh": found.shortage_mwh("shed_mw"),
         "reserve_short_mwh": found.shortage_mwh("reserve_short_mw"),
+        "overload_mwh": found.shortage_mwh("overload_mw"),
         "shortage_cost": found.shortage_cost,
         "income": _known(found.income),
         "net_cost": _known(found.net_cost),

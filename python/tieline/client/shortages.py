@@ -1,4 +1,4 @@
-"""Load shedding and reserve shortfall, put into words for the area's own operator."""
+"""Load shedding, reserve shortfall and overloads, put into words for the area's own operator."""
 
 import json
 import logging
@@ -11,7 +11,11 @@ log = logging.getLogger(__name__)
 
 NEGLIGIBLE_MW = 0.005  # the validator's tolerance
 # By the name of the series in a plan.
-_TITLES = {"shed_mw": "LOAD SHEDDING", "reserve_short_mw": "RESERVE SHORTFALL"}
+_TITLES = {
+    "shed_mw": "LOAD SHEDDING",
+    "reserve_short_mw": "RESERVE SHORTFALL",
+    "overload_mw": "LINE OVERLOAD",
+}
 
 Shortages = dict[str, Shortage]
 """By the name of the series, and only those that are above zero in some period."""
@@ -28,13 +32,13 @@ def of_series(series: Mapping[str, Iterable[float]], from_period: int = 0) -> Sh
 
 
 def of_document(plan_json: bytes, from_period: int = 0) -> Shortages:
-    """Most plans have neither series, and searching takes far less time than parsing."""
+    """Most plans have none of the series, and searching takes far less time than parsing."""
     listed = any(f'"{name}"'.encode() in plan_json for name in _TITLES)
     return of_series(json.loads(plan_json), from_period) if listed else {}
 
 
 def of_entry(run: AnsweredRun) -> Shortages:
-    both = zip(_TITLES, (run.shed, run.reserve_short), strict=True)
+    both = zip(_TITLES, (run.shed, run.reserve_short, run.overload), strict=True)
     return {name: shortage for name, shortage in both if shortage.periods}
 
 

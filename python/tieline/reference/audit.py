@@ -7,7 +7,7 @@ from itertools import combinations
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import RESERVE_SHORT, SHED, Plan
+from tieline.area.model.plan import OVERLOAD, RESERVE_SHORT, SHED, Plan
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import Findings
 from tieline.area.validator.physical import injections_at_mw
@@ -34,6 +34,7 @@ class Audit:
     phantom_mwh: float  # energy that is used but that nobody makes, within the tolerances or not
     shed_mwh: float
     reserve_short_mwh: float
+    overload_mwh: float
     # The widest difference between a schedule and a physical flow, if a tie has a reactance.
     physical_error_mw: float | None = None
 
@@ -101,11 +102,11 @@ def audit(
         error_mw = check_physics(findings, loaded, study.grid.ties, schedule)
     hours = study.grid.period_minutes / 60
     phantom_mwh = (phantom_mw + unsent_mw) * hours
-    shed_mwh, reserve_short_mwh = (
+    shed_mwh, reserve_short_mwh, overload_mwh = (
         hours * sum(plan.total_shortage_mw(name, from_period) for plan in plans.values())
-        for name in (SHED, RESERVE_SHORT)
+        for name in (SHED, RESERVE_SHORT, OVERLOAD)
     )
-    figures = mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh, error_mw
+    figures = mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh, overload_mwh, error_mw
     return Audit(tuple(findings.violations), costs, *figures)
 
 

@@ -174,6 +174,7 @@ class AnsweredRun(_message.Message):
     DECLINED_FIELD_NUMBER: _builtins.int
     SHED_FIELD_NUMBER: _builtins.int
     RESERVE_SHORT_FIELD_NUMBER: _builtins.int
+    OVERLOAD_FIELD_NUMBER: _builtins.int
     AREA_REVISION_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     """Counts the runs that have reached the gateway, from 1."""
@@ -203,12 +204,14 @@ class AnsweredRun(_message.Message):
 
     @_builtins.property
     def shed(self) -> Global___Shortage:
-        """The priced load shedding and reserve shortfall of the last plan that the area was asked to commit
+        """The priced load shedding, reserve shortfall and overloads of the last plan that the area was asked to commit
         to in the run. Each is unset if there is none. Unlike `short_periods`, they never left the area.
         """
 
     @_builtins.property
     def reserve_short(self) -> Global___Shortage: ...
+    @_builtins.property
+    def overload(self) -> Global___Shortage: ...
     def __init__(
         self,
         *,
@@ -225,11 +228,12 @@ class AnsweredRun(_message.Message):
         declined: _builtins.str = ...,
         shed: Global___Shortage | None = ...,
         reserve_short: Global___Shortage | None = ...,
+        overload: Global___Shortage | None = ...,
         area_revision: _builtins.int = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "received", b"received", "reserve_short", b"reserve_short", "shed", b"shed"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "shed", b"shed"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_revision", b"area_revision", "calls", b"calls", "declined", b"declined", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_revision", b"area_revision", "calls", b"calls", "declined", b"declined", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

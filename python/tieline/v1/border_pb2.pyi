@@ -1060,7 +1060,8 @@ class Answer(_message.Message):
     @_builtins.property
     def thevenin(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
-        less the means of its rows and columns. It is empty if they are all one bus.
+        less the means of its rows and columns. It is empty if they are all one bus. If lines going in or out of
+        service change it, there is one for each open period.
         """
 
     @_builtins.property

@@ -230,10 +230,11 @@ type AnsweredRun struct {
 	NoSchedule bool `protobuf:"varint,10,opt,name=no_schedule,json=noSchedule,proto3" json:"no_schedule,omitempty"`
 	// Why the gateway last declined an order, if it did.
 	Declined string `protobuf:"bytes,11,opt,name=declined,proto3" json:"declined,omitempty"`
-	// The priced load shedding and reserve shortfall of the last plan that the area was asked to commit
+	// The priced load shedding, reserve shortfall and overloads of the last plan that the area was asked to commit
 	// to in the run. Each is unset if there is none. Unlike `short_periods`, they never left the area.
 	Shed         *Shortage `protobuf:"bytes,12,opt,name=shed,proto3" json:"shed,omitempty"`
 	ReserveShort *Shortage `protobuf:"bytes,13,opt,name=reserve_short,json=reserveShort,proto3" json:"reserve_short,omitempty"`
+	Overload     *Shortage `protobuf:"bytes,14,opt,name=overload,proto3" json:"overload,omitempty"`
 	// The revision of the area's file that the run used last, as the audit log numbers them.
 	AreaRevision  uint64 `protobuf:"varint,30,opt,name=area_revision,json=areaRevision,proto3" json:"area_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -357,6 +358,13 @@ func (x *AnsweredRun) GetShed() *Shortage {
 func (x *AnsweredRun) GetReserveShort() *Shortage {
 	if x != nil {
 		return x.ReserveShort
+	}
+	return nil
+}
+
+func (x *AnsweredRun) GetOverload() *Shortage {
+	if x != nil {
+		return x.Overload
 	}
 	return nil
 }
@@ -939,7 +947,7 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\n" +
 	"Acceptance\x12+\n" +
 	"\x05files\x18\x01 \x03(\v2\x15.tieline.v1.TieLimitsR\x05files\x125\n" +
-	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\"\xf6\x03\n" +
+	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\"\xa8\x04\n" +
 	"\vAnsweredRun\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x126\n" +
@@ -956,7 +964,8 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"noSchedule\x12\x1a\n" +
 	"\bdeclined\x18\v \x01(\tR\bdeclined\x12(\n" +
 	"\x04shed\x18\f \x01(\v2\x14.tieline.v1.ShortageR\x04shed\x129\n" +
-	"\rreserve_short\x18\r \x01(\v2\x14.tieline.v1.ShortageR\freserveShort\x12#\n" +
+	"\rreserve_short\x18\r \x01(\v2\x14.tieline.v1.ShortageR\freserveShort\x120\n" +
+	"\boverload\x18\x0e \x01(\v2\x14.tieline.v1.ShortageR\boverload\x12#\n" +
 	"\rarea_revision\x18\x1e \x01(\x04R\fareaRevision\"=\n" +
 	"\bShortage\x12\x18\n" +
 	"\aperiods\x18\x01 \x03(\rR\aperiods\x12\x17\n" +
@@ -1038,21 +1047,22 @@ var file_tieline_v1_acceptance_proto_depIdxs = []int32{
 	0,  // 5: tieline.v1.AnsweredRun.limits:type_name -> tieline.v1.TieLimits
 	4,  // 6: tieline.v1.AnsweredRun.shed:type_name -> tieline.v1.Shortage
 	4,  // 7: tieline.v1.AnsweredRun.reserve_short:type_name -> tieline.v1.Shortage
-	14, // 8: tieline.v1.AcceptTiesRequest.grids:type_name -> tieline.v1.AcceptTiesRequest.GridsEntry
-	17, // 9: tieline.v1.AcceptTiesRequest.ticket:type_name -> tieline.v1.Ticket
-	2,  // 10: tieline.v1.AcceptTiesResponse.acceptance:type_name -> tieline.v1.Acceptance
-	1,  // 11: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
-	17, // 12: tieline.v1.CapWhatIfsRequest.ticket:type_name -> tieline.v1.Ticket
-	2,  // 13: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
-	18, // 14: tieline.v1.GetAcceptanceRequest.grid:type_name -> tieline.v1.Grid
-	2,  // 15: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
-	3,  // 16: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
-	18, // 17: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 8: tieline.v1.AnsweredRun.overload:type_name -> tieline.v1.Shortage
+	14, // 9: tieline.v1.AcceptTiesRequest.grids:type_name -> tieline.v1.AcceptTiesRequest.GridsEntry
+	17, // 10: tieline.v1.AcceptTiesRequest.ticket:type_name -> tieline.v1.Ticket
+	2,  // 11: tieline.v1.AcceptTiesResponse.acceptance:type_name -> tieline.v1.Acceptance
+	1,  // 12: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
+	17, // 13: tieline.v1.CapWhatIfsRequest.ticket:type_name -> tieline.v1.Ticket
+	2,  // 14: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
+	18, // 15: tieline.v1.GetAcceptanceRequest.grid:type_name -> tieline.v1.Grid
+	2,  // 16: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
+	3,  // 17: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
+	18, // 18: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_acceptance_proto_init() }

@@ -2223,7 +2223,8 @@ type Answer struct {
 	// The answer took no optimisation, so it says nothing of the area's pace.
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
 	// For a SurveyTask: the Thevenin matrix between the buses of the ties that have market flows, row by row,
-	// less the means of its rows and columns. It is empty if they are all one bus.
+	// less the means of its rows and columns. It is empty if they are all one bus. If lines going in or out of
+	// service change it, there is one for each open period.
 	Thevenin []float64 `protobuf:"fixed64,30,rep,packed,name=thevenin,proto3" json:"thevenin,omitempty"`
 	// For an OfferTask: the net export at each level of price, laid out as the shifts are. An area that makes no
 	// offer leaves it empty. The gateway removes this and the next field unless the area's file sets `share_offers`.
