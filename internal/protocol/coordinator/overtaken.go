@@ -28,6 +28,8 @@ const (
 	hardRunRounds = 300
 	// shortestInheritedDeadline is for a run that was overtaken by one which had only to keep the flows.
 	shortestInheritedDeadline = 5 * time.Second
+	// timeToPublish is what a run that has an agreement keeps for itself when it waits for a more urgent one.
+	timeToPublish = 5 * time.Second
 )
 
 // overtaking is the part of a run that deals with being overtaken.
@@ -207,16 +209,32 @@ func overHorizonOf(run *pb.Run, grid *pb.Grid, latest publish.Base) (*pb.Grid, e
 
 // waitsItsTurn reports whether a run that has reached agreement waits for an earlier run, which a stream of
 // quicker runs would otherwise overtake for ever. It waits for at most half of its time, which leaves it
-// enough to negotiate again. The timetable's runs never wait.
+// enough to negotiate again. The timetable's runs never wait for that reason.
 func (l *Leader) waitsItsTurn(r *run) bool {
+	if l.sparesMoreUrgentRun(r) {
+		return true
+	}
 	if isWhatIf(r) || r.Slot != nil || r.phase != negotiating || 2*l.left(r) <= r.Request.Deadline.AsDuration() {
 		return false
 	}
 	return slices.ContainsFunc(l.runs, func(other *run) bool { return other.Id < r.Id && l.isStarving(other) })
 }
 
+// sparesMoreUrgentRun reports whether a run holds its agreement back, since its version would make a run with an
+// earlier deadline begin again. That lets the areas give it the other's pauses.
+func (l *Leader) sparesMoreUrgentRun(r *run) bool {
+	if isWhatIf(r) || r.phase != negotiating || r.rankedDeadline().Sub(l.timeOfDay()) <= timeToPublish {
+		return false
+	}
+	return slices.ContainsFunc(l.runs, func(other *run) bool {
+		isAhead := !isWhatIf(other) && other.rankedDeadline().Before(r.rankedDeadline()) && !l.givesWay(other)
+		return isAhead && other.isHopeful() && (r.Start != nil || other.followsOn())
+	})
+}
+
+func (r *run) isHopeful() bool { return r.phase != refusing && r.ownRounds() < hardRunRounds }
+
 // isStarving reports whether a run has had to start again, and has been overtaken more than once.
 func (l *Leader) isStarving(r *run) bool {
-	hopeful := r.phase != refusing && r.ownRounds() < hardRunRounds
-	return r.renegotiated && l.latest.Version.Number >= r.firstBase+2 && hopeful
+	return r.renegotiated && l.latest.Version.Number >= r.firstBase+2 && r.isHopeful()
 }

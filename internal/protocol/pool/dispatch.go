@@ -7,9 +7,12 @@ import (
 )
 
 const (
-	// roundGap is how long a run without a job is taken to be merely between two rounds. Not
-	// every guest may fill such a gap: see guestForPause.
+	// roundGap is how long a run without a job is taken to be merely between two rounds. Only
+	// the main branch of another publishing run may fill such a gap.
 	roundGap = time.Second
+	// shortPause is about what the area that answers last waits for its next job. A worker that was lent
+	// for so short a time would have to be recalled in every round.
+	shortPause = 30 * time.Millisecond
 	// lead is how much more of a worker's time a guest may have had than another, and still go on.
 	lead = 5 * time.Second
 )
@@ -23,10 +26,7 @@ func (p *Pool) Dispatch() {
 	}
 	p.place(live, now)
 	for _, w := range live {
-		p.countShare(w, live, now)
 		switch owner := w.owner; {
-		case w.inSlice(now):
-			p.lend(w, w.nextGuest(isWhatIf, live, now), now)
 		case owner != nil && p.awaitsHolder(w, owner, now):
 		case owner != nil && w.neededBy(owner, live):
 			if w.deliver != nil {
@@ -34,18 +34,32 @@ func (p *Pool) Dispatch() {
 			} else {
 				w.interrupt()
 			}
-		case w.keepsMainBranchWaiting(live) || w.holdsUpOwner(now):
+		case w.keepsMainBranchWaiting(live):
 			w.interrupt()
 		case w.deliver == nil:
 		case owner == nil || !owner.active(now):
 			p.lend(w, cmp.Or(w.nextGuest(anyBranch, live, now), w.relieve(live, now)), now)
 		case owner.pausesLong(now):
-			p.lend(w, p.guestForPause(w, live, now), now)
+			p.lend(w, w.guestForPause(live, now), now)
 		}
 		if w.owner != nil && w.solves(w.owner) {
 			w.foreground = w.owner
 		}
+		p.announceWhatIfs(w)
 	}
+}
+
+// pausesLong reports whether a branch is in a pause that is worth filling. An area that waited for the
+// others in the last round probably will again, so it does not have to wait and see.
+func (r *Branch) pausesLong(now time.Time) bool {
+	return r.job == nil && max(now.Sub(r.since), r.lastPause) >= shortPause
+}
+
+// guestForPause chooses the publishing run that fills a pause between two of the owner's rounds. A worker holds
+// one guest's call at a time and would drop it for another's, so a paused call goes on first.
+func (w *worker) guestForPause(live []*worker, now time.Time) *Branch {
+	paused := w.nextGuest(func(r *Branch) bool { return r.urgent() && w.hasPaused(r) }, live, now)
+	return cmp.Or(paused, w.nextGuest((*Branch).urgent, live, now))
 }
 
 // lend starts a guest's job, if there is such a guest and the worker is free.
@@ -68,17 +82,10 @@ func (p *Pool) start(w *worker, r *Branch) {
 		r.warm, r.served = w, w.served(r)
 		w.clock = max(w.clock, r.served)
 	}
-	if i := slices.IndexFunc(p.runs, w.hasPaused); i >= 0 && r.whatIf && p.runs[i] != r {
-		p.runs[i].displaced = true
-	}
 	deliver := w.deliver
 	p.hear(w.name, r.job.Id)
 	response := p.response(w)
-	w.lent = r != w.owner
-	response.Job, response.Background = r.job, w.lent
-	if now := p.Now(); w.inSlice(now) && w.owner != nil && w.owner == p.runs[0] {
-		response.SliceLeftS = w.share.sliceEnds.Sub(now).Seconds()
-	}
+	response.Job, response.Background = r.job, w.publishes() && r != w.owner
 	deliver(response)
 }
 

@@ -22,23 +22,26 @@ func (p *Pool) place(live []*worker, now time.Time) {
 		w.owner, w.guests = nil, w.guests[:0]
 		p.recognise(w)
 	}
-	owners := 0
-	for owners < min(len(live), len(p.runs)) && !p.runs[owners].whatIf {
-		owners++
-	}
-	reserve(p.runs[:owners], live, now)
-	sideGuests := p.reserveForSides(live, now)
-	hosts := where(live, unowned)
-	if len(hosts) == 0 {
-		hosts = live // Guests must make do with what the owners lend.
-	}
-	seat(p.runs[owners:], hosts)
+	publishing, runs := where(live, (*worker).publishes), where(p.runs, isPublishing)
+	sides := where(p.sides, func(r *Branch) bool { return r.job != nil || now.Sub(r.since) < sideGap })
+	owners := min(len(publishing), len(runs))
+	reserve(runs[:owners], publishing, now)
+	sideGuests := p.reserveForSides(where(sides, isPublishing), publishing, now)
+	hosts := preferring(publishing, unowned) // Otherwise guests must make do with what the owners lend.
+	seat(runs[owners:], hosts)
 	seatSides(sideGuests, hosts)
-	// While a run publishes, a guest may be slow because its machine has paused it.
+
+	lanes := where(live, (*worker).servesWhatIfs)
+	hosts = hostsOfWhatIfs(lanes, publishing)
+	seat(p.runs[len(runs):], hosts)
+	seatSides(where(sides, isWhatIf), hosts)
+
+	// While a run publishes, a guest may be slow because its worker has paused it.
 	if owners > 0 {
 		p.lastOwned = now
 	}
-	p.raceGuests(live, now)
+	p.raceGuests(publishing, now)
+	p.raceGuests(lanes, now)
 }
 
 // recognise finds the branch whose job an earlier leader gave a worker, so that no other takes it away.
@@ -103,10 +106,6 @@ func seat(runs []*Branch, hosts []*worker) {
 		seats += w.seats
 	}
 	seated := runs[:min(seats, len(runs))]
-	// Publishing runs that wait must leave the what-ifs a seat, without which they would have no share.
-	if first := slices.IndexFunc(runs, isWhatIf); first >= seats && seats > 0 {
-		seated = append(slices.Clone(seated[:seats-1]), runs[first])
-	}
 	var homeless []*Branch
 	for _, r := range seated {
 		if slices.Contains(hosts, r.warm) && r.warm.hasRoom() {

@@ -7,7 +7,7 @@
 //   - Each publishing run, earliest deadline first, owns a worker until it ends.
 //   - The other runs are guests. A worker has a few seats, one for each run that it can keep warm,
 //     and divides its time evenly among its guests. A guest without a seat waits.
-//   - What-ifs get a small share even of a worker that has an owner: see share.go.
+//   - What-ifs are guests of lanes of their own, and so take no turn from a publishing run: see lanes.go.
 //   - Side branches get what the main branches leave: see sides.go.
 //   - A job that takes far longer than the other workers' calls is given to a spare as well.
 //
@@ -45,8 +45,6 @@ type Branch struct {
 	id             string
 	whatIf         bool
 	deadlineUnixMs int64
-	// timed is set if its horizon has a start. followsOn is set if it must begin again when another run commits.
-	timed, followsOn bool
 	// place is a what-if's position in the coordinator's agenda. A publishing run's is 1 while it gives way.
 	place int
 	// turn is how often a publishing run has had turnRounds.
@@ -55,8 +53,6 @@ type Branch struct {
 	// job is the one job that the run wants solved, or nil. Either has been so `since`.
 	job   *pb.Job
 	since time.Time
-	// displaced is set once a worker has dropped its paused call for that job, to take a what-if's.
-	displaced bool
 	// lastPause is how long it was without a job before its latest one.
 	lastPause time.Duration
 	// warm is the worker that last took its job, unless as a spare, or last finished one.
@@ -93,8 +89,6 @@ const unplaced = 1 << 30
 func (p *Pool) Open(order *pb.Order, agenda *pb.Agenda) *Branch {
 	brief := order.GetBrief()
 	r := &Branch{id: brief.GetRun(), whatIf: brief.GetWhatIf(), deadlineUnixMs: order.DeadlineUnixMs, since: p.Now()}
-	r.timed = brief.GetStartUnixMs() != 0
-	r.followsOn = r.timed || brief.GetFromPeriod() > 0
 	p.runs = append(p.runs, r)
 	p.Rank(agenda)
 	return r
@@ -146,7 +140,7 @@ func (p *Pool) Offer(r *Branch, job *pb.Job) {
 	if r.job == nil && job != nil {
 		r.lastPause = p.Now().Sub(r.since)
 	}
-	r.job, r.since, r.spare, r.displaced = job, p.Now(), nil, false
+	r.job, r.since, r.spare = job, p.Now(), nil
 }
 
 // Finish notes that a worker is the first to have solved a run's job.

@@ -17,8 +17,7 @@ import (
 const (
 	// sideGap is how long a side branch without a job keeps its place. Nobody says when one has ended.
 	sideGap = 10 * time.Second
-	// Of a worker that they share, a publishing run's side branch gets so many times as much as a
-	// what-if, and a what-if so many times as much as a what-if's side branch.
+	// Of a worker that they share, a what-if gets so many times as much as a what-if's side branch.
 	sideFactor = 4
 )
 
@@ -42,25 +41,15 @@ func (r *Branch) urgent() bool { return r.main == nil && !r.whatIf }
 
 // charge is how far a call moves a guest along its worker's clock.
 func (r *Branch) charge(took time.Duration) time.Duration {
-	switch {
-	case r.main == nil:
-		return took
-	case r.whatIf:
+	if r.main != nil {
 		return took * sideFactor
 	}
-	return took / sideFactor
+	return took
 }
 
 // reserveForSides gives side branches workers of their own, and returns those that must be guests.
-func (p *Pool) reserveForSides(live []*worker, now time.Time) (guests []*Branch) {
-	sides := where(p.sides, func(r *Branch) bool { return r.job != nil || now.Sub(r.since) < sideGap })
-	if len(sides) == 0 {
-		return nil
-	}
-	owners, room := 0, len(where(live, unowned))-1
-	for owners < min(room, len(sides)) && !sides[owners].whatIf {
-		owners++
-	}
+func (p *Pool) reserveForSides(sides []*Branch, live []*worker, now time.Time) (guests []*Branch) {
+	owners := max(0, min(len(sides), len(where(live, unowned))-1))
 	var homeless []*Branch
 	for _, r := range sides[:owners] {
 		if r.canStay(live) {

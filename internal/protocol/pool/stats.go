@@ -13,7 +13,14 @@ type Stats struct {
 func (p *Pool) Stats() Stats {
 	live, placed := p.live(), map[*Branch]bool{}
 	busy := where(live, func(w *worker) bool { return w.job != "" })
-	s := Stats{Runs: len(p.runs), BusyWorkers: len(busy), IdleWorkers: len(live) - len(busy)}
+	s := Stats{Runs: len(p.runs)}
+	for _, w := range where(live, (*worker).publishes) {
+		if w.job != "" || slices.ContainsFunc(busy, w.sharesWorkerWith) {
+			s.BusyWorkers++
+		} else {
+			s.IdleWorkers++
+		}
+	}
 	for _, w := range live {
 		placed[w.owner] = true
 		for _, r := range w.guests {

@@ -28,18 +28,17 @@ const (
 type worker struct {
 	name string
 	seen time.Time
-	// seats, warmFor and pausedJob are what it last said of itself.
-	seats     int
-	warmFor   []string
-	pausedJob string
+	// seats, warmFor, pausedJob and knowsOfWhatIfs are what it last said of itself.
+	seats          int
+	warmFor        []string
+	pausedJob      string
+	knowsOfWhatIfs bool
 
 	// job is the id of the job that it has been solving `since`, or empty.
 	job   string
 	since time.Time
 	// foreground is the owner that it took the job from. Unlike a guest's job, such a one cannot be paused.
 	foreground *Branch
-	// lent is set if it took the job as a guest's, and so solves it in the background.
-	lent bool
 	// inherited is set if an earlier leader gave it the job.
 	inherited bool
 	// stopping is set from when it is recalled from a long foreground job until it asks for another.
@@ -56,7 +55,6 @@ type worker struct {
 	clock time.Duration
 	// lastOwned is when it last had an owner.
 	lastOwned time.Time
-	share     whatIfShare
 
 	// Each Dispatch decides these afresh.
 	owner  *Branch
@@ -75,7 +73,7 @@ func (p *Pool) Await(name string, request *pb.TakeJobRequest, deliver func(*pb.T
 	call := p.hear(name, "")
 	w := call.worker
 	w.deliver, w.seats, w.warmFor = deliver, max(1, int(request.GetSeats())), request.GetWarmRuns()
-	w.pausedJob, w.stopping = request.GetPausedJob(), false
+	w.pausedJob, w.knowsOfWhatIfs, w.stopping = request.GetPausedJob(), request.GetKnowsOfWhatIfs(), false
 	p.Dispatch()
 	return call
 }
@@ -119,7 +117,7 @@ func (c Call) Break() {
 
 // Workers returns the names of the workers that are waiting for a job or have called lately.
 func (p *Pool) Workers() (names []string) {
-	for _, w := range p.live() {
+	for _, w := range where(p.live(), (*worker).publishes) {
 		names = append(names, w.name)
 	}
 	return names
@@ -172,7 +170,7 @@ func (p *Pool) worker(name string) *worker {
 func (p *Pool) hear(name, job string) Call {
 	w := p.worker(name)
 	if w.job != job {
-		w.job, w.since, w.foreground, w.lent, w.inherited = job, w.seen, nil, false, false
+		w.job, w.since, w.foreground, w.inherited = job, w.seen, nil, false
 	}
 	w.deliver, w.recall = nil, nil
 	w.calls++
@@ -208,7 +206,7 @@ func (w *worker) hasPaused(r *Branch) bool { return r.job != nil && r.job.Id == 
 // response answers a worker's call for a job, so far without one.
 func (p *Pool) response(w *worker) *pb.TakeJobResponse {
 	wanted := slices.ContainsFunc(p.runs, w.hasPaused) || slices.ContainsFunc(p.sides, w.hasPaused)
-	return &pb.TakeJobResponse{KeepWarm: p.keepWarm(w), DropPausedJob: w.pausedJob != "" && !wanted}
+	return &pb.TakeJobResponse{KeepWarm: p.keepWarm(w), DropPausedJob: w.pausedJob != "" && !wanted, WhatIfsOpen: p.hasWhatIfs()}
 }
 
 // keepWarm lists the runs that a worker should hold in memory: those that are placed with it and,

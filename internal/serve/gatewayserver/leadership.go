@@ -132,8 +132,13 @@ func hold[Reply any](ctx context.Context, s *session, wait time.Duration, open f
 }
 
 func (ls *leadership) TakeJob(ctx context.Context, request *pb.TakeJobRequest) (*pb.TakeJobResponse, error) {
+	if request.Finished != nil {
+		if _, err := ls.FinishJob(ctx, request.Finished); err != nil {
+			return nil, err
+		}
+	}
 	reply, err := hold(ctx, ls.current.Load(), longestHold, func(l *gateway.Leader, replies chan<- *pb.TakeJobResponse) pool.Call {
-		return l.Await(identity.FromContext(ctx).Name, request, func(reply *pb.TakeJobResponse) { replies <- reply })
+		return l.Await(pool.Lane(identity.FromContext(ctx).Name, request.WhatIf), request, func(reply *pb.TakeJobResponse) { replies <- reply })
 	})
 	if reply == nil && err == nil {
 		err = errOvertaken
@@ -156,13 +161,13 @@ func (ls *leadership) GetInputs(ctx context.Context, request *pb.GetInputsReques
 func (ls *leadership) KeepJob(ctx context.Context, request *pb.KeepJobRequest) (*pb.KeepJobResponse, error) {
 	wait := min(rpc.Wait(request), longestHold)
 	recalled, err := hold(ctx, ls.current.Load(), wait, func(l *gateway.Leader, recalls chan<- *struct{}) pool.Call {
-		return l.Renew(identity.FromContext(ctx).Name, request.Job, func() { recalls <- &struct{}{} })
+		return l.Renew(pool.Lane(identity.FromContext(ctx).Name, request.WhatIf), request.Job, func() { recalls <- &struct{}{} })
 	})
 	return &pb.KeepJobResponse{Wanted: recalled == nil}, err
 }
 
 func (ls *leadership) FinishJob(ctx context.Context, request *pb.FinishJobRequest) (*pb.FinishJobResponse, error) {
 	return &pb.FinishJobResponse{}, ls.current.Load().do(func(l *gateway.Leader) error {
-		return l.Finish(identity.FromContext(ctx).Name, request)
+		return l.Finish(pool.Lane(identity.FromContext(ctx).Name, request.WhatIf), request)
 	})
 }

@@ -55,8 +55,8 @@ func TestARunThatWouldHaveToBeginAgainIsNotOvertakenInItsPauses(t *testing.T) {
 	s.wantCommitted(later, 3)
 }
 
-// Nothing is down, and the workers are idle for most of each round. The later run could negotiate in those pauses,
-// as it does behind a day-ahead run, and commit once the intraday run has.
+// Nothing is down, and the workers are idle for most of each round. The later run negotiates in those pauses,
+// and commits once the intraday run has.
 func TestARunIsNotRefusedForWantOfAWorkerThatIsMostlyIdle(t *testing.T) {
 	behind := func(first *pb.SubmitRunRequest) *pb.Run {
 		s, rounds := newFarCoordinator(t, 50*ms)
@@ -76,14 +76,8 @@ func TestARunIsNotRefusedForWantOfAWorkerThatIsMostlyIdle(t *testing.T) {
 	if run := behind(dayAhead(2 * time.Minute)); run.Outcome != pb.Run_OUTCOME_COMMITTED {
 		t.Fatalf("behind a day-ahead run it ended as %v", run)
 	}
-
-	switch run := behind(intraday(2 * time.Minute)); {
-	case run.Refusal == pb.Run_REFUSAL_DEADLINE:
-		t.Skip("known issue P65: a run is refused at its deadline, although its workers were mostly idle")
-	case run.Outcome == pb.Run_OUTCOME_COMMITTED:
-		t.Fatal("known issue P65 is gone: make this an ordinary test")
-	default:
-		t.Fatalf("it ended as %v", run)
+	if run := behind(intraday(2 * time.Minute)); run.Outcome != pb.Run_OUTCOME_COMMITTED {
+		t.Fatalf("behind an intraday run it ended as %v", run)
 	}
 }
 

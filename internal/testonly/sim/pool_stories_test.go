@@ -159,25 +159,6 @@ func TestWhatIfsGetAShareOfWorkersThatAreNeverIdle(t *testing.T) {
 	}
 }
 
-// The worker needs this to keep the what-ifs on its machine from taking a ration of the processors as well.
-func TestAWorkerIsToldWhenItsSliceEnds(t *testing.T) {
-	s := newPools(t, 30, 1, 400*ms)
-	s.streamOfRuns(1, []*submission{s.submit(whatIf(5 * time.Minute))})
-	slices := 0
-	for _, k := range s.workers {
-		for i := 1; i < len(k.sliceEnds); i++ {
-			if apart := k.sliceEnds[i] - k.sliceEnds[i-1]; apart >= 13*time.Second {
-				slices++
-			} else if apart.Abs() > ms {
-				t.Errorf("%s has slices that end at %v", k.name, k.sliceEnds)
-			}
-		}
-	}
-	if slices == 0 {
-		t.Error("no worker was told of two slices")
-	}
-}
-
 func TestWhatIfsShareAWorkersTimeNotItsCalls(t *testing.T) {
 	s := newPools(t, 100, 1, 100*ms)
 	slow := s.submit(s.slowScenario(10*time.Second, time.Hour))

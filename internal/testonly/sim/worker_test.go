@@ -11,6 +11,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/pool"
 	"tieline/internal/protocol/publish"
 )
 
@@ -18,6 +19,9 @@ const (
 	firstRenewal = 20 * ms
 	renewEvery   = 500 * ms
 	seats        = 3
+	// After a publishing call, a what-if's keeps the worker for at least this part of that call's time.
+	restDivisor = 16
+	longestRest = 400 * ms
 )
 
 // worker does what the Python worker does, with a toy for a solver.
@@ -30,13 +34,15 @@ type worker struct {
 	scenarioTimes map[string]time.Duration
 	// restartTime is how long it is gone after it has been recalled from a job.
 	restartTime time.Duration
-	// warm has the runs that it holds in memory, and coldStarts counts those that it has taken up.
-	warm       []string
+	// coldStarts counts the runs that it has taken up.
 	coldStarts int
 	// started has the jobs that it has begun to solve.
-	started []*pb.Job
-	// sliceEnds has the end of each time slice that it has been told of.
-	sliceEnds []time.Duration
+	started             []*pb.Job
+	publishing, whatIfs lane
+	// whatIfsOpen is what the gateway last said, and servesWhatIfs whether their lane is running.
+	whatIfsOpen, servesWhatIfs bool
+	// publishedFor sums the publishing calls that have ended. The latest began at publishingSince.
+	publishedFor, publishingSince, restsUntil time.Duration
 	// solving is the id of the job that it is working on, if any.
 	solving string
 	// tamper, unless nil, may change a result.
@@ -44,9 +50,17 @@ type worker struct {
 	inputs map[string]*pb.GetInputsResponse
 }
 
+// lane takes a worker's jobs of one kind.
+type lane struct {
+	whatIf, busy bool
+	// warm has the runs that it holds in memory.
+	warm []string
+}
+
 func (w *world) hire(g *group, solveTime time.Duration) *worker {
 	name := fmt.Sprintf("%s-worker-%d", g.area, len(w.workers))
 	hired := &worker{process: process{name: name}, world: w, group: g, solveTime: solveTime, inputs: map[string]*pb.GetInputsResponse{}}
+	hired.whatIfs.whatIf = true
 	w.workers = append(w.workers, hired)
 	w.spawn(&hired.process, hired.serve)
 	return hired
@@ -62,10 +76,35 @@ func (w *world) replace(old *worker, after time.Duration) {
 
 func (k *worker) serve() {
 	for {
-		if job := k.take(); job != nil {
-			k.solve(job)
+		job := k.take(&k.publishing)
+		if k.whatIfsOpen && !k.servesWhatIfs {
+			k.servesWhatIfs = true
+			k.world.spawn(&k.process, k.serveWhatIfs)
+		}
+		if job != nil {
+			k.solve(&k.publishing, job)
 		}
 	}
+}
+
+func (k *worker) serveWhatIfs() {
+	for k.whatIfsOpen {
+		if job := k.take(&k.whatIfs); job != nil {
+			k.solve(&k.whatIfs, job)
+		}
+	}
+	k.servesWhatIfs = false
+}
+
+// clock stands still for the what-ifs during a publishing call.
+func (k *worker) clock(in *lane) time.Duration {
+	switch {
+	case !in.whatIf:
+		return k.world.now
+	case k.publishing.busy:
+		return k.publishingSince - k.publishedFor
+	}
+	return k.world.now - k.publishedFor
 }
 
 // dial reaches one of the processes that believe they lead, rightly or not, or returns nil.
@@ -81,18 +120,19 @@ func (k *worker) dial() *gateway.Leader {
 	return nil
 }
 
-func (k *worker) take() (job *pb.Job) {
+func (k *worker) take(in *lane) (job *pb.Job) {
 	w, l := k.world, k.dial()
 	if l == nil {
 		return nil
 	}
 	wake := w.alarm(w.running)
-	call := l.Await(k.name, &pb.TakeJobRequest{Seats: seats, WarmRuns: k.warm}, func(reply *pb.TakeJobResponse) {
-		job, k.warm = reply.Job, slices.DeleteFunc(slices.Clone(k.warm), func(run string) bool {
+	request := &pb.TakeJobRequest{Seats: seats, WarmRuns: in.warm, KnowsOfWhatIfs: k.whatIfsOpen}
+	call := l.Await(pool.Lane(k.name, in.whatIf), request, func(reply *pb.TakeJobResponse) {
+		job, in.warm = reply.Job, slices.DeleteFunc(slices.Clone(in.warm), func(run string) bool {
 			return run != reply.Job.GetRun() && !slices.Contains(reply.KeepWarm, run)
 		})
-		if reply.SliceLeftS > 0 {
-			k.sliceEnds = append(k.sliceEnds, (w.now + time.Duration(reply.SliceLeftS*float64(time.Second))).Round(ms))
+		if !in.whatIf {
+			k.whatIfsOpen = reply.WhatIfsOpen
 		}
 		wake(w.latency())
 	})
@@ -102,37 +142,47 @@ func (k *worker) take() (job *pb.Job) {
 }
 
 // work lets time pass, and reports whether the worker was left alone for all of it.
-func (k *worker) work(job *pb.Job, left time.Duration) bool {
+func (k *worker) work(in *lane, job *pb.Job, left time.Duration) bool {
 	w, recalled := k.world, false
-	end := w.now + left
-	k.solving = job.Id
-	defer func() { k.solving = "" }()
+	if !in.whatIf {
+		if k.whatIfs.busy && w.now < k.restsUntil {
+			w.sleep(min(k.restsUntil-w.now, longestRest))
+		}
+		k.publishingSince = w.now
+		defer func() {
+			took := w.now - k.publishingSince
+			k.publishedFor, k.restsUntil = k.publishedFor+took, w.now+took/restDivisor
+		}()
+	}
+	end := k.clock(in) + left
+	k.solving, in.busy = job.Id, true
+	defer func() { k.solving, in.busy = "", false }()
 	w.sleep(min(left, firstRenewal))
-	for !recalled && w.now < end {
-		if l := k.dial(); l != nil && w.now < end {
+	for !recalled && k.clock(in) < end {
+		if l := k.dial(); l != nil && k.clock(in) < end {
 			wake := w.alarm(w.running)
-			call := l.Renew(k.name, job.Id, func() {
+			call := l.Renew(pool.Lane(k.name, in.whatIf), job.Id, func() {
 				recalled = true
 				wake(w.latency())
 			})
-			w.sleep(min(end-w.now, renewEvery))
+			w.sleep(min(end-k.clock(in), renewEvery))
 			call.Expire()
 		}
 	}
 	return !recalled
 }
 
-func (k *worker) solve(job *pb.Job) {
+func (k *worker) solve(in *lane, job *pb.Job) {
 	w, inputs := k.world, k.getInputs(job)
 	if inputs == nil {
 		return
 	}
 	k.started = append(k.started, job)
 	takes := cmp.Or(k.scenarioTimes[inputs.Brief.Scenario], k.solveTime)
-	if !slices.Contains(k.warm, job.Run) {
-		k.warm, k.coldStarts = append(k.warm, job.Run), k.coldStarts+1
+	if !slices.Contains(in.warm, job.Run) {
+		in.warm, k.coldStarts = append(in.warm, job.Run), k.coldStarts+1
 	}
-	if !k.work(job, takes) {
+	if !k.work(in, job, takes) {
 		if k.restartTime > 0 {
 			w.sleep(k.restartTime)
 		}
@@ -140,7 +190,7 @@ func (k *worker) solve(job *pb.Job) {
 	}
 	result := k.result(inputs, job)
 	w.promises.solved(inputs, result)
-	for l := k.dial(); l == nil || l.Finish(k.name, result) != nil; l = k.dial() {
+	for l := k.dial(); l == nil || l.Finish(pool.Lane(k.name, in.whatIf), result) != nil; l = k.dial() {
 		w.sleep(100 * ms)
 	}
 }

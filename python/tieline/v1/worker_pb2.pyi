@@ -63,13 +63,24 @@ class TakeJobRequest(_message.Message):
     SEATS_FIELD_NUMBER: _builtins.int
     WARM_RUNS_FIELD_NUMBER: _builtins.int
     PAUSED_JOB_FIELD_NUMBER: _builtins.int
+    WHAT_IF_FIELD_NUMBER: _builtins.int
+    KNOWS_OF_WHAT_IFS_FIELD_NUMBER: _builtins.int
+    FINISHED_FIELD_NUMBER: _builtins.int
     seats: _builtins.int
-    """How many runs the worker can keep warm in the background."""
+    """How many runs the lane can keep warm, besides one that has reserved it."""
     paused_job: _builtins.str
     """The background job that it was recalled from and has not given up, if there is one."""
+    what_if: _builtins.bool
+    """Whether the lane for what-ifs is asking."""
+    knows_of_what_ifs: _builtins.bool
+    """The last `what_ifs_open` that the lane was told. The call returns once a what-if opens."""
     @_builtins.property
     def warm_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The runs that it is warm for."""
+
+    @_builtins.property
+    def finished(self) -> Global___FinishJobRequest:
+        """The result of the lane's last job, which saves a call of FinishJob."""
 
     def __init__(
         self,
@@ -77,10 +88,13 @@ class TakeJobRequest(_message.Message):
         seats: _builtins.int = ...,
         warm_runs: _abc.Iterable[_builtins.str] | None = ...,
         paused_job: _builtins.str = ...,
+        what_if: _builtins.bool = ...,
+        knows_of_what_ifs: _builtins.bool = ...,
+        finished: Global___FinishJobRequest | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["finished", b"finished"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["paused_job", b"paused_job", "seats", b"seats", "warm_runs", b"warm_runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["finished", b"finished", "knows_of_what_ifs", b"knows_of_what_ifs", "paused_job", b"paused_job", "seats", b"seats", "warm_runs", b"warm_runs", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -94,13 +108,13 @@ class TakeJobResponse(_message.Message):
     BACKGROUND_FIELD_NUMBER: _builtins.int
     KEEP_WARM_FIELD_NUMBER: _builtins.int
     DROP_PAUSED_JOB_FIELD_NUMBER: _builtins.int
-    SLICE_LEFT_S_FIELD_NUMBER: _builtins.int
+    WHAT_IFS_OPEN_FIELD_NUMBER: _builtins.int
     background: _builtins.bool
-    """The job is to use only processor time that nothing else wants, and may be pre-empted."""
+    """The job may be paused for that of a more urgent publishing run."""
     drop_paused_job: _builtins.bool
     """The request's `paused_job` is no longer wanted, although its run may be."""
-    slice_left_s: _builtins.float
-    """Unless it is zero, the most urgent publishing run is held back for the what-ifs for so much longer."""
+    what_ifs_open: _builtins.bool
+    """The lane for what-ifs need ask for jobs only while this is set."""
     @_builtins.property
     def job(self) -> Global___Job:
         """Unset if there was no work."""
@@ -116,11 +130,11 @@ class TakeJobResponse(_message.Message):
         background: _builtins.bool = ...,
         keep_warm: _abc.Iterable[_builtins.str] | None = ...,
         drop_paused_job: _builtins.bool = ...,
-        slice_left_s: _builtins.float = ...,
+        what_ifs_open: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["job", b"job"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["background", b"background", "drop_paused_job", b"drop_paused_job", "job", b"job", "keep_warm", b"keep_warm", "slice_left_s", b"slice_left_s"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["background", b"background", "drop_paused_job", b"drop_paused_job", "job", b"job", "keep_warm", b"keep_warm", "what_ifs_open", b"what_ifs_open"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -192,7 +206,10 @@ class KeepJobRequest(_message.Message):
 
     JOB_FIELD_NUMBER: _builtins.int
     WAIT_FIELD_NUMBER: _builtins.int
+    WHAT_IF_FIELD_NUMBER: _builtins.int
     job: _builtins.str
+    what_if: _builtins.bool
+    """Whether the lane for what-ifs has the job."""
     @_builtins.property
     def wait(self) -> _duration_pb2.Duration:
         """How long the gateway may hold the call, so that it can recall the worker without delay."""
@@ -202,10 +219,11 @@ class KeepJobRequest(_message.Message):
         *,
         job: _builtins.str = ...,
         wait: _duration_pb2.Duration | None = ...,
+        what_if: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["wait", b"wait"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["job", b"job", "wait", b"wait"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["job", b"job", "wait", b"wait", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -240,12 +258,15 @@ class FinishJobRequest(_message.Message):
     STATE_FIELD_NUMBER: _builtins.int
     PLAN_JSON_FIELD_NUMBER: _builtins.int
     FAILURE_FIELD_NUMBER: _builtins.int
+    WHAT_IF_FIELD_NUMBER: _builtins.int
     job: _builtins.str
     state: _builtins.bytes
     plan_json: _builtins.bytes
     """The plan that the validator accepted, for a solved ConfirmTask, KeepTask or PlanTask."""
     failure: _builtins.str
     """The text of an error. It stays at the gateway."""
+    what_if: _builtins.bool
+    """Whether the lane for what-ifs had the job."""
     @_builtins.property
     def answer(self) -> _border_pb2.Answer:
         """The gateway fills in `answer.state`."""
@@ -258,10 +279,11 @@ class FinishJobRequest(_message.Message):
         state: _builtins.bytes = ...,
         plan_json: _builtins.bytes = ...,
         failure: _builtins.str = ...,
+        what_if: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "failure", b"failure", "job", b"job", "plan_json", b"plan_json", "state", b"state"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "failure", b"failure", "job", b"job", "plan_json", b"plan_json", "state", b"state", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -27,7 +27,8 @@ if _version_not_supported:
 
 class WorkerServiceStub:
     """WorkerService hands out solver calls. Only the group's leader serves it: the other replicas
-    answer UNAVAILABLE, and the worker tries the next.
+    answer UNAVAILABLE, and the worker tries the next. A worker has two lanes, which call independently:
+    one for publishing runs, and one for what-ifs.
     """
 
     def __init__(self, channel):
@@ -65,11 +66,12 @@ class WorkerServiceStub:
 
 class WorkerServiceServicer:
     """WorkerService hands out solver calls. Only the group's leader serves it: the other replicas
-    answer UNAVAILABLE, and the worker tries the next.
+    answer UNAVAILABLE, and the worker tries the next. A worker has two lanes, which call independently:
+    one for publishing runs, and one for what-ifs.
     """
 
     def TakeJob(self, request, context):
-        """TakeJob waits up to a few seconds for a job. A worker that asks holds no other job.
+        """TakeJob waits up to a few seconds for a job. A lane that asks holds no other job.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -141,7 +143,8 @@ def add_WorkerServiceServicer_to_server(servicer, server):
  # This class is part of an EXPERIMENTAL API.
 class WorkerService:
     """WorkerService hands out solver calls. Only the group's leader serves it: the other replicas
-    answer UNAVAILABLE, and the worker tries the next.
+    answer UNAVAILABLE, and the worker tries the next. A worker has two lanes, which call independently:
+    one for publishing runs, and one for what-ifs.
     """
 
     @staticmethod

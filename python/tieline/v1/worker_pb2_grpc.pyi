@@ -28,7 +28,8 @@ GRPC_VERSION: str
 
 class WorkerServiceStub:
     """WorkerService hands out solver calls. Only the group's leader serves it: the other replicas
-    answer UNAVAILABLE, and the worker tries the next.
+    answer UNAVAILABLE, and the worker tries the next. A worker has two lanes, which call independently:
+    one for publishing runs, and one for what-ifs.
     """
 
     @_typing.overload
@@ -36,7 +37,7 @@ class WorkerServiceStub:
     @_typing.overload
     def __new__(cls, channel: _aio.Channel) -> WorkerServiceAsyncStub: ...
     TakeJob: _grpc.UnaryUnaryMultiCallable[_worker_pb2.TakeJobRequest, _worker_pb2.TakeJobResponse]
-    """TakeJob waits up to a few seconds for a job. A worker that asks holds no other job."""
+    """TakeJob waits up to a few seconds for a job. A lane that asks holds no other job."""
     GetInputs: _grpc.UnaryUnaryMultiCallable[_worker_pb2.GetInputsRequest, _worker_pb2.GetInputsResponse]
     """GetInputs reads what a job's problem is built from. It never changes, so workers cache it."""
     KeepJob: _grpc.UnaryUnaryMultiCallable[_worker_pb2.KeepJobRequest, _worker_pb2.KeepJobResponse]
@@ -50,12 +51,13 @@ class WorkerServiceStub:
 @_typing.type_check_only
 class WorkerServiceAsyncStub(WorkerServiceStub):
     """WorkerService hands out solver calls. Only the group's leader serves it: the other replicas
-    answer UNAVAILABLE, and the worker tries the next.
+    answer UNAVAILABLE, and the worker tries the next. A worker has two lanes, which call independently:
+    one for publishing runs, and one for what-ifs.
     """
 
     def __init__(self, channel: _aio.Channel) -> None: ...
     TakeJob: _aio.UnaryUnaryMultiCallable[_worker_pb2.TakeJobRequest, _worker_pb2.TakeJobResponse]  # type: ignore[assignment]
-    """TakeJob waits up to a few seconds for a job. A worker that asks holds no other job."""
+    """TakeJob waits up to a few seconds for a job. A lane that asks holds no other job."""
     GetInputs: _aio.UnaryUnaryMultiCallable[_worker_pb2.GetInputsRequest, _worker_pb2.GetInputsResponse]  # type: ignore[assignment]
     """GetInputs reads what a job's problem is built from. It never changes, so workers cache it."""
     KeepJob: _aio.UnaryUnaryMultiCallable[_worker_pb2.KeepJobRequest, _worker_pb2.KeepJobResponse]  # type: ignore[assignment]
@@ -68,7 +70,8 @@ class WorkerServiceAsyncStub(WorkerServiceStub):
 
 class WorkerServiceServicer(metaclass=_abc_1.ABCMeta):
     """WorkerService hands out solver calls. Only the group's leader serves it: the other replicas
-    answer UNAVAILABLE, and the worker tries the next.
+    answer UNAVAILABLE, and the worker tries the next. A worker has two lanes, which call independently:
+    one for publishing runs, and one for what-ifs.
     """
 
     @_abc_1.abstractmethod
@@ -77,7 +80,7 @@ class WorkerServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _worker_pb2.TakeJobRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_worker_pb2.TakeJobResponse, _abc.Awaitable[_worker_pb2.TakeJobResponse]]:
-        """TakeJob waits up to a few seconds for a job. A worker that asks holds no other job."""
+        """TakeJob waits up to a few seconds for a job. A lane that asks holds no other job."""
 
     @_abc_1.abstractmethod
     def GetInputs(

@@ -21,8 +21,8 @@ def one_processor() -> Iterator[None]:
 def rival() -> Iterator[psutil.Process]:
     """Another worker's foreground solver."""
     code = """
-from tieline.area.worker.priority import Priority, assume
-assume(Priority.FOREGROUND)
+from tieline.area.worker.priority import yield_to_replicas
+yield_to_replicas()
 while True:
     pass
 """

@@ -21,7 +21,6 @@ from queue import Empty, Queue
 import grpc
 import psutil
 import pytest
-from tieline.area.worker.activity import ActivityFiles
 from tieline.area.worker.config import WorkerConfig
 from tieline.area.worker.watchdog import Thread, Watchdog
 from tieline.operations.cluster import processes
@@ -35,22 +34,14 @@ from tests.waiting import PATIENCE_S, eventually
 FLOOR_S = 0.3
 ROOT = Path(__file__).parents[3]
 SCRIPTED = "tests.area.worker.scripted:Scripted"
-# A test machine may be saturated itself, so each test says whether a solver can count as starved.
-# One that cannot is spared loading at idle priority.
-WORKER = """
-from tests.area.worker import idle_once_loaded
-from tieline.area.worker import ration, solver_process
-from tieline.cli import main
-ration.STARVED_AFTER_S = float("{}")
-if ration.STARVED_AFTER_S == float("inf"):
-    solver_process.child.__name__ = idle_once_loaded.__name__
-main()
-"""
+WORKER = "from tieline.cli import main; main()"
 
 
 class ScriptedGateway(WorkerServiceServicer):
     def __init__(self) -> None:
         self.jobs: Queue[pb.TakeJobResponse] = Queue()
+        self.what_ifs: Queue[pb.TakeJobResponse] = Queue()
+        self.what_ifs_open = False
         self.finished: Queue[pb.FinishJobRequest] = Queue()
         self.inputs_read: list[str] = []
         self.renewed: list[str] = []
@@ -67,16 +58,27 @@ class ScriptedGateway(WorkerServiceServicer):
         self.keep_warm = [*keep, run]
         self.jobs.put(pb.TakeJobResponse(job=given, background=background, keep_warm=[*keep]))
 
+    def give_what_if(self, job: str) -> None:
+        self.what_ifs_open = True
+        self.what_ifs.put(pb.TakeJobResponse(job=pb.Job(id=job, run="w", inputs="w")))
+
     def do(self, job: str, run: str = "run", keep: str = "") -> pb.FinishJobRequest:
         self.give(job, run, keep)
         return self.finished.get(timeout=PATIENCE_S)
 
-    def TakeJob(self, request: pb.TakeJobRequest, context: object) -> pb.TakeJobResponse:
-        self.asked += 1
-        self.warm_runs, self.paused_job = set(request.warm_runs), request.paused_job
+    def TakeJob(
+        self, request: pb.TakeJobRequest, context: grpc.ServicerContext
+    ) -> pb.TakeJobResponse:
+        if request.HasField("finished"):
+            self.FinishJob(request.finished, context)
+        if not request.what_if:
+            self.asked += 1
+            self.warm_runs, self.paused_job = set(request.warm_runs), request.paused_job
+        reply = pb.TakeJobResponse(keep_warm=self.keep_warm)
         with suppress(Empty):
-            return self.jobs.get(timeout=0.2)
-        return pb.TakeJobResponse(keep_warm=self.keep_warm)
+            reply = (self.what_ifs if request.what_if else self.jobs).get(timeout=0.2)
+        reply.what_ifs_open = self.what_ifs_open
+        return reply
 
     def GetInputs(self, request: pb.GetInputsRequest, context: object) -> pb.GetInputsResponse:
         self.inputs_read.append(request.inputs)
@@ -116,29 +118,17 @@ def settings() -> dict[str, object]:
 
 
 @pytest.fixture
-def starved_after_s() -> float:
-    return math.inf
-
-
-@pytest.fixture
-def rig(tmp_path: Path, settings: dict[str, object], starved_after_s: float) -> Iterator[Rig]:
+def rig(tmp_path: Path, settings: dict[str, object]) -> Iterator[Rig]:
     gateway = ScriptedGateway()
     with closing(Servers(tmp_path)) as servers:
         address = servers.start(lambda s: add_WorkerServiceServicer_to_server(gateway, s))
         config = {
             "gateways": ["127.0.0.1:1", address],
             "tls": {"cert": "node.pem", "key": "node.key", "ca": "ca.pem"},
-            "beacons": "beacons",
             "solve_floor_s": FLOOR_S,
         }
         (tmp_path / "worker.json").write_text(json.dumps(config | settings))
-        command = [
-            sys.executable,
-            "-c",
-            WORKER.format(starved_after_s),
-            "worker",
-            str(tmp_path / "worker.json"),
-        ]
+        command = [sys.executable, "-c", WORKER, "worker", str(tmp_path / "worker.json")]
         with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": str(ROOT)}) as worker:
             try:
                 eventually(lambda: gateway.asked)
@@ -186,15 +176,13 @@ def test_a_solver_that_crashes_in_mid_job_is_replaced(rig: Rig) -> None:
 
 
 def test_a_what_if_is_tried_anew_if_its_solver_died_while_loading(rig: Rig) -> None:
-    rig.gateway.give("what-if", background=True)
+    rig.gateway.give_what_if("what-if")
     (doomed,) = eventually(
         lambda: [c for c in rig.worker.children() if "background" in c.cmdline()]
     )
     doomed.kill()
-    rig.gateway.give("what-if", background=True)
-    asked = rig.gateway.asked
-    eventually(lambda: not rig.gateway.finished.empty() or rig.gateway.asked > asked + 3)
-    assert not rig.gateway.finished.empty()
+    rig.gateway.give_what_if("what-if")
+    assert rig.gateway.finished.get(timeout=PATIENCE_S).job == "what-if"
 
 
 def test_a_solver_that_somebody_stops_is_woken(rig: Rig) -> None:
@@ -254,66 +242,71 @@ def test_the_solver_yields_to_its_worker_and_dies_with_it(rig: Rig) -> None:
     eventually(lambda: not processes.is_alive(solver))
 
 
-def test_a_background_solver_gets_only_idle_time(rig: Rig) -> None:
-    rig.gateway.give("what-if", background=True)
-    rig.gateway.finished.get(timeout=PATIENCE_S)
-    assert os.sched_getscheduler(rig.solver("background").pid) == os.SCHED_IDLE
-    assert os.sched_getscheduler(rig.solver().pid) == os.SCHED_OTHER
-
-
-@pytest.mark.parametrize("starved_after_s", [1e9])
-def test_the_unpatched_background_solver_becomes_idle_too(rig: Rig) -> None:
-    """It need not finish loading, which at idle priority can take minutes."""
-    rig.gateway.give("what-if", background=True)
-    (solver,) = eventually(
-        lambda: [c for c in rig.worker.children() if "background" in c.cmdline()]
-    )
-    assert "tieline.area.worker.child" in solver.cmdline()
-    eventually(lambda: os.sched_getscheduler(solver.pid) == os.SCHED_IDLE)
-
-
 def used_s(process: psutil.Process) -> float:
     return sum(process.cpu_times()[:2])
 
 
 @pytest.mark.usefixtures("one_processor")
-@pytest.mark.parametrize(("settings", "starved_after_s"), [({"solver": SCRIPTED}, 1)])
-def test_a_what_if_gets_its_share_of_a_processor_that_another_solver_keeps_busy(
-    rig: Rig, rival: psutil.Process, tmp_path: Path
+@pytest.mark.parametrize("settings", [{"solver": SCRIPTED}])
+def test_a_what_if_gets_a_small_share_of_a_processor_that_another_solver_keeps_busy(
+    rig: Rig, request: pytest.FixtureRequest
 ) -> None:
-    """What-ifs are promised one second in thirteen. Processor time is compared, not the clock's."""
-    rig.gateway.give("compute 1", background=True)
-    eventually(lambda: not rig.gateway.finished.empty() or used_s(rival) > 12)
-    assert not rig.gateway.finished.empty()
-    assert rig.gateway.finished.get().answer.status == Answer.STATUS_SOLVED
-
-    # It is paused for another worker's publishing run, and goes on afterwards.
-    solver, publisher = rig.solver("rationed"), ActivityFiles(tmp_path / "beacons")
-    rig.gateway.give("compute 1000", background=True)
-
-    def is_paused_while_publishing() -> bool:
-        publisher.mark_busy()
-        return processes.is_paused(solver)
-
-    eventually(is_paused_while_publishing)
-    paused_at_s = used_s(solver)
-    eventually(lambda: used_s(solver) > paused_at_s + 0.3)
+    """Processor time is compared, not the clock's."""
+    rig.gateway.give_what_if("first")
+    rig.gateway.finished.get(timeout=PATIENCE_S)
+    rival = request.getfixturevalue("rival")
+    eventually(lambda: used_s(rival) > 1)
+    before_s = used_s(rival)
+    rig.gateway.give_what_if("compute 0.2")
+    assert rig.gateway.finished.get(timeout=PATIENCE_S).answer.status == Answer.STATUS_SOLVED
+    assert 1 / 40 < 0.2 / (used_s(rival) - before_s) < 1 / 12
 
 
-def test_a_worker_tells_its_machine_of_a_time_slice(rig: Rig, tmp_path: Path) -> None:
-    neighbour, began = ActivityFiles(tmp_path / "beacons"), time.time()
-    assert neighbour.demand().since_slice_s == math.inf
-    job = pb.Job(id="what-if", run="w", inputs="w")
-    rig.gateway.jobs.put(pb.TakeJobResponse(job=job, background=True, slice_left_s=1))
-    eventually(lambda: neighbour.demand().since_slice_s <= time.time() - began - 1)
-    assert neighbour.demand().since_slice_s >= -1
+@pytest.mark.parametrize("settings", [{"solver": SCRIPTED}])
+def test_a_what_if_is_paused_during_a_publishing_call(rig: Rig, tmp_path: Path) -> None:
+    rig.gateway.give_what_if(f"compute 1000 {tmp_path}/begun")
+    eventually((tmp_path / "begun").exists)
+    rig.gateway.give(urgent := f"deadlock {tmp_path}/urgent")
+    eventually((tmp_path / "urgent").exists)
+    solver = rig.solver("background")
+    eventually(lambda: processes.is_paused(solver))
+    rig.gateway.unwanted.add(urgent)
+    eventually(lambda: not processes.is_paused(solver))
+    assert solver.is_running()
+
+
+def test_a_what_if_ends_on_a_worker_that_is_never_idle(rig: Rig) -> None:
+    """Its floor passes only in the rests between the publishing calls."""
+    rig.gateway.give_what_if("first")
+    rig.gateway.finished.get(timeout=PATIENCE_S)
+    for number in range(1000):
+        rig.gateway.give(str(number))
+    rig.gateway.finished.get(timeout=PATIENCE_S)
+    rig.gateway.give_what_if("what-if")
+    calls = 0
+    while not rig.gateway.finished.get(timeout=PATIENCE_S).what_if:
+        calls += 1
+    assert 2 < calls < 500
+
+
+@pytest.mark.parametrize("settings", [{"solver": SCRIPTED}])
+def test_a_guest_that_gets_the_worker_keeps_its_call_at_full_priority(rig: Rig) -> None:
+    gateway, job = rig.gateway, "compute 0.5"
+    gateway.unwanted.add(job)
+    gateway.give(job, background=True)
+    eventually(lambda: gateway.paused_job == job and gateway.inputs_read)
+
+    gateway.unwanted.clear()
+    assert gateway.do(job).answer.status == Answer.STATUS_SOLVED
+    assert gateway.inputs_read == ["run"]
+    assert rig.solver("guest").nice() == rig.solver().nice()
 
 
 def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     gateway = rig.gateway
     gateway.give("first", "w", background=True)
     gateway.finished.get(timeout=PATIENCE_S)
-    solver = rig.solver("background")
+    solver = rig.solver("guest")
     solver.suspend()
     gateway.unwanted.add("second")
     gateway.give("second", "w", background=True)
@@ -323,40 +316,15 @@ def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     solver.resume()
     gateway.give("second", "w", background=True)
     assert gateway.finished.get(timeout=PATIENCE_S).job == "second"
-    assert rig.solver("background") == solver
+    assert rig.solver("guest") == solver
     assert gateway.inputs_read == ["w", "run"]
-
-
-def test_a_call_that_is_held_up_in_the_background_can_be_made_in_the_foreground(rig: Rig) -> None:
-    gateway = rig.gateway
-    gateway.give("first", background=True)
-    gateway.finished.get(timeout=PATIENCE_S)
-    rig.solver("background").suspend()
-    gateway.unwanted.add("second")
-    gateway.give("second", background=True)
-    eventually(lambda: gateway.paused_job == "second")
-
-    gateway.unwanted.clear()
-    assert gateway.do("second").job == "second"
-    assert gateway.inputs_read == ["run", "run"]
-
-
-@pytest.mark.parametrize("settings", [{"solver": SCRIPTED}])
-def test_a_background_solver_is_paused_only_once_it_has_loaded(rig: Rig, tmp_path: Path) -> None:
-    rig.gateway.unwanted.add("what-if")
-    rig.gateway.give("what-if", "w", background=True)
-    rig.gateway.give(f"deadlock {tmp_path}/endless", keep="w")
-    eventually((tmp_path / "endless").exists)
-    solver = rig.solver("background")
-    eventually(lambda: processes.is_paused(solver))
-    assert any("numpy" in mapped.path for mapped in solver.memory_maps())
 
 
 def test_a_pre_empted_call_that_is_withdrawn_is_stopped_although_its_run_goes_on(rig: Rig) -> None:
     gateway = rig.gateway
     gateway.give("first", "w", background=True)
     gateway.finished.get(timeout=PATIENCE_S)
-    solver = rig.solver("background")
+    solver = rig.solver("guest")
     solver.suspend()
     gateway.unwanted.add("second")
     gateway.give("second", "w", background=True)
@@ -370,44 +338,13 @@ def test_a_floor_does_not_pass_while_its_call_is_pre_empted(rig: Rig) -> None:
     gateway.give("warm", "w", background=True)
     gateway.finished.get(timeout=PATIENCE_S)
     started = time.monotonic()
-    gateway.unwanted.add("what-if")
-    gateway.give("what-if", "w", background=True)
+    gateway.unwanted.add("guest")
+    gateway.give("guest", "w", background=True)
     gateway.do("urgent", keep="w")
     gateway.unwanted.clear()
-    gateway.give("what-if", "w", background=True)
+    gateway.give("guest", "w", background=True)
     gateway.finished.get(timeout=PATIENCE_S)
     assert time.monotonic() - started >= 2 * FLOOR_S
-
-
-def test_a_background_solver_keeps_to_a_few_processors_while_others_are_busy(
-    rig: Rig, tmp_path: Path
-) -> None:
-    others = [ActivityFiles(tmp_path / "beacons") for _ in os.sched_getaffinity(0)]
-    rig.gateway.give("first", background=True)
-    rig.gateway.finished.get(timeout=PATIENCE_S)
-    solver = rig.solver("background")
-
-    def processors(busy: list[ActivityFiles]) -> int:
-        for other in busy:
-            other.mark_busy()
-        if rig.gateway.jobs.empty():
-            rig.gateway.give("later", background=True)
-        return len(os.sched_getaffinity(solver.pid))
-
-    eventually(lambda: processors(others) == math.ceil(len(others) / 8))
-    eventually(lambda: processors([]) == len(others))
-
-
-def test_each_busy_worker_takes_a_processor_from_the_half_that_is_left(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(8)))
-    monkeypatch.setattr("tieline.area.worker.activity._BUSY_S", 30)
-    rooms = []
-    for worker in [ActivityFiles(tmp_path / "beacons") for _ in range(6)]:
-        rooms.append(len(worker.room()))
-        worker.mark_busy()
-    assert rooms == [8, 3, 2, 1, 1, 1]
 
 
 @pytest.mark.skipif(
@@ -441,14 +378,3 @@ def test_whoever_stops_a_worker_frees_the_memory_of_its_background_solver(
     processes.stop([rig.worker])
     assert max(left, default=0) < loaded / 10
     assert not processes.is_alive(solver)
-
-
-def test_a_machine_is_crowded_once_each_processor_has_a_publishing_solver(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
-    monkeypatch.setattr("tieline.area.worker.activity._BUSY_S", 30)
-    for crowded in (False, True):
-        worker = ActivityFiles(tmp_path / "beacons")
-        worker.mark_busy()
-        assert worker.demand().crowded == crowded

@@ -105,12 +105,18 @@ func (x *Job) GetState() []byte {
 
 type TakeJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many runs the worker can keep warm in the background.
+	// How many runs the lane can keep warm, besides one that has reserved it.
 	Seats uint32 `protobuf:"varint,1,opt,name=seats,proto3" json:"seats,omitempty"`
 	// The runs that it is warm for.
 	WarmRuns []string `protobuf:"bytes,2,rep,name=warm_runs,json=warmRuns,proto3" json:"warm_runs,omitempty"`
 	// The background job that it was recalled from and has not given up, if there is one.
-	PausedJob     string `protobuf:"bytes,3,opt,name=paused_job,json=pausedJob,proto3" json:"paused_job,omitempty"`
+	PausedJob string `protobuf:"bytes,3,opt,name=paused_job,json=pausedJob,proto3" json:"paused_job,omitempty"`
+	// Whether the lane for what-ifs is asking.
+	WhatIf bool `protobuf:"varint,4,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
+	// The last `what_ifs_open` that the lane was told. The call returns once a what-if opens.
+	KnowsOfWhatIfs bool `protobuf:"varint,5,opt,name=knows_of_what_ifs,json=knowsOfWhatIfs,proto3" json:"knows_of_what_ifs,omitempty"`
+	// The result of the lane's last job, which saves a call of FinishJob.
+	Finished      *FinishJobRequest `protobuf:"bytes,6,opt,name=finished,proto3" json:"finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,18 +172,39 @@ func (x *TakeJobRequest) GetPausedJob() string {
 	return ""
 }
 
+func (x *TakeJobRequest) GetWhatIf() bool {
+	if x != nil {
+		return x.WhatIf
+	}
+	return false
+}
+
+func (x *TakeJobRequest) GetKnowsOfWhatIfs() bool {
+	if x != nil {
+		return x.KnowsOfWhatIfs
+	}
+	return false
+}
+
+func (x *TakeJobRequest) GetFinished() *FinishJobRequest {
+	if x != nil {
+		return x.Finished
+	}
+	return nil
+}
+
 type TakeJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if there was no work.
 	Job *Job `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	// The job is to use only processor time that nothing else wants, and may be pre-empted.
+	// The job may be paused for that of a more urgent publishing run.
 	Background bool `protobuf:"varint,2,opt,name=background,proto3" json:"background,omitempty"`
 	// The runs to stay warm for, besides the job's. The worker forgets all others.
 	KeepWarm []string `protobuf:"bytes,3,rep,name=keep_warm,json=keepWarm,proto3" json:"keep_warm,omitempty"`
 	// The request's `paused_job` is no longer wanted, although its run may be.
 	DropPausedJob bool `protobuf:"varint,4,opt,name=drop_paused_job,json=dropPausedJob,proto3" json:"drop_paused_job,omitempty"`
-	// Unless it is zero, the most urgent publishing run is held back for the what-ifs for so much longer.
-	SliceLeftS    float64 `protobuf:"fixed64,5,opt,name=slice_left_s,json=sliceLeftS,proto3" json:"slice_left_s,omitempty"`
+	// The lane for what-ifs need ask for jobs only while this is set.
+	WhatIfsOpen   bool `protobuf:"varint,6,opt,name=what_ifs_open,json=whatIfsOpen,proto3" json:"what_ifs_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,11 +267,11 @@ func (x *TakeJobResponse) GetDropPausedJob() bool {
 	return false
 }
 
-func (x *TakeJobResponse) GetSliceLeftS() float64 {
+func (x *TakeJobResponse) GetWhatIfsOpen() bool {
 	if x != nil {
-		return x.SliceLeftS
+		return x.WhatIfsOpen
 	}
-	return 0
+	return false
 }
 
 type GetInputsRequest struct {
@@ -390,7 +417,9 @@ type KeepJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// How long the gateway may hold the call, so that it can recall the worker without delay.
-	Wait          *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Whether the lane for what-ifs has the job.
+	WhatIf        bool `protobuf:"varint,3,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +466,13 @@ func (x *KeepJobRequest) GetWait() *durationpb.Duration {
 		return x.Wait
 	}
 	return nil
+}
+
+func (x *KeepJobRequest) GetWhatIf() bool {
+	if x != nil {
+		return x.WhatIf
+	}
+	return false
 }
 
 type KeepJobResponse struct {
@@ -493,7 +529,9 @@ type FinishJobRequest struct {
 	// The plan that the validator accepted, for a solved ConfirmTask, KeepTask or PlanTask.
 	PlanJson []byte `protobuf:"bytes,4,opt,name=plan_json,json=planJson,proto3" json:"plan_json,omitempty"`
 	// The text of an error. It stays at the gateway.
-	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Whether the lane for what-ifs had the job.
+	WhatIf        bool `protobuf:"varint,6,opt,name=what_if,json=whatIf,proto3" json:"what_if,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +599,13 @@ func (x *FinishJobRequest) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *FinishJobRequest) GetWhatIf() bool {
+	if x != nil {
+		return x.WhatIf
+	}
+	return false
 }
 
 type FinishJobResponse struct {
@@ -691,21 +736,23 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
 	"\x06inputs\x18\x03 \x01(\tR\x06inputs\x12$\n" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskR\x04task\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\fR\x05state\"b\n" +
+	"\x05state\x18\x05 \x01(\fR\x05state\"\xe0\x01\n" +
 	"\x0eTakeJobRequest\x12\x14\n" +
 	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x1b\n" +
 	"\twarm_runs\x18\x02 \x03(\tR\bwarmRuns\x12\x1d\n" +
 	"\n" +
-	"paused_job\x18\x03 \x01(\tR\tpausedJob\"\xbb\x01\n" +
+	"paused_job\x18\x03 \x01(\tR\tpausedJob\x12\x17\n" +
+	"\awhat_if\x18\x04 \x01(\bR\x06whatIf\x12)\n" +
+	"\x11knows_of_what_ifs\x18\x05 \x01(\bR\x0eknowsOfWhatIfs\x128\n" +
+	"\bfinished\x18\x06 \x01(\v2\x1c.tieline.v1.FinishJobRequestR\bfinished\"\xc3\x01\n" +
 	"\x0fTakeJobResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.tieline.v1.JobR\x03job\x12\x1e\n" +
 	"\n" +
 	"background\x18\x02 \x01(\bR\n" +
 	"background\x12\x1b\n" +
 	"\tkeep_warm\x18\x03 \x03(\tR\bkeepWarm\x12&\n" +
-	"\x0fdrop_paused_job\x18\x04 \x01(\bR\rdropPausedJob\x12 \n" +
-	"\fslice_left_s\x18\x05 \x01(\x01R\n" +
-	"sliceLeftS\"<\n" +
+	"\x0fdrop_paused_job\x18\x04 \x01(\bR\rdropPausedJob\x12\"\n" +
+	"\rwhat_ifs_open\x18\x06 \x01(\bR\vwhatIfsOpenJ\x04\b\x05\x10\x06\"<\n" +
 	"\x10GetInputsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xe5\x01\n" +
@@ -716,18 +763,20 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"patch_json\x18\x04 \x01(\fR\tpatchJson\x12$\n" +
 	"\x0ebase_plan_json\x18\x05 \x01(\fR\fbasePlanJson\x121\n" +
-	"\x15rolled_from_plan_json\x18\x14 \x01(\fR\x12rolledFromPlanJson\"Q\n" +
+	"\x15rolled_from_plan_json\x18\x14 \x01(\fR\x12rolledFromPlanJson\"j\n" +
 	"\x0eKeepJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12-\n" +
-	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\")\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x17\n" +
+	"\awhat_if\x18\x03 \x01(\bR\x06whatIf\")\n" +
 	"\x0fKeepJobResponse\x12\x16\n" +
-	"\x06wanted\x18\x01 \x01(\bR\x06wanted\"\x9d\x01\n" +
+	"\x06wanted\x18\x01 \x01(\bR\x06wanted\"\xb6\x01\n" +
 	"\x10FinishJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12*\n" +
 	"\x06answer\x18\x02 \x01(\v2\x12.tieline.v1.AnswerR\x06answer\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\fR\x05state\x12\x1b\n" +
 	"\tplan_json\x18\x04 \x01(\fR\bplanJson\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure\"\x13\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure\x12\x17\n" +
+	"\awhat_if\x18\x06 \x01(\bR\x06whatIf\"\x13\n" +
 	"\x11FinishJobResponse\"3\n" +
 	"\fProbeRequest\x12#\n" +
 	"\rfollows_reply\x18\x01 \x01(\bR\ffollowsReply\"\x0f\n" +
@@ -774,25 +823,26 @@ var file_tieline_v1_worker_proto_goTypes = []any{
 }
 var file_tieline_v1_worker_proto_depIdxs = []int32{
 	11, // 0: tieline.v1.Job.task:type_name -> tieline.v1.Task
-	0,  // 1: tieline.v1.TakeJobResponse.job:type_name -> tieline.v1.Job
-	12, // 2: tieline.v1.GetInputsResponse.brief:type_name -> tieline.v1.Brief
-	13, // 3: tieline.v1.KeepJobRequest.wait:type_name -> google.protobuf.Duration
-	14, // 4: tieline.v1.FinishJobRequest.answer:type_name -> tieline.v1.Answer
-	1,  // 5: tieline.v1.WorkerService.TakeJob:input_type -> tieline.v1.TakeJobRequest
-	3,  // 6: tieline.v1.WorkerService.GetInputs:input_type -> tieline.v1.GetInputsRequest
-	5,  // 7: tieline.v1.WorkerService.KeepJob:input_type -> tieline.v1.KeepJobRequest
-	7,  // 8: tieline.v1.WorkerService.FinishJob:input_type -> tieline.v1.FinishJobRequest
-	9,  // 9: tieline.v1.WorkerService.Probe:input_type -> tieline.v1.ProbeRequest
-	2,  // 10: tieline.v1.WorkerService.TakeJob:output_type -> tieline.v1.TakeJobResponse
-	4,  // 11: tieline.v1.WorkerService.GetInputs:output_type -> tieline.v1.GetInputsResponse
-	6,  // 12: tieline.v1.WorkerService.KeepJob:output_type -> tieline.v1.KeepJobResponse
-	8,  // 13: tieline.v1.WorkerService.FinishJob:output_type -> tieline.v1.FinishJobResponse
-	10, // 14: tieline.v1.WorkerService.Probe:output_type -> tieline.v1.ProbeResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	7,  // 1: tieline.v1.TakeJobRequest.finished:type_name -> tieline.v1.FinishJobRequest
+	0,  // 2: tieline.v1.TakeJobResponse.job:type_name -> tieline.v1.Job
+	12, // 3: tieline.v1.GetInputsResponse.brief:type_name -> tieline.v1.Brief
+	13, // 4: tieline.v1.KeepJobRequest.wait:type_name -> google.protobuf.Duration
+	14, // 5: tieline.v1.FinishJobRequest.answer:type_name -> tieline.v1.Answer
+	1,  // 6: tieline.v1.WorkerService.TakeJob:input_type -> tieline.v1.TakeJobRequest
+	3,  // 7: tieline.v1.WorkerService.GetInputs:input_type -> tieline.v1.GetInputsRequest
+	5,  // 8: tieline.v1.WorkerService.KeepJob:input_type -> tieline.v1.KeepJobRequest
+	7,  // 9: tieline.v1.WorkerService.FinishJob:input_type -> tieline.v1.FinishJobRequest
+	9,  // 10: tieline.v1.WorkerService.Probe:input_type -> tieline.v1.ProbeRequest
+	2,  // 11: tieline.v1.WorkerService.TakeJob:output_type -> tieline.v1.TakeJobResponse
+	4,  // 12: tieline.v1.WorkerService.GetInputs:output_type -> tieline.v1.GetInputsResponse
+	6,  // 13: tieline.v1.WorkerService.KeepJob:output_type -> tieline.v1.KeepJobResponse
+	8,  // 14: tieline.v1.WorkerService.FinishJob:output_type -> tieline.v1.FinishJobResponse
+	10, // 15: tieline.v1.WorkerService.Probe:output_type -> tieline.v1.ProbeResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_worker_proto_init() }

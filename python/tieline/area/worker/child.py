@@ -16,10 +16,10 @@ from contextlib import suppress
 from multiprocessing.connection import Connection
 
 from tieline.area.worker.logs import log_as_json
-from tieline.area.worker.priority import Priority, assume
+from tieline.area.worker.priority import Priority, yield_to_publishing, yield_to_replicas
 from tieline.common import time_limit
 
-STARTED, READY = "started", "ready"
+READY = "ready"
 
 _PR_SET_PDEATHSIG = 1
 # Reading a file or writing a plan makes tens of thousands of objects, and none of them is garbage.
@@ -28,9 +28,8 @@ _OBJECTS_BETWEEN_COLLECTIONS = 100_000
 
 def main(descriptor: int, solver: str, priority: Priority) -> None:
     _die_with_parent()
-    assume(priority)
+    yield_to_replicas()
     worker = Connection(descriptor)
-    worker.send(STARTED)
     # Imported here because they are slow, and because the worker imports this module too.
     from tieline.area.engines.solver_choice import load_solver
     from tieline.area.model.overhead import overhead
@@ -45,6 +44,8 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     gc.set_threshold(_OBJECTS_BETWEEN_COLLECTIONS)
     warm: dict[str, Responder] = {}
     models = RecentModels(solver)
+    if priority == Priority.BACKGROUND:  # Only now, or loading could take minutes.
+        yield_to_publishing()
     worker.send(READY)
     time_limit.watchers.append(lambda limit_s: worker.send(float(limit_s)))
     while True:

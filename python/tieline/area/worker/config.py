@@ -53,7 +53,8 @@ class WorkerConfig(BaseModel):
     # built-in solver cannot model the area. See journal/connecting-engines.md.
     program: ExternalProgram | None = None
     warm_runs: int = Field(default=3, ge=1)
-    beacons: Path = Path("/dev/shm/tieline-beacons")
+    # Has no effect. Workers' files that were written with it must still open.
+    beacons: Path | None = None
     # Makes every call last at least this long, to imitate a slow solver. It gains nothing and only
     # slows runs, so it is off. Set it to try a deadline or a failover with a slow area.
     # journal/earlier-figures.md has such trials, under "A slow area".
@@ -92,7 +93,6 @@ class WorkerConfig(BaseModel):
             if reason := program.fault():
                 raise BadRequestError(f"{path}: program.command: {reason}")
             config.solver = program.as_solver()
-        config.beacons = path.parent / config.beacons
         if config.monitor:
             config.monitor.token_file = path.parent / config.monitor.token_file
         return config

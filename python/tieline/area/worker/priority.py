@@ -13,31 +13,39 @@ from pathlib import Path
 
 
 class Priority(StrEnum):
-    FOREGROUND = "foreground"
-    BACKGROUND = "background"
-    # For a background solver that would starve otherwise: see ration.py.
-    RATIONED = "rationed"
+    FOREGROUND = "foreground"  # for the publishing run that has reserved the worker
+    GUEST = "guest"  # for other publishing runs, which it may pause
+    BACKGROUND = "background"  # for what-ifs
 
 
-# In the foreground: low enough for the replicas on the same machine to keep their heartbeats, and
-# not so low that any other busy program starves the solver.
-_NICENESS = {Priority.FOREGROUND: 5, Priority.BACKGROUND: 19, Priority.RATIONED: 5}
+# Low enough for the replicas on the same machine to keep their heartbeats, and not so low that any
+# other busy program starves the solver.
+_BELOW_REPLICAS = 5
+# Linux divides a processor by 1.25 for each step, so a what-if gets a fifteenth of a contended one.
+_BELOW_PUBLISHING = 12
+_one_writer = threading.Lock()
 
 
-def assume(priority: Priority) -> None:
+def yield_to_replicas() -> None:
+    _lower(_BELOW_REPLICAS)
+
+
+def yield_to_publishing() -> None:
+    _lower(_BELOW_PUBLISHING)
+    with suppress(OSError):  # If memory runs out, we are the first to go.
+        Path("/proc/self/oom_score_adj").write_text("1000")
+
+
+def _lower(steps: int) -> None:
     """Lowers this process, which must have a session to itself, and all that it starts."""
-    os.nice(_NICENESS[priority])
-    if priority == Priority.BACKGROUND:
-        # Unlike niceness, this makes Linux count our core as free when it places a waking thread.
-        with suppress(OSError):
-            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
-    if priority != Priority.FOREGROUND:
-        with suppress(OSError):  # If memory runs out, we are the first to go.
-            Path("/proc/self/oom_score_adj").write_text("1000")
-    threading.Thread(target=_lower_session, args=[_NICENESS[priority]], daemon=True).start()
+    niceness = os.nice(steps)
+    for thread in Path("/proc/self/task").iterdir():  # On Linux each has its own.
+        with suppress(OSError):  # It has just ended, or is lower already.
+            os.setpriority(os.PRIO_PROCESS, int(thread.name), niceness)
+    threading.Thread(target=_lower_session, daemon=True).start()
 
 
-def _lower_session(niceness: int) -> None:
+def _lower_session() -> None:
     """Where Linux shares the processor among sessions first, only the session's niceness counts.
 
     See "The autogroup feature" in sched(7). From unprivileged processes the kernel takes ten such
@@ -45,7 +53,8 @@ def _lower_session(niceness: int) -> None:
     """
     with suppress(OSError):
         while True:
-            with suppress(BlockingIOError):
+            with suppress(BlockingIOError), _one_writer:
+                niceness = os.getpriority(os.PRIO_PROCESS, os.getpid())
                 Path("/proc/self/autogroup").write_text(str(niceness))
                 return
             time.sleep(random.uniform(0.05, 0.2))

@@ -7,18 +7,16 @@ import socket
 import subprocess
 import sys
 import threading
-import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from multiprocessing import Pipe
-from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP
 from typing import Any, NamedTuple
 
 import psutil
 
 from tieline.area.worker import child, monitor
 from tieline.area.worker.priority import Priority
-from tieline.area.worker.ration import Demand, Ration, Use
 from tieline.area.worker.watchdog import LOOK_S, Watchdog, processor_seconds, threads_of
 from tieline.common.time_limit import HUNG_STATUS
 from tieline.v1 import worker_pb2 as pb
@@ -47,10 +45,6 @@ class CrashedError(Exception):
     """The process ended in the middle of a call."""
 
 
-class DismissedError(Exception):
-    """The process was given up in the middle of a call, through no fault of the job's."""
-
-
 class Solved(NamedTuple):
     """A job's result, and the time that the solver itself took over it."""
 
@@ -72,20 +66,15 @@ class SolverProcess:
             )
         self._socket = socket.socket(fileno=os.dup(self._pipe.fileno()))
         threading.Thread(target=self._clear_up_when_ended, daemon=True).start()
-        self.priority, self.ration, self._dismissed = priority, Ration(), False
-        self.held_to_ration = priority == Priority.RATIONED
         self._is_operators, self._loading_s = ":" in solver, 0.0
         # For each run that the process is warm for, the name of its inputs.
         self.warm: dict[str, str] = {}
-        self._started = self._overran = False
-        self.ready = False
-        self._processors: list[int] | None = None
+        self.ready = self.paused = self._overran = False
         # Set while we wait for the process's reply.
         self._watchdog: Watchdog | None = Watchdog()
         monitor.SOLVER_STARTS.inc()
 
     def wait_until_ready(self) -> None:
-        self._started = self._receive() == child.STARTED
         self._receive()
         self._watchdog, self.ready = None, True
         log.info("the solver is ready", extra={"pid": self._process.pid})
@@ -110,16 +99,7 @@ class SolverProcess:
             self._watchdog = None
 
     def has_ended(self) -> bool:
-        return self._dismissed or self._process.poll() is not None
-
-    def dismiss(self) -> None:
-        """Ends it without waiting: one that starves needs a processor even to die."""
-        self._dismissed = True
-        self.signal(SIGINT if self.ready else SIGKILL)
-        self.signal(SIGCONT)
-        with suppress(OSError):  # It has ended already.
-            self._socket.shutdown(socket.SHUT_RDWR)
-        threading.Thread(target=self._reap, daemon=True).start()
+        return self._process.poll() is not None
 
     def used_s(self) -> float:
         return processor_seconds(self._process.pid)
@@ -128,42 +108,31 @@ class SolverProcess:
         """Whether it has or wants a processor."""
         return any(thread.state == "R" for thread in threads_of(self._process.pid))
 
-    def awaits_ration(self) -> bool:
-        return self.held_to_ration and self._processors == []
-
-    def count_use(self, call: object, demand: Demand) -> None:
-        use = Use(time.monotonic(), self.used_s(), call if self.is_runnable() else None)
-        self.ration.count(use, demand)
-
     def signal(self, number: int) -> None:
         """Signals the process, and any program that its solver has started."""
         with suppress(ProcessLookupError):
             os.killpg(self._process.pid, number)
 
-    def confine(self, processors: list[int]) -> None:
-        """Keeps every thread of the solver, and of the programs that it has started, to these.
+    def pause(self) -> None:
+        """No solver can ignore this, and it loses no work."""
+        if self.ready and not self.paused:
+            self.paused = True
+            self.signal(SIGSTOP)
 
-        With none it is paused, which no solver can ignore, and which loses none of its work.
-        """
-        # Paused before it has asked to die with us, it could stay so for ever.
-        if processors == self._processors or not self._started or self._dismissed:
-            return
-        self._processors = None
-        self.signal(SIGCONT if processors else SIGSTOP)
-        with suppress(OSError):  # A thread has just ended. The next call will do.
-            for thread in threads_of(self._process.pid) if processors else ():
-                os.sched_setaffinity(thread.id, processors)
-            self._processors = processors
+    def resume(self) -> None:
+        if self.paused:
+            self.paused = False
+            self.signal(SIGCONT)
 
     def look_after(self, idle_limit_s: float) -> None:
         """Wakes a solver that somebody else has stopped, and kills one that hangs.
 
-        Call it every LOOK_S, from the thread that confines.
+        Call it every LOOK_S.
         """
         watchdog, pid = self._watchdog, self._process.pid
         if watchdog is None:
             return
-        paused = self._processors == []
+        paused = self.paused
         self._loading_s += 0 if self.ready or paused else LOOK_S
         watchdog.look(set() if paused else set(threads_of(pid)))
         if watchdog.stopped:
@@ -213,10 +182,8 @@ class SolverProcess:
         self.signal(SIGKILL)
         return self._process.wait()
 
-    def _crashed(self) -> CrashedError | DismissedError:
+    def _crashed(self) -> CrashedError:
         self._pipe.close()
-        if self._dismissed:
-            return DismissedError()
         status = self._reap()
         hung = self._overran or status == HUNG_STATUS
         why = ": the engine gave no answer in twice its time_limit_s" * hung

@@ -130,7 +130,6 @@ def _settings(cluster: Cluster, node: Node, solver: str) -> dict[str, object]:
         return settings | {"archive": archive}
     floors_s = cluster.settings.solve_floor_s
     floor_s = floors_s.get(node.area or "", floors_s.get("", 0.0))
-    settings["beacons"] = os.path.relpath(cluster.folder / "beacons", node.folder)
     if not solver and {node.area, "all"} & set(cluster.settings.bids_only):
         solver = "bids-only"
     if program := cluster.settings.programs.get(node.area or ""):

@@ -49,7 +49,7 @@ const (
 
 // WorkerServiceClient is a client for the tieline.v1.WorkerService service.
 type WorkerServiceClient interface {
-	// TakeJob waits up to a few seconds for a job. A worker that asks holds no other job.
+	// TakeJob waits up to a few seconds for a job. A lane that asks holds no other job.
 	TakeJob(context.Context, *v1.TakeJobRequest) (*v1.TakeJobResponse, error)
 	// GetInputs reads what a job's problem is built from. It never changes, so workers cache it.
 	GetInputs(context.Context, *v1.GetInputsRequest) (*v1.GetInputsResponse, error)
@@ -161,7 +161,7 @@ func (c *workerServiceClient) Probe(ctx context.Context, req *v1.ProbeRequest) (
 
 // WorkerServiceHandler is an implementation of the tieline.v1.WorkerService service.
 type WorkerServiceHandler interface {
-	// TakeJob waits up to a few seconds for a job. A worker that asks holds no other job.
+	// TakeJob waits up to a few seconds for a job. A lane that asks holds no other job.
 	TakeJob(context.Context, *v1.TakeJobRequest) (*v1.TakeJobResponse, error)
 	// GetInputs reads what a job's problem is built from. It never changes, so workers cache it.
 	GetInputs(context.Context, *v1.GetInputsRequest) (*v1.GetInputsResponse, error)

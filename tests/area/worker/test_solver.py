@@ -1,18 +1,18 @@
 """A solver that is slow to load, hangs there, or dies and leaves a child."""
 
 import math
-import os
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
 import pytest
-from tieline.area.worker import lane, ration, solver_process
+from tieline.area.worker import solver as solving
+from tieline.area.worker import solver_process
 from tieline.area.worker.priority import Priority
 from tieline.area.worker.solver_process import CrashedError, SolverProcess
 from tieline.area.worker.watchdog import Thread
-from tieline.operations.cluster.processes import is_alive, is_paused
+from tieline.operations.cluster.processes import is_alive
 from tieline.v1.border_pb2 import Answer
 from tieline.v1.worker_pb2 import GetInputsResponse, Job
 
@@ -28,16 +28,16 @@ def test_a_solver_that_is_loading_is_not_interrupted(
 ) -> None:
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[3]))
     monkeypatch.setenv("SLOW_TO_LOAD", str(tmp_path))
-    monkeypatch.setattr(lane, "GRACE_S", 0.05)
-    monkeypatch.setattr(lane, "LOADING_GRACE_S", loading_grace_s)
+    monkeypatch.setattr(solving, "GRACE_S", 0.05)
+    monkeypatch.setattr(solving, "LOADING_GRACE_S", loading_grace_s)
     (tmp_path / "loading").touch()
     solver = "tests.area.worker.slow_to_load:SlowToLoad"
-    slow = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    slow = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = slow.start(Job(id="unwanted"), [])
     eventually((tmp_path / "begun").exists)
     slow.abandon()
     if loading_grace_s:
-        time.sleep(10 * lane.GRACE_S)
+        time.sleep(10 * solving.GRACE_S)
         (tmp_path / "loading").unlink()
     # One that loads in time is kept. One that does not is killed, which it cannot complain of.
     assert bool(call.solved.exception(PATIENCE_S)) == (not loading_grace_s)
@@ -47,7 +47,7 @@ def test_a_solver_that_is_loading_is_not_interrupted(
 @pytest.mark.usefixtures("named_engines")
 def test_a_solver_that_dies_is_replaced_though_its_child_lives_on(tmp_path: Path) -> None:
     solver = "tests.area.worker.scripted:Scripted"
-    dying = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    dying = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = dying.start(Job(id=f"orphan {tmp_path / 'pid'}", state=b"any"), [])
     assert call.solved.result(PATIENCE_S).result.answer.status == Answer.STATUS_SOLVED
     with suppress(psutil.NoSuchProcess):
@@ -62,7 +62,7 @@ def test_a_solver_that_hangs_while_loading_is_killed(
     monkeypatch.setenv("SLOW_TO_LOAD", str(tmp_path))
     (tmp_path / "loading").touch()
     solver = "tests.area.worker.slow_to_load:SlowToLoad"
-    hanging = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    hanging = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = hanging.start(Job(id="wanted"), [])
     try:
         eventually((tmp_path / "begun").exists)
@@ -76,12 +76,13 @@ def test_a_solver_that_hangs_while_loading_is_killed(
 @pytest.mark.usefixtures("named_engines")
 def test_an_engine_that_hangs_with_the_interpreters_lock_is_killed(tmp_path: Path) -> None:
     solver = "tests.area.worker.scripted:Scripted"
-    hanging = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    hanging = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = hanging.start(Job(id=f"locked {tmp_path / 'once'}", state=b"any"), [])
     eventually((tmp_path / "once").exists)
 
     def is_solved() -> bool:
-        if not hanging.loading():  # Looks this frequent would leave its successor only 33 s.
+        # Looks this frequent would leave its successor only 33 s to load.
+        if (process := hanging._process) and process.ready:
             hanging.look_after(math.inf)
         return call.solved.done()
 
@@ -97,11 +98,11 @@ def test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_a_processor(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """It needs less than its grace. A new solver would need far more, and be kept waiting too."""
-    monkeypatch.setattr(lane, "LONGEST_GRACE_S", PATIENCE_S)
+    monkeypatch.setattr(solving, "LONGEST_GRACE_S", PATIENCE_S)
     solver = "tests.area.worker.scripted:Scripted"
-    slowed = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    slowed = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = slowed.start(
-        Job(id=f"compute {0.8 * lane.GRACE_S} {tmp_path / 'begun'}", state=b"any"), []
+        Job(id=f"compute {0.8 * solving.GRACE_S} {tmp_path / 'begun'}", state=b"any"), []
     )
     eventually((tmp_path / "begun").exists)
     slowed.abandon()
@@ -113,10 +114,10 @@ def test_an_unwanted_call_that_never_gets_a_processor_is_stopped_in_the_end(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """An engine may have lowered its own priority, and a more urgent run is waiting."""
-    monkeypatch.setattr(lane, "LONGEST_GRACE_S", 0.5)
+    monkeypatch.setattr(solving, "LONGEST_GRACE_S", 0.5)
     monkeypatch.setattr(SolverProcess, "used_s", lambda _: 0.0)
     solver = "tests.area.worker.scripted:Scripted"
-    starved = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    starved = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = starved.start(Job(id=f"compute 20 {tmp_path / 'begun'}", state=b"any"), [])
     eventually((tmp_path / "begun").exists)
     starved.abandon()
@@ -124,62 +125,16 @@ def test_an_unwanted_call_that_never_gets_a_processor_is_stopped_in_the_end(
 
 
 @pytest.mark.usefixtures("named_engines")
-def test_an_unwanted_call_keeps_its_solver_if_it_only_waits_for_its_ration(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """A new solver would have to load on that ration."""
-    solver, room = "tests.area.worker.scripted:Scripted", list(os.sched_getaffinity(0))
-    rationed = lane.Lane(solver, Priority.RATIONED, lambda _: GetInputsResponse())
-    call = rationed.start(Job(id=f"compute 0.5 {tmp_path / 'begun'}", state=b"any"), [])
+def test_an_unwanted_call_keeps_its_solver_if_it_is_only_paused(tmp_path: Path) -> None:
+    solver = "tests.area.worker.scripted:Scripted"
+    paused = solving.Solver(solver, Priority.GUEST, lambda _: GetInputsResponse())
+    call = paused.start(Job(id=f"compute 0.5 {tmp_path / 'begun'}", state=b"any"), [])
     eventually((tmp_path / "begun").exists)
-    with monkeypatch.context() as patch:
-        patch.setattr(ration.Ration, "is_spent", lambda _: True)
-        rationed.share(room, ration.Demand(1, True, 1))
-        rationed.abandon()
-        time.sleep(2.5 * lane.GRACE_S)
-    rationed.share(room, ration.Demand(1, False, 1))
+    paused.pause()
+    paused.abandon()
+    time.sleep(2.5 * solving.GRACE_S)
+    paused.resume()
     assert call.solved.result(PATIENCE_S).result.answer.status == Answer.STATUS_SOLVED
-
-
-@pytest.mark.usefixtures("named_engines")
-def test_a_solver_that_is_dismissed_while_it_loads_is_forgotten(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """Or it would seem to hang there, and whoever has its process id by then would be killed."""
-    monkeypatch.setenv("SLOW_TO_LOAD", str(tmp_path))
-    monkeypatch.setattr(ration.Ration, "count", lambda self, *_: setattr(self, "starves", True))
-    (tmp_path / "loading").touch()
-    solver = "tests.area.worker.slow_to_load:SlowToLoad"
-    starved = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
-    call = starved.start(Job(id="unwanted"), [])
-    eventually((tmp_path / "begun").exists)
-    starved.abandon()
-    starved.share([], ration.Demand(1, True, 1))
-    call.solved.result(PATIENCE_S)
-    assert not starved.loading()
-
-
-@pytest.mark.usefixtures("named_engines")
-def test_a_solver_at_idle_priority_is_paused_beyond_its_ration(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(ration.Ration, "is_exceeded_at_idle_priority", lambda _, d: d.crowded)
-    solver, room = "tests.area.worker.scripted:Scripted", list(os.sched_getaffinity(0))
-    # It is only called idle, since it could otherwise take minutes to load on a busy machine.
-    idle = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
-    idle.start(Job(id=f"compute 1000 {tmp_path / 'begun'}", state=b"any"), [])
-    eventually((tmp_path / "begun").exists)
-    process = idle._process
-    assert process
-    process.priority = Priority.BACKGROUND
-    try:
-        for crowded in (True, False):
-            idle.share(room, ration.Demand(1, True, 1, crowded=crowded))
-            assert process.awaits_ration() == crowded
-            eventually(lambda: is_paused(psutil.Process(process._process.pid)) == crowded)  # noqa: B023
-    finally:
-        idle.abandon()
-        process.dismiss()
 
 
 @pytest.mark.usefixtures("named_engines")
@@ -191,7 +146,7 @@ def test_our_own_solver_is_killed_too_if_it_hangs_while_loading(
     monkeypatch.setattr(solver_process, "threads_of", lambda pid: [Thread(pid, "S", 7)])
     (tmp_path / "loading").touch()
     solver = "tests.area.worker.slow_to_load:SlowToLoad"
-    hanging = lane.Lane(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
+    hanging = solving.Solver(solver, Priority.FOREGROUND, lambda _: GetInputsResponse())
     call = hanging.start(Job(id="wanted"), [])
     try:
         eventually((tmp_path / "begun").exists)
