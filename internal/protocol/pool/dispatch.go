@@ -131,11 +131,11 @@ func (w *worker) served(r *Branch) time.Duration {
 // relieve chooses a waiting guest of a worker that has at least two more than this one. With a
 // difference of one, runs would move to and fro and be cold each time.
 func (w *worker) relieve(live []*worker, now time.Time) *Branch {
-	if w.owner != nil || !w.hasRoom() {
+	if w.isReserved(live) || !w.hasRoom() {
 		return nil
 	}
 	for _, other := range live {
-		if other.deliver != nil || len(other.guests) < len(w.guests)+2 {
+		if other.publishes() != w.publishes() || other.deliver != nil || len(other.guests) < len(w.guests)+2 {
 			continue
 		}
 		if i := slices.IndexFunc(other.guests, func(r *Branch) bool { return w.neededBy(r, live) && !w.makesWay(r, now) }); i >= 0 {

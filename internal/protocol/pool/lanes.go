@@ -37,10 +37,9 @@ func (p *Pool) announceWhatIfs(w *worker) {
 	}
 }
 
-// hostsOfWhatIfs leaves out the lanes that an owner would keep pausing, if there are others.
-func hostsOfWhatIfs(lanes, publishing []*worker) []*worker {
-	owned := slices.DeleteFunc(slices.Clone(publishing), unowned)
-	return preferring(lanes, func(w *worker) bool { return !slices.ContainsFunc(owned, w.sharesWorkerWith) })
+// isReserved reports whether either lane of this one's worker has an owner.
+func (w *worker) isReserved(live []*worker) bool {
+	return slices.ContainsFunc(live, func(other *worker) bool { return other.owner != nil && w.sharesWorkerWith(other) })
 }
 
 // preferring returns the workers that suit, or all of them if none does.

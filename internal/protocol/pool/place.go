@@ -32,7 +32,7 @@ func (p *Pool) place(live []*worker, now time.Time) {
 	seatSides(sideGuests, hosts)
 
 	lanes := where(live, (*worker).servesWhatIfs)
-	hosts = hostsOfWhatIfs(lanes, publishing)
+	hosts = preferring(lanes, func(w *worker) bool { return !w.isReserved(publishing) })
 	seat(p.runs[len(runs):], hosts)
 	seatSides(where(sides, isWhatIf), hosts)
 

@@ -143,7 +143,7 @@ func (p *Pool) AnyPresent() bool {
 			return true
 		}
 	}
-	return len(p.live()) > 0
+	return len(p.Workers()) > 0
 }
 
 func (p *Pool) live() []*worker {

@@ -320,15 +320,16 @@ def test_a_pre_empted_call_loses_nothing(rig: Rig) -> None:
     assert gateway.inputs_read == ["w", "run"]
 
 
-def test_a_pre_empted_call_that_is_withdrawn_is_stopped_although_its_run_goes_on(rig: Rig) -> None:
-    gateway = rig.gateway
-    gateway.give("first", "w", background=True)
-    gateway.finished.get(timeout=PATIENCE_S)
+@pytest.mark.parametrize("settings", [{"solver": SCRIPTED}])
+def test_a_pre_empted_call_that_is_withdrawn_is_stopped_although_its_run_goes_on(
+    rig: Rig, tmp_path: Path
+) -> None:
+    gateway, job = rig.gateway, f"deadlock {tmp_path}/begun"
+    gateway.give(job, "w", background=True)
+    eventually((tmp_path / "begun").exists)
     solver = rig.solver("guest")
-    solver.suspend()
-    gateway.unwanted.add("second")
-    gateway.give("second", "w", background=True)
-    eventually(lambda: gateway.paused_job == "second")
+    gateway.unwanted.add(job)
+    eventually(lambda: gateway.paused_job == job)
     gateway.jobs.put(pb.TakeJobResponse(keep_warm=["w"], drop_paused_job=True))
     eventually(lambda: not processes.is_alive(solver))
 
