@@ -159,8 +159,8 @@ class _Stage:
             warm_start=agreement.get("WarmStart"),
             seconds=self._now_s,
             processor_seconds=self._processor_s,
-            rounds=standing["Progress"]["round"],
-            solves=standing["Progress"]["solves"],
+            rounds=standing["Progress"].get("round", 0),
+            solves=standing["Progress"].get("solves", {}),
             history=history,
             prices={
                 tie: [

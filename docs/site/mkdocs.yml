@@ -51,6 +51,7 @@ nav:
   - Connect to it:
       - docs/formats.md
       - docs/real-grids.md
+      - docs/borders.md
       - docs/loop-law.md
       - docs/solvers.md
       - docs/pypsa.md

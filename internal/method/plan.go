@@ -136,7 +136,7 @@ func (m *market) planTerms(a *area) *pb.Terms {
 	s := m.settings.SlowAreas
 	multipliers := a.Terms.Multipliers
 	if !a.meshed() {
-		multipliers = m.neighboursAt(a, a.Terms.ExportsMW)
+		multipliers = m.clearedAround(a, a.Terms.ExportsMW).beyond(a, m.RampRents)
 	}
 	weight := func(slope float64, t int) float64 {
 		stiffness := 1.0
@@ -170,7 +170,8 @@ func (m *market) neighbourSlopes(a *area, multipliers table.Table) (own table.Ta
 			stepMW := min(m.settings.SlowAreas.SteepestShare*a.CapacityMW, halfMW)
 			stepsMW[moved][t] = end.Sign * math.Copysign(stepMW, tie.LowMW[t]+halfMW-m.FlowsMW[end.Tie][t])
 		}
-		changed := m.neighboursAt(a, targetsMW.Map(func(i, t int) float64 { return targetsMW[i][t] + stepsMW[i][t] }))
+		trial := m.clearedAround(a, targetsMW.Map(func(i, t int) float64 { return targetsMW[i][t] + stepsMW[i][t] }))
+		changed := trial.beyond(a, trial.RampRents)
 		for i := range ties {
 			for t, mw := range stepsMW[moved] {
 				if slope := (changed[i][t] - multipliers[i][t]) / mw; mw != 0 && i == moved {
@@ -184,13 +185,19 @@ func (m *market) neighbourSlopes(a *area, multipliers table.Table) (own table.Ta
 	return own, cross
 }
 
-// neighboursAt clears the market around given exports of one area, and returns its neighbours' multipliers.
-func (m *market) neighboursAt(a *area, exportsMW table.Table) table.Table {
+// clearedAround returns the market with one area at the given exports.
+func (m *market) clearedAround(a *area, exportsMW table.Table) *market {
 	trial := m.copy()
 	trial.Areas[a.Index].Pinned, trial.Areas[a.Index].Latest.ExportsMW = true, exportsMW
 	trial.clear()
-	return exportsMW.Map(func(i, t int) float64 {
-		other, end := trial.neighbour(a, i)
-		return other.Terms.Multipliers[end][t]
+	return trial
+}
+
+// beyond returns the multipliers of an area's neighbours, with the tolls that the limits take on the way there.
+func (m *market) beyond(a *area, rents table.Table) table.Table {
+	tolls := m.coupling.Tolls(m.coupling.LimitPrices(rents))
+	return a.Terms.ExportsMW.Map(func(i, t int) float64 {
+		other, end := m.neighbour(a, i)
+		return other.Terms.Multipliers[end][t] + a.Ends[i].Sign*tolls[a.Ends[i].Tie][t]
 	})
 }

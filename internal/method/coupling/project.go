@@ -9,7 +9,8 @@ import (
 // Project returns the flows within all limits and ramps that are nearest to the wanted ones. It ignores the loop law.
 func (c *Coupling) Project(wantedMW table.Table) table.Table { return c.ProjectSparing(wantedMW, nil) }
 
-// ProjectSparing is Project, except that some areas' flows make way for a shared limit only if no others can.
+// ProjectSparing is Project, except that some areas' flows make way for a shared limit far less than the others.
+// If they did not at all, a tie on which it weighs very little would be moved very far.
 func (c *Coupling) ProjectSparing(wantedMW table.Table, spared func(area, t int) bool) table.Table {
 	flowsMW, h := c.project(wantedMW, spared, projectedMW)
 	if h != nil && spared != nil { // Under such unequal weights, the steps over the ramps would take long to finish.
@@ -20,7 +21,7 @@ func (c *Coupling) ProjectSparing(wantedMW table.Table, spared func(area, t int)
 
 // project also returns the horizon that it solved, if the limits called for one.
 func (c *Coupling) project(wantedMW table.Table, spared func(area, t int) bool, withinMW float64) (table.Table, *horizon) {
-	const sparedWeight, pinnedShare, mostTries = 1e4, 1e-6, 20
+	const sparedWeight, pinnedShare, mostTries = 100, 1e-6, 20
 	flowsMW := c.projectTies(wantedMW)
 	if !c.passesLimits(flowsMW, withinMW) {
 		return flowsMW, nil

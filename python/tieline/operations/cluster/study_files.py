@@ -88,6 +88,7 @@ class StudyFiles:
         own = own.union(*(scenario.ties.get(area, ()) for scenario in self.scenarios.values()))
         ties = [tie for tie in request.grid.ties if tie.name in own]
         request.grid.ClearField("ties")
+        request.grid.ClearField("limits")
         request.grid.ties.extend(ties)
         request.area_gzip = _compressed(self.study.area_json.get(area))
         for name, scenario in self.scenarios.items():
