@@ -3,6 +3,7 @@
 import numpy as np
 
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
+from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.columns.take_turns import compile_in_turn
@@ -44,3 +45,6 @@ def _solve_smallest_area() -> None:
     for state in (OFF, FREE):
         dispatcher.solve(terms, np.full((1, 1), state, np.int8))
     FirstOrderRelaxation(area).bound(np.zeros((0, 1)), shortfall_price=100)
+    equilibrium = Equilibrium(area, typical_price=1.0)
+    for _ in range(2):  # the second is a twin's
+        equilibrium.bound(np.zeros((0, 1)), shortfall_price=100)

@@ -89,7 +89,7 @@ class Coupling:
         """Return the programme that is left when the units give this much."""
         rhs = -self.feed.times(supply_mw)
         slacks = len(self._sources) + np.arange(len(rhs))
-        return Separable(self._curves, self._matrix, rhs, slacks, self._metric)
+        return Separable(self._curves, self._matrix, rhs, slacks, self.metric)
 
     def move_to(self, vertex: Vertex) -> None:
         """Adopt a solution, without the negative reserve prices that rounding can leave."""
@@ -257,11 +257,11 @@ class Coupling:
             Block.filled(rows, len(sources) + rows, -1),
             self._lines.overload_columns().moved(self._first_line, self._line_levels.stop),
         )
-        self._metric = np.append(np.ones(self._first_line), self._lines.mean_square_factors())
+        self.metric = np.append(np.ones(self._first_line), self._lines.mean_square_factors())
         if market:
             by_supply = market.by_supply.moved(down=self._first_market)
             self.feed = Sparse.of(len(rows), len(places), *fed, by_supply)
-            self._metric[self._first_market : self._first_line] = market.mean_square_factors
+            self.metric[self._first_market : self._first_line] = market.mean_square_factors
 
     def _assemble_curves(self) -> None:
         lines = self._lines.curves(min(self._shortfall_price, self._overload_price), self._ample_mw)

@@ -7,11 +7,14 @@ import numpy as np
 
 from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
+from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.relaxation import ColumnRelaxation
+from tieline.solvers.money import typical_price
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import FREE, Fixings, Solution, Tangent, Terms, prices_only
 
+_LARGE_UNIT_PERIODS, _LARGE_NETWORK_BUSES = 9600, 150
 _FEW_UNITS = 12  # with no more that are free, the simplex is fast in any network
 
 
@@ -19,9 +22,13 @@ class HybridRelaxation:
     """In a congested network a fractional optimum may be approximate. An integral one never is."""
 
     def __init__(self, problem: AreaProblem) -> None:
-        self._problem, self._exact = problem, ColumnRelaxation(problem)
+        self._problem = problem
         self._rough: FirstOrderRelaxation | None = None
         self._has_chosen = False
+        is_large = len(problem.units) * problem.periods >= _LARGE_UNIT_PERIODS
+        suits = is_large and len(problem.load_share) < _LARGE_NETWORK_BUSES
+        price = typical_price(problem.units) if suits else None
+        self._exact = Equilibrium(problem, price) if price else ColumnRelaxation(problem)
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         self._choose(terms)
@@ -50,6 +57,8 @@ class HybridRelaxation:
 
     def _choose(self, terms: Terms) -> None:
         """The first terms decide for good."""
+        if isinstance(self._exact, Equilibrium):
+            return
         may_suit = len(self._problem.units) > _FEW_UNITS and _is_uniform(self._problem)
         if not self._has_chosen and may_suit and self._exact.is_congested(terms):
             self._rough = FirstOrderRelaxation(self._problem)

@@ -4,10 +4,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tieline.common.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.arcs import Arcs
 from tieline.solvers.columns.compiled import compiled
-from tieline.solvers.columns.fleet import Masks
+from tieline.solvers.columns.fleet import Masks, Prices
 
 _FRACTIONS = 1e12  # `on` is rounded to this many, so that flows which add up to one give 1
 
@@ -29,6 +29,10 @@ class Mixture(NamedTuple):
     def follow(self, arcs: Arcs) -> None:
         """Change the cells of these arcs to their flow, and rid its sum over each of rounding."""
         _follow(arcs, *(table.ravel() for table in self))
+
+    def values(self, bus: Ints, prices: Prices) -> Floats:
+        """Return each unit's cost less its earnings."""
+        return prices.values(bus, self.cost.sum(axis=1), self.output_mw, self.reserve_mw)
 
     def breaks(self, masks: Masks) -> Bools:
         """Return, for each unit, whether some of its flow goes where the masks forbid."""

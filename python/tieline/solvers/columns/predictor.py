@@ -13,7 +13,10 @@ import numpy as np
 from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.dual_simplex import minimise
+from tieline.solvers.columns.separable import Separable
 from tieline.solvers.money import money_unit
+from tieline.solvers.problem import AreaProblem
+from tieline.solvers.relaxation import Terms
 
 # The steps of the virtual supply curve, either side of the present price, in typical prices.
 _STEPS = 1e-3 * 2.5 ** np.arange(9)
@@ -26,9 +29,7 @@ class Predictor:
     """Moves the duals of a coupling towards the optimum."""
 
     def __init__(self, coupling: Coupling, typical_price: float) -> None:
-        self._coupling = coupling
-        self._money_unit = money_unit(typical_price)
-        self._steps = typical_price * np.concatenate([-_STEPS[::-1], [0], _STEPS])
+        self._coupling, self._price = coupling, typical_price
         problem = coupling.problem
         size_mw = max(1, np.abs(problem.demand_mw).mean(), *(u.maximum_mw for u in problem.units))
         self._ample_mw = _AMPLE * size_mw
@@ -37,25 +38,47 @@ class Predictor:
 
     def step(self, supply_mw: Floats) -> None:
         """Move the duals, given what the units supply at the present ones."""
-        coupling, steps = self._coupling, self._steps
-        rows, start = coupling.unit_rows(), coupling.vertex
-        new = (0, len(rows) - len(self._last_move))
+        coupling, duals = self._coupling, self._coupling.vertex.duals
+        new = (0, len(duals) - len(self._last_move))
         mw_per_price = np.pad(self._mw_per_price, new, constant_values=self._first_mw_per_price)
-        programme = coupling.programme(supply_mw)
-        # Levels enter their rows negatively, so a level's slope is minus the row's dual.
-        width_mw = np.outer(mw_per_price, np.diff(steps))
-        # Were the curve to run out, the price would leap to that of shortfall, and crawl back.
-        width_mw[:, [0, -1]] += self._ample_mw
-        curves = programme.curves.widened(
-            programme.slacks[rows],
-            width=width_mw,
-            slope=(steps[1:] + steps[:-1]) / 2 - start.duals[rows, None],
-            below=mw_per_price * steps[-1] + self._ample_mw,
-        )
-        prices = coupling.variable_prices(start.duals)
-        programme = replace(programme, curves=curves)
-        coupling.move_to(minimise(programme, start.basic, start.values, prices, self._money_unit))
-        move = (coupling.vertex.duals - start.duals)[rows]
+        clear(coupling, supply_mw, mw_per_price, self._price, _STEPS, self._ample_mw)
+        move = coupling.vertex.duals - duals
         turned = move * np.pad(self._last_move, new) < 0
         self._mw_per_price = mw_per_price * np.where(turned, _FLATTER, _STEEPER)
         self._last_move = move
+
+
+def first_prices(problem: AreaProblem, terms: Terms, own_price: float | None) -> Floats:
+    """Guess the price in each period. In an intraday run, the ties' are nearly right."""
+    if own_price and terms.multipliers.any():
+        return np.asarray(-np.median(terms.multipliers[: len(problem.ties)], axis=0))
+    return np.full(problem.periods, own_price or 0.0)
+
+
+def clear(
+    coupling: Coupling,
+    supply_mw: Floats,
+    mw_per_price: Floats,
+    typical_price: float,
+    steps: Floats,
+    ample_mw: float = 0,
+) -> Separable:
+    """Move the coupling to its optimum, given the units' supply and a virtual supply curve in each
+    row that they feed. Return the programme without those curves."""
+    rows, start, programme = coupling.unit_rows(), coupling.vertex, coupling.programme(supply_mw)
+    steps = typical_price * np.concatenate([-steps[::-1], [0], steps])
+    width_mw = np.outer(mw_per_price[rows], np.diff(steps))
+    # Were the curve to run out, the price would leap to that of shortfall, and crawl back.
+    width_mw[:, [0, -1]] += ample_mw
+    # Levels enter their rows negatively, so a level's slope is minus the row's dual.
+    curves = programme.curves.widened(
+        programme.slacks[rows],
+        width=width_mw,
+        slope=(steps[1:] + steps[:-1]) / 2 - start.duals[rows, None],
+        below=mw_per_price[rows] * steps[-1] + ample_mw,
+    )
+    widened, prices = replace(programme, curves=curves), coupling.variable_prices(start.duals)
+    coupling.move_to(
+        minimise(widened, start.basic, start.values, prices, money_unit(typical_price))
+    )
+    return programme

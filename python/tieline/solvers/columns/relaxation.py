@@ -15,7 +15,7 @@ from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.master import Master
 from tieline.solvers.columns.network import Network
-from tieline.solvers.columns.predictor import Predictor
+from tieline.solvers.columns.predictor import Predictor, first_prices
 from tieline.solvers.columns.start_cost import last_stop_decides, start_cost
 from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.losses import without_burning
@@ -232,10 +232,7 @@ class ColumnRelaxation:
             self._master.add(answer)
 
     def _first_prices(self, terms: Terms) -> Floats:
-        """Guess the price in each period. In an intraday run, the ties' are nearly right."""
-        if self._own_price and terms.multipliers.any():
-            return np.asarray(-np.median(terms.multipliers[: len(self._problem.ties)], axis=0))
-        return np.full(self._problem.periods, self._own_price or 0.0)
+        return first_prices(self._problem, terms, self._own_price)
 
     def _start_warm(self, terms: Terms, fixings: Fixings, masks: Masks, is_same: bool) -> None:
         """Take up a snapshot, and give every unit a schedule that obeys the masks."""
@@ -312,9 +309,7 @@ class ColumnRelaxation:
         return float(cost + coupling.cost() - allowed)
 
     def _mixture_values(self, prices: Prices) -> Floats:
-        mixture = self._master.mixture
-        cost = mixture.cost.sum(axis=1)
-        return prices.values(self._fleet.bus, cost, mixture.output_mw, mixture.reserve_mw)
+        return self._master.mixture.values(self._fleet.bus, prices)
 
     def _supply_mw(self, output_mw: Floats, reserve_mw: Floats) -> Floats:
         return self._fleet.supply_mw(output_mw, reserve_mw, len(self._problem.load_share))

@@ -1,0 +1,285 @@
+"""Coordinate descent on the augmented Lagrangian of the coupling rows.
+
+A row may miss its level, and its dual then moves in proportion. So each unit or source in turn can
+trade against prices that answer at once, and no basis is needed. A unit moves flow from its dearest
+path to its cheapest, wherever they part and meet again, as traffic is assigned to roads by Dial's
+Algorithm B (Transportation Research B 40(10), 2006).
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tieline.common.arrays import Bools, Floats, Ints
+from tieline.solvers.columns.compiled import compiled, helper
+from tieline.solvers.columns.coupling import Coupling
+from tieline.solvers.columns.flows import MOST_ARCS, Flows
+from tieline.solvers.columns.separable import Vertex
+from tieline.solvers.columns.sparse import Indices, Sparse
+
+_STEPS, _SWEEPS = 2, 2  # of the method of multipliers, and over all variables in each of those
+_GRAIN = 2.0**-30  # flows are multiples of this, so that their sums are exact
+_NONE = -1
+
+
+class _Variables(NamedTuple):
+    """The sources and the levels, on their curves."""
+
+    first: Ints
+    last: Ints
+    start: Floats
+    end: Floats
+    slope: Floats
+    at: Ints  # the segment
+    value: Floats
+
+
+class _Rows(NamedTuple):
+    first_level: int  # among the variables
+    stiffness: Floats  # what the dual rises by for each MW that the row lacks
+    softness: Floats  # its inverse
+    centre: Floats  # the dual if it lacks nothing
+    supply_mw: Floats
+    dual: Floats
+    room_mw: Floats  # how far the supply can move either way before the dual does
+
+
+class _Paths(NamedTuple):
+    """One unit's cheapest paths and its dearest with flow, [period, arc], and a move's column."""
+
+    least: Floats
+    most: Floats
+    next_cheapest: Ints
+    next_dearest: Ints
+    is_relieved: Bools
+    row: Indices
+    change_mw: Floats
+
+
+def balance(
+    coupling: Coupling, flows: Flows, bus: Ints, supply_mw: Floats, stiffness: Floats
+) -> Floats:
+    """Move the flows and the coupling's vertex towards the optimum. Return what each row lacks."""
+    programme, vertex = coupling.programme(supply_mw), coupling.vertex
+    curves, size = programme.curves, len(stiffness)
+    values = np.clip(vertex.values, curves.start[curves.first], curves.end[curves.last])
+    at = (curves.first + curves.last) // 2
+    variables = _Variables(
+        curves.first, curves.last, curves.start, curves.end, curves.slope, at, values
+    )
+    levels, centre = programme.slacks, vertex.duals.copy()
+    by_row_mw = programme.matrix.times(values) + values[levels] - programme.rhs
+    rows = _Rows(int(levels[0]), stiffness, 1 / stiffness, centre, by_row_mw, *np.empty((2, size)))
+    shape = 2, flows.counts.shape[1], MOST_ARCS
+    tables = *np.empty(shape), *np.empty(shape, np.int64), np.empty(shape[1:], np.bool_)
+    paths = _Paths._make([*tables, np.empty(size + 1, np.uint32), np.empty(size + 1)])
+    _descend(programme.matrix, coupling.feed, variables, rows, flows, bus, paths, _STEPS, _SWEEPS)
+    coupling.move_to(Vertex(values, vertex.basic, rows.dual))
+    return np.asarray(values[levels] - rows.supply_mw)
+
+
+@compiled
+def _descend(
+    matrix: Sparse,
+    feed: Sparse,
+    variables: _Variables,
+    rows: _Rows,
+    flows: Flows,
+    bus: Ints,
+    paths: _Paths,
+    steps: int,
+    sweeps: int,
+) -> None:
+    units, periods = flows.counts.shape
+    for step in range(steps):
+        for i in range(len(rows.dual)):
+            if step > 0:
+                rows.centre[i] = rows.dual[i]
+            _supply(variables, rows, i, 0.0)
+        for _ in range(sweeps):
+            for j in range(len(variables.value)):
+                if not 0 <= j - rows.first_level < len(rows.dual):
+                    _move_source(matrix, variables, rows, j)
+            for u in range(units):
+                arcs, count, place, t = flows.arcs[u], flows.counts[u], bus[u] * periods, 0
+                most = np.int8(0)
+                for each in range(periods):
+                    most = max(most, count[each])
+                while most > 1 and t < periods:
+                    first = t
+                    while t < periods and count[t] > 1:
+                        t += 1
+                    if t > first:
+                        _find_paths(feed, rows, arcs, count, place, first, t, paths)
+                        _move_flows(feed, variables, rows, arcs, count, place, first, t, paths)
+                    t += 1
+
+
+@helper
+def _settle(variables: _Variables, j: int, origin: float, price: float, softness: float) -> float:
+    """Return where a variable goes, if its price falls by 1 for each `softness` past the origin."""
+    at, slope = variables.at[j], variables.slope
+    while (
+        at < variables.last[j] and origin + softness * (price - slope[at + 1]) > variables.end[at]
+    ):
+        at += 1
+    while at > variables.first[j] and origin + softness * (price - slope[at]) < variables.start[at]:
+        at -= 1
+    variables.at[j] = at
+    wanted = origin + softness * (price - slope[at])
+    return float(min(max(wanted, variables.start[at]), variables.end[at]))
+
+
+@helper
+def _supply(variables: _Variables, rows: _Rows, i: int, more_mw: float) -> None:
+    """Add to a row's supply, and let its level and its dual follow."""
+    j = rows.first_level + i
+    rows.supply_mw[i] += more_mw
+    level = _settle(variables, j, rows.supply_mw[i], -rows.centre[i], rows.softness[i])
+    variables.value[j], at = level, variables.at[j]
+    rows.dual[i] = rows.centre[i] + rows.stiffness[i] * (level - rows.supply_mw[i])
+    rows.room_mw[i] = min(level - variables.start[at], variables.end[at] - level)
+
+
+@helper
+def _softness(rows: _Rows, row: Indices, change_mw: Floats, reach: float) -> float:
+    """Return the step along a column that lowers its price by 1, at the rates within reach."""
+    curvature = 1e-30
+    for e in range(len(row)):
+        binds = abs(change_mw[e]) * reach >= rows.room_mw[row[e]]
+        curvature += binds * rows.stiffness[row[e]] * change_mw[e] ** 2
+    return 1 / curvature
+
+
+@helper
+def _price(matrix: Sparse, rows: _Rows, j: int) -> float:
+    price = 0.0
+    for e in range(matrix.start[j], matrix.start[j + 1]):
+        price += matrix.value[e] * rows.dual[matrix.row[e]]
+    return price
+
+
+@helper
+def _move_source(matrix: Sparse, variables: _Variables, rows: _Rows, j: int) -> None:
+    price, old = _price(matrix, rows, j), variables.value[j]
+    first, stop, new = matrix.start[j], matrix.start[j + 1], old
+    for _ in range(2):
+        softness = _softness(rows, matrix.row[first:stop], matrix.value[first:stop], abs(new - old))
+        new = _settle(variables, j, old, price, softness)
+        if new == old:
+            return
+    variables.value[j] = new
+    for e in range(first, stop):
+        _supply(variables, rows, matrix.row[e], (new - old) * matrix.value[e])
+
+
+@helper
+def _find_paths(
+    feed: Sparse,
+    rows: _Rows,
+    arcs: NDArray[Any],
+    count: NDArray[np.int8],
+    place: int,
+    first: int,
+    stop: int,
+    paths: _Paths,
+) -> None:
+    """Value the paths from each arc to the end of a run of periods that all have several arcs."""
+    of_reserve = len(feed.start) - 1 - len(count)
+    for t in range(stop - 1, first - 1, -1):
+        energy, reserve = _price(feed, rows, place + t), _price(feed, rows, of_reserve + t)
+        for k in range(count[t]):
+            arc, least, most = arcs[k, t], 0.0, 0.0
+            if t + 1 < stop:
+                cheapest, dearest, least, most = _exits(arcs, count, t + 1, arc.head, paths)
+                paths.next_cheapest[t, k], paths.next_dearest[t, k] = cheapest, dearest
+            value = arc.cost - energy * arc.output_mw - reserve * arc.reserve_mw
+            paths.least[t, k], paths.is_relieved[t, k] = value + least, False
+            paths.most[t, k] = value + most if arc.flow > 0 else -np.inf
+
+
+@helper
+def _exits(
+    arcs: NDArray[Any], count: NDArray[np.int8], t: int, state: int, paths: _Paths
+) -> tuple[int, int, float, float]:
+    """Return the cheapest and the dearest way out of a state, and their values."""
+    cheapest, dearest, least, most = _NONE, _NONE, np.inf, -np.inf
+    for k in range(count[t]):
+        if arcs[k, t].tail == state:
+            if paths.least[t, k] < least:
+                cheapest, least = k, paths.least[t, k]
+            if paths.most[t, k] > most:
+                dearest, most = k, paths.most[t, k]
+    return cheapest, dearest, least, most
+
+
+@helper
+def _move_flows(
+    feed: Sparse,
+    variables: _Variables,
+    rows: _Rows,
+    arcs: NDArray[Any],
+    count: NDArray[np.int8],
+    place: int,
+    first: int,
+    stop: int,
+    paths: _Paths,
+) -> None:
+    """Make a move wherever two paths part. Only one may relieve an arc, which bounds the work."""
+    for t in range(first, stop):
+        for k in range(count[t]):
+            if arcs[k, t].flow > 0 and not paths.is_relieved[t, k]:
+                cheapest, dearest, _, _ = _exits(arcs, count, t, arcs[k, t].tail, paths)
+                if k == dearest and k != cheapest:
+                    _move_flow(feed, variables, rows, arcs, place, t, cheapest, dearest, paths)
+
+
+@helper
+def _move_flow(
+    feed: Sparse,
+    variables: _Variables,
+    rows: _Rows,
+    arcs: NDArray[Any],
+    place: int,
+    first: int,
+    cheapest: int,
+    dearest: int,
+    paths: _Paths,
+) -> None:
+    """Move flow from one path to another, up to where they meet, until they are worth the same."""
+    of_reserve = len(feed.start) - 1 - arcs.shape[1]
+    stop, to, off, size, gain, most = first, cheapest, dearest, 0, 0.0, 1.0
+    while True:
+        new, old = arcs[to, stop], arcs[off, stop]
+        gain, most = gain + old.cost - new.cost, min(most, old.flow)
+        paths.is_relieved[stop, off] = True
+        size = _note(feed, place + stop, new.output_mw - old.output_mw, size, paths)
+        size = _note(feed, of_reserve + stop, new.reserve_mw - old.reserve_mw, size, paths)
+        stop, to, off = stop + 1, paths.next_cheapest[stop, to], paths.next_dearest[stop, off]
+        if new.head == old.head:
+            break
+    row, change_mw, share = paths.row[:size], paths.change_mw[:size], 0.0
+    for e in range(size):
+        gain += change_mw[e] * rows.dual[row[e]]
+    if not gain > 0 or most == 0:
+        return
+    for _ in range(2):
+        share = min(most, np.floor(gain * _softness(rows, row, change_mw, share) / _GRAIN) * _GRAIN)
+    for e in range(size):
+        _supply(variables, rows, row[e], share * change_mw[e])
+    to, off = cheapest, dearest
+    for t in range(first, stop):
+        arcs[to, t].flow += share
+        arcs[off, t].flow -= share
+        to, off = paths.next_cheapest[t, to], paths.next_dearest[t, off]
+
+
+@helper
+def _note(feed: Sparse, place: int, mw: float, size: int, paths: _Paths) -> int:
+    """Add some supply to a move's column, and return its new size."""
+    if mw != 0:
+        for e in range(feed.start[place], feed.start[place + 1]):
+            paths.row[size], paths.change_mw[size] = feed.row[e], mw * feed.value[e]
+            size += 1
+    return size

@@ -1,0 +1,111 @@
+"""Each unit's mixture of schedules, as a flow of 1 through a few arcs in every period."""
+
+import mmap
+from typing import Any, NamedTuple, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tieline.common.arrays import Ints
+from tieline.solvers.columns.arcs import Arcs, cut_into_arcs
+from tieline.solvers.columns.compiled import compiled, helper
+from tieline.solvers.columns.fleet import Fleet, Schedules
+from tieline.solvers.columns.mixture import Mixture
+
+MOST_ARCS = 16  # in one cell
+_SAME_MW = 1e-7
+_ARC = np.dtype(
+    [(name, np.int64) for name in ("tail", "head", "on")]
+    + [(name, np.float64) for name in ("output_mw", "reserve_mw", "cost", "flow")]
+)
+
+
+class Flows(NamedTuple):
+    """It changes in place. Arcs have the fields of `Arcs`."""
+
+    arcs: NDArray[Any]  # [unit, arc, period]
+    counts: NDArray[np.int8]  # [unit, period]: the arcs that exist
+    mixture: Mixture  # as of the last `follow`
+
+    @classmethod
+    def of(cls, fleet: Fleet, schedules: Schedules) -> Self:
+        """Start with one schedule for each unit."""
+        shape, first = schedules.on.shape, cut_into_arcs(fleet, schedules)
+        arcs, first.flow[:] = _room(*shape), 1
+        for name in _ARC.names or ():
+            arcs[name][:, 0] = getattr(first, name).reshape(shape)
+        return cls(arcs, np.ones(shape, np.int8), Mixture.of(first, shape[1]))
+
+    def copy(self) -> "Flows":
+        arcs = _room(*self.counts.shape)
+        _copy(self, arcs)
+        return Flows(arcs, self.counts.copy(), Mixture._make(map(np.copy, self.mixture)))
+
+    def add(self, fleet: Fleet, schedules: Schedules) -> None:
+        """Open the way for at most one schedule of each unit."""
+        _add(self, schedules.unit, cut_into_arcs(fleet, schedules))
+
+    def follow(self) -> None:
+        """Bring the mixture up to date, and drop the arcs without flow."""
+        _follow(self)
+
+
+def _room(units: int, periods: int) -> NDArray[Any]:
+    """Most of it is never touched. NumPy would ask for huge pages, and so take memory for all."""
+    size = units * MOST_ARCS * periods
+    pages = mmap.mmap(-1, size * _ARC.itemsize + 1, mmap.MAP_PRIVATE)
+    return np.frombuffer(pages, _ARC, size).reshape(units, MOST_ARCS, periods)
+
+
+@compiled
+def _copy(flows: Flows, arcs: NDArray[Any]) -> None:
+    for u, count in enumerate(flows.counts):
+        for t in range(len(count)):
+            for k in range(count[t]):
+                arcs[u, k, t] = flows.arcs[u, k, t]
+
+
+@compiled
+def _add(flows: Flows, units: Ints, offered: Arcs) -> None:
+    """Where a cell is full, the new way has a gap, and so gets no flow."""
+    for row, u in enumerate(units):
+        arcs, count = flows.arcs[u], flows.counts[u]
+        for t in range(len(count)):
+            offer = row * len(count) + t
+            if count[t] < MOST_ARCS and not _is_known(arcs, count[t], t, offered, offer):
+                arc = arcs[count[t], t]
+                arc.tail, arc.head = offered.tail[offer], offered.head[offer]
+                arc.output_mw, arc.reserve_mw = offered.output_mw[offer], offered.reserve_mw[offer]
+                arc.on, arc.cost, arc.flow = offered.on[offer], offered.cost[offer], 0.0
+                count[t] += 1
+
+
+@helper
+def _is_known(arcs: NDArray[Any], count: int, t: int, offered: Arcs, offer: int) -> bool:
+    for k in range(count):
+        arc = arcs[k, t]
+        is_parallel = arc.tail == offered.tail[offer] and arc.head == offered.head[offer]
+        is_alike = abs(arc.output_mw - offered.output_mw[offer]) < _SAME_MW
+        if is_parallel and is_alike and arc.on == offered.on[offer]:
+            return True
+    return False
+
+
+@compiled
+def _follow(flows: Flows) -> None:
+    mixture = flows.mixture
+    for u, count in enumerate(flows.counts):
+        for t in range(len(count)):
+            if count[t] == 1:
+                continue
+            kept, on, output_mw, reserve_mw, cost = 0, 0.0, 0.0, 0.0, 0.0
+            for k in range(count[t]):
+                arc = flows.arcs[u, k, t]
+                if arc.flow > 0:
+                    on, cost = on + arc.flow * arc.on, cost + arc.flow * arc.cost
+                    output_mw += arc.flow * arc.output_mw
+                    reserve_mw += arc.flow * arc.reserve_mw
+                    flows.arcs[u, kept, t] = arc
+                    kept += 1
+            count[t], mixture.on[u, t], mixture.cost[u, t] = kept, on, cost
+            mixture.output_mw[u, t], mixture.reserve_mw[u, t] = output_mw, reserve_mw
