@@ -53,8 +53,9 @@ def search(
     if other_integers is not None:
         integers = np.append(integers, other_integers)
     if integers.size == 0:  # HiGHS would report no bound
-        objective = program.solve().objective
-        return Commitment(np.zeros(on.shape, bool), objective, objective)
+        best = program.solve()
+        nobody = np.zeros(on.shape, bool)
+        return Commitment(nobody, best.objective, best.objective, values=best.values)
 
     deadline = time.monotonic() + effort.time_limit_s
     suggestion = None if start is None else _dispatch(program, on, start)
