@@ -17,12 +17,12 @@ import (
 // negligibleShortageMW is the tolerance of the area's validator.
 const negligibleShortageMW = 0.005
 
-// Shortages are the load shedding and the reserve shortfall of one plan. Each is nil if there is none.
+// Shortages are the load shedding, the reserve shortfall and the overloads of one plan. Each is nil if there is none.
 // They are for the area's own operator: nothing here may reach a Report.
-type Shortages struct{ Shed, ReserveShort *pb.Shortage }
+type Shortages struct{ Shed, ReserveShort, Overload *pb.Shortage }
 
 func (s Shortages) equal(other Shortages) bool {
-	return proto.Equal(s.Shed, other.Shed) && proto.Equal(s.ReserveShort, other.ReserveShort)
+	return proto.Equal(s.Shed, other.Shed) && proto.Equal(s.ReserveShort, other.ReserveShort) && proto.Equal(s.Overload, other.Overload)
 }
 
 // shortagesOf reads them from a plan, leaving out the periods before fromPeriod.
@@ -30,13 +30,15 @@ func shortagesOf(planJSON []byte, fromPeriod uint32) Shortages {
 	var plan struct {
 		ShedMW         []float64 `json:"shed_mw"`
 		ReserveShortMW []float64 `json:"reserve_short_mw"`
+		OverloadMW     []float64 `json:"overload_mw"`
 	}
-	// Most plans have neither series, and searching takes far less time than parsing.
-	listed := bytes.Contains(planJSON, []byte(`"shed_mw"`)) || bytes.Contains(planJSON, []byte(`"reserve_short_mw"`))
+	// Most plans have none of the series, and searching takes far less time than parsing.
+	listed := bytes.Contains(planJSON, []byte(`"shed_mw"`)) || bytes.Contains(planJSON, []byte(`"reserve_short_mw"`)) ||
+		bytes.Contains(planJSON, []byte(`"overload_mw"`))
 	if !listed || json.Unmarshal(planJSON, &plan) != nil {
 		return Shortages{}
 	}
-	return Shortages{summarise(plan.ShedMW, fromPeriod), summarise(plan.ReserveShortMW, fromPeriod)}
+	return Shortages{summarise(plan.ShedMW, fromPeriod), summarise(plan.ReserveShortMW, fromPeriod), summarise(plan.OverloadMW, fromPeriod)}
 }
 
 func summarise(seriesMW []float64, fromPeriod uint32) *pb.Shortage {
@@ -75,7 +77,7 @@ func (unrecordedError) Error() string { return "the plan's shortages have yet to
 // recordShortages puts them into the run's entry in the list of answered runs, and into the log.
 func (l *Leader) recordShortages(r *run, b *branch) {
 	entry := proto.CloneOf(r.answered)
-	entry.Shed, entry.ReserveShort = b.unrecorded.Shed, b.unrecorded.ReserveShort
+	entry.Shed, entry.ReserveShort, entry.Overload = b.unrecorded.Shed, b.unrecorded.ReserveShort, b.unrecorded.Overload
 	warn := func(message string, shortage *pb.Shortage) {
 		if shortage != nil {
 			l.Log.Warn(message, "run", entry.Run, "what_if", entry.WhatIf, "periods", shortage.Periods, "peak_mw", shortage.PeakMw)
@@ -92,6 +94,7 @@ func (l *Leader) recordShortages(r *run, b *branch) {
 			r.answered, b.unrecorded = entry, nil
 			warn("the area's plan sheds load", entry.Shed)
 			warn("the area's plan is short of reserve", entry.ReserveShort)
+			warn("the area's plan overloads lines", entry.Overload)
 		}, err
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 // prepare answers the coordinator's order to store the confirmed plan, which is the first phase of publishing.
 func (l *Leader) prepare(r *run, b *branch) {
-	instruction, recorded := b.order, Shortages{r.answered.GetShed(), r.answered.GetReserveShort()}
+	instruction, recorded := b.order, Shortages{r.answered.GetShed(), r.answered.GetReserveShort(), r.answered.GetOverload()}
 	l.stopSolving(b)
 	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
 		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare(), recorded)

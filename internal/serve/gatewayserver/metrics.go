@@ -36,6 +36,7 @@ func (s *Service) Gauges(gauge monitor.Gauge) {
 	if short := s.shortagesIn(version); short != nil {
 		gauge("shed_mw", "The most load that the latest version's plan sheds in any period.", short.Shed.GetPeakMw())
 		gauge("reserve_short_mw", "The most reserve that the latest version's plan lacks in any period.", short.ReserveShort.GetPeakMw())
+		gauge("overload_mw", "The largest sum of the lines' overloads in any period of the latest version's plan.", short.Overload.GetPeakMw())
 	}
 }
 
