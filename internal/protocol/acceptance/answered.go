@@ -26,8 +26,7 @@ const (
 
 func answeredKey(number uint64) string { return fmt.Sprintf("%s%012d", answeredPrefix, number) }
 
-// Entry encodes a run's entry. The gateway adds it to the write that it makes for each answer
-// anyway, so the count of calls is exact and costs no write of its own.
+// Entry encodes a run's entry. The gateway adds it to the writes that it makes for answers anyway.
 func Entry(run *pb.AnsweredRun) store.Entry { return store.Record(answeredKey(run.Number), run) }
 
 // WithAnswer returns a run's entry after one more answer.
@@ -43,6 +42,12 @@ func WithAnswer(before *pb.AnsweredRun, answer *pb.Answer) *pb.AnsweredRun {
 	slices.Sort(run.ShortPeriods)
 	run.ShortPeriods = slices.Compact(run.ShortPeriods)
 	return run
+}
+
+// AddsNews reports whether an answer changes more of a run's entry than its count of calls.
+func AddsNews(before *pb.AnsweredRun, answer *pb.Answer) bool {
+	after := WithAnswer(before, answer)
+	return after.NoSchedule != before.NoSchedule || !slices.Equal(after.ShortPeriods, before.ShortPeriods)
 }
 
 // List returns the newest entries, newest first.

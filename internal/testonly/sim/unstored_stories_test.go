@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+func (s *story) submitPlainWhatIf() *submission {
+	request := dayAhead(time.Minute)
+	request.WhatIf = true
+	return s.submit(request)
+}
+
+func TestAWhatIfsRoundsStayOffTheDiskAndAreStillCounted(t *testing.T) {
+	s := newStory(t, 20)
+	stored := 0
+	s.onStep = func(at step) {
+		if at.leader.group == s.south && writes(endWrite, "/result/")(at) {
+			stored++
+		}
+	}
+	run := s.await(s.submitPlainWhatIf())
+	if run.Outcome != pb.Run_OUTCOME_EVALUATED || stored != 2 {
+		t.Errorf("%v after %d writes, want those of the first round and of the plan", run.Outcome, stored)
+	}
+	if listed, solved := s.answered(s.south)[0].Calls, run.Progress.Solves["south"]; listed != solved {
+		t.Errorf("%d calls are listed, of %d", listed, solved)
+	}
+}
+
+func TestAWhatIfStartsOverOnlyOnceAndNoCallGoesUncounted(t *testing.T) {
+	s := newStory(t, 20)
+	submitted := s.submitPlainWhatIf()
+	for _, round := range []uint32{5, 15} {
+		s.until(ordersRound(round), carryOn)
+		s.until(func(at step) bool { return at.kind == endSend && at.area == "south" && at.report.GetAnswer() != nil }, s.kill)
+	}
+	run := s.await(submitted)
+	solved := run.Progress.Solves["south"]
+	if run.Outcome != pb.Run_OUTCOME_EVALUATED || solved > 5+21 {
+		t.Errorf("%v after %d solves", run.Outcome, solved)
+	}
+	if listed := s.answered(s.south)[0].Calls; listed < solved {
+		t.Errorf("%d calls are listed, of %d", listed, solved)
+	}
+}
