@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"encoding/json"
-	"io"
 	"iter"
 	"net/http"
 	"time"
@@ -34,37 +33,19 @@ func (r *Replica) serveClock(w http.ResponseWriter, _ *http.Request) error {
 	return json.NewEncoder(w).Encode(r.settings.wallClock().UnixNano())
 }
 
+// askTime gives a zero time for a member that does not answer.
 func (p peers) askTime(ctx context.Context) iter.Seq[clock.Reply] {
 	return func(yield func(clock.Reply) bool) {
-		others, asked := p.others(), time.Now()
-		replies := make(chan clock.Reply, len(others))
-		for _, member := range others {
-			go func() {
-				read := p.timeAt(ctx, member)
-				replies <- clock.Reply{Replica: member, Time: read, Took: time.Since(asked)}
-			}()
-		}
-		for range others {
-			if !yield(<-replies) {
-				return
+		asked := time.Now()
+		callEach(p.others(), func(member string) (clock.Reply, error) {
+			// The slower member's answer is seldom needed, but cancelling the call would close its connection.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clock.Patience)
+			defer cancel()
+			var unixNS int64
+			if err := p.ask(ctx, member, clockPath, &unixNS); err != nil {
+				return clock.Reply{Replica: member, Took: time.Since(asked)}, err
 			}
-		}
+			return clock.Reply{Replica: member, Time: time.Unix(0, unixNS), Took: time.Since(asked)}, nil
+		})(func(reply clock.Reply, _ error) bool { return yield(reply) })
 	}
-}
-
-// timeAt returns zero if the member does not answer in time.
-func (p peers) timeAt(ctx context.Context, member string) time.Time {
-	// The slower member's answer is seldom needed, but cancelling the call would close its connection.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clock.Patience)
-	defer cancel()
-	body, err := p.post(ctx, member, clockPath)
-	if err != nil {
-		return time.Time{}
-	}
-	defer body.Close()
-	var unixNS int64
-	if text, err := io.ReadAll(body); err != nil || json.Unmarshal(text, &unixNS) != nil {
-		return time.Time{}
-	}
-	return time.Unix(0, unixNS)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"tieline/internal/host/machine"
@@ -43,8 +42,8 @@ func (r *Replica) checkUndamaged() error {
 	if damage == nil {
 		return nil
 	}
-	for _, name := range r.peers.others() {
-		if peer := r.Peer(name); !peer.Distance.IsCut() && peer.Answer.Unfit == "" {
+	for _, peer := range r.reachedPeers() {
+		if peer.Unfit == "" {
 			return fmt.Errorf("its disk is damaged: %w", damage)
 		}
 	}
@@ -66,9 +65,7 @@ func (r *Replica) keepRepaired(ctx context.Context, e *etcd) {
 		majority := len(r.group.PeerURLs)/2 + 1
 		// Members that have restarted wait for a report and a copy, which this one cannot give. Once it has retired or started
 		// again it can, or reports a bad disk as blank. It loses nothing by that if no leader can be elected, and all are there to be asked.
-		awaited := voting+1 < majority && readable >= majority && !slices.ContainsFunc(r.peers.others(), func(name string) bool {
-			return r.Peer(name).Distance.IsCut()
-		})
+		awaited := voting+1 < majority && readable >= majority && len(r.reachedPeers()) == len(r.Others())
 		switch {
 		case ctx.Err() != nil:
 		case hung != nil:
@@ -99,11 +96,8 @@ func (r *Replica) countOthers(ctx context.Context) (voting, readable int) {
 
 // complain tells a member that the state which it sent was damaged, if that is what err means.
 func (p peers) complain(ctx context.Context, source string, err error) {
-	if !errors.Is(err, disk.ErrUnusable) {
-		return
-	}
-	if body, err := p.post(ctx, source, damagedPath); err == nil {
-		_ = body.Close()
+	if errors.Is(err, disk.ErrUnusable) {
+		_ = p.ask(ctx, source, damagedPath, nil) // The next damaged copy brings another complaint.
 	}
 }
 

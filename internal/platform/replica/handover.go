@@ -4,9 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,13 +25,13 @@ var handovers = promauto.NewCounter(prometheus.CounterOpts{
 
 // candidacy is what decides whether this replica should lead its group.
 type candidacy struct {
-	peers *probe.Links[placement.Position]
+	peers     *probe.Links[placement.Position]
+	stirredAt atomic.Pointer[time.Time]
 
 	mu         sync.Mutex
 	conditions []func() error
 	locate     func(*placement.Position)
 	succession placement.Succession
-	stirredAt  time.Time
 }
 
 // RequireToLead adds a condition on leading. While check returns an error, which says why, the
@@ -64,9 +64,8 @@ func (r *Replica) LocateBy(locate func(*placement.Position)) {
 }
 
 func (r *Replica) isIdle() bool {
-	r.candidacy.mu.Lock()
-	defer r.candidacy.mu.Unlock()
-	return time.Since(r.candidacy.stirredAt) >= placement.IdleAfter
+	stirredAt := r.candidacy.stirredAt.Load()
+	return stirredAt == nil || time.Since(*stirredAt) >= placement.IdleAfter
 }
 
 // Position returns how well the replica is placed to lead.
@@ -95,6 +94,17 @@ func (r *Replica) Others() []string { return r.peers.others() }
 // Peer returns how far another member is, and the position that it last gave.
 func (r *Replica) Peer(name string) probe.Result[placement.Position] {
 	return r.candidacy.peers.Result(name)
+}
+
+// reachedPeers returns the positions of the other members that answer their probes.
+func (r *Replica) reachedPeers() map[string]placement.Position {
+	reached := map[string]placement.Position{}
+	for _, name := range r.Others() {
+		if peer := r.Peer(name); !peer.Distance.IsCut() {
+			reached[name] = peer.Answer
+		}
+	}
+	return reached
 }
 
 // LeaderName returns the member that this one believes to lead, or "" if it knows of none. One whose
@@ -152,7 +162,8 @@ func (r *Replica) keepPlacement(ctx context.Context) {
 	for _, name := range lasting.others() {
 		probing.Go(func() {
 			r.candidacy.peers.Keep(ctx, name, func(ctx context.Context) (placement.Position, error) {
-				answer, err := lasting.position(ctx, name, r.signed(positionPath))
+				var answer probeAnswer
+				err := lasting.ask(ctx, name, r.signed(positionPath), &answer)
 				if err == nil {
 					r.see(name, answer.Sighting)
 				}
@@ -161,18 +172,13 @@ func (r *Replica) keepPlacement(ctx context.Context) {
 		})
 	}
 	for e := r.awaitEtcd(ctx); e != nil && machine.AwaitBeat(ctx, heartbeat); {
-		own, others := r.Position(), map[string]placement.Position{}
-		for _, name := range lasting.others() {
-			if peer := r.Peer(name); !peer.Distance.IsCut() {
-				others[name] = peer.Answer
-			}
-		}
+		own, others := r.Position(), r.reachedPeers()
 		r.candidacy.mu.Lock()
 		successor := r.candidacy.succession.Successor(time.Now(), own, others)
 		r.candidacy.mu.Unlock()
 		// While the log hangs no heartbeat leaves, so the others elect a leader. A transfer would reach them too late.
 		_, silent := r.delays.waiting(disk.WritingLog)
-		// A replica that has just begun to stop is unfit, but it is for stopEtcd to say whether it hands over.
+		// A replica that has just begun to stop is unfit, but it is for Close to say whether it hands over.
 		if successor != "" && e.leads() && silent < electionTimeout && ctx.Err() == nil {
 			r.log.Warn("handing over", "successor", successor, "position", own, "successor_position", others[successor])
 			r.handOver(ctx, e, lasting, successor, own)
@@ -204,17 +210,4 @@ func (r *Replica) handOver(ctx context.Context, e *etcd, lasting peers, successo
 		handovers.Inc()
 		r.candidacy.succession.HandedOver(time.Now(), own)
 	}
-}
-
-func (p peers) position(ctx context.Context, member, path string) (position probeAnswer, err error) {
-	body, err := p.post(ctx, member, path)
-	if err != nil {
-		return position, err
-	}
-	defer body.Close()
-	text, err := io.ReadAll(body) // to its end, or the connection would not be used again
-	if err == nil {
-		err = json.Unmarshal(text, &position)
-	}
-	return position, err
 }

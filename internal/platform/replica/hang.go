@@ -22,13 +22,6 @@ const (
 	probeInterval = time.Second
 )
 
-// keepTime is the clock of r.delays.
-func (r *Replica) keepTime(ctx context.Context) {
-	for machine.AwaitBeat(ctx, heartbeat) {
-		r.delays.beat()
-	}
-}
-
 // watchDatabase times the writes to the database as a reader meets them, until ctx ends.
 func (r *Replica) watchDatabase(ctx context.Context, e *etcd) {
 	for machine.AwaitBeat(ctx, heartbeat) {
@@ -54,8 +47,8 @@ func (r *Replica) outpaced() error {
 	if waited < placement.DiskPatience {
 		return nil
 	}
-	for _, name := range r.peers.others() {
-		if peer := r.Peer(name); !peer.Distance.IsCut() && peer.Answer.Outpaces(waited) {
+	for _, peer := range r.reachedPeers() {
+		if peer.Outpaces(waited) {
 			return errHung(what)
 		}
 	}
@@ -72,9 +65,10 @@ func (r *Replica) Hung() error {
 
 func errHung(what string) error { return fmt.Errorf("its disk hangs in %s", what) }
 
-// watchForHangs logs the beginning and the end of each hang, until ctx ends.
+// watchForHangs is the clock of r.delays, and logs the beginning and the end of each hang, until ctx ends.
 func (r *Replica) watchForHangs(ctx context.Context) {
-	for hung := false; machine.AwaitBeat(ctx, time.Second); {
+	for hung := false; machine.AwaitBeat(ctx, heartbeat); {
+		r.delays.beat()
 		err := r.Hung()
 		if err != nil && !hung {
 			r.log.Error("this replica's disk hangs", "cause", err)

@@ -57,11 +57,7 @@ func (t *Term) Write(ctx context.Context, change store.Change) (bool, error) {
 }
 
 // Stir says that a run depends on the leader's links, or soon may. The group watches them closely for a while.
-func (t *Term) Stir() {
-	t.replica.candidacy.mu.Lock()
-	defer t.replica.candidacy.mu.Unlock()
-	t.replica.candidacy.stirredAt = time.Now()
-}
+func (t *Term) Stir() { t.replica.candidacy.stirredAt.Store(new(time.Now())) }
 
 // RaiseEpoch ends the term, and makes the next one's epoch greater than above.
 func (t *Term) RaiseEpoch(ctx context.Context, above uint64) error {

@@ -138,11 +138,9 @@ func Override(ctx context.Context, node *config.Node) ([]string, error) {
 		return nil, fmt.Errorf("only %d of %d members answer, and an override needs a majority", len(survey), len(node.Group()))
 	}
 	for _, member := range waiting {
-		body, err := group.post(ctx, member, overridePath)
-		if err != nil {
+		if err := group.ask(ctx, member, overridePath, nil); err != nil {
 			return nil, err
 		}
-		_ = body.Close()
 	}
 	return waiting, nil
 }

@@ -41,26 +41,6 @@ func (r *Replica) vouch(request *http.Request) string {
 	return r.witness.stops.Vouch(request.FormValue("member"), request.FormValue("life"))
 }
 
-// stopEtcd hands over only if the others can go on. Otherwise the election would be for nothing, and
-// a stop in the middle of it would leave the successor with an entry that this replica cannot account for.
-func (r *Replica) stopEtcd(e *etcd, othersCanGoOn bool) {
-	if !othersCanGoOn {
-		e.server.HardStop()
-	}
-	e.stop()
-}
-
-// othersCanGoOn reports whether a majority without this replica has answered its probes lately.
-func (r *Replica) othersCanGoOn() bool {
-	missing := 1
-	for _, name := range r.peers.others() {
-		if r.Peer(name).Distance.IsCut() {
-			missing++
-		}
-	}
-	return missing <= (len(r.group.PeerURLs)-1)/2
-}
-
 // recordStop follows etcd's stop. Without the record, the next start is like one after a crash.
 func (r *Replica) recordStop(e *etcd) {
 	if err := r.endMark(); err != nil { // Two later lives could otherwise rejoin, one by the mark and one by the record.
@@ -86,19 +66,8 @@ func (r *Replica) recordStop(e *etcd) {
 func (r *Replica) announceStop() (noted []string) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*electionTimeout)
 	defer cancel()
-	answers := make(chan string)
-	for _, member := range r.peers.others() {
-		go func() {
-			if body, err := r.peers.post(ctx, member, r.signed(stoppedPath)); err != nil {
-				answers <- ""
-			} else {
-				_ = body.Close()
-				answers <- member
-			}
-		}()
-	}
-	for range r.peers.others() {
-		if member := <-answers; member != "" {
+	for member, err := range r.peers.tellEach(ctx, r.Others(), r.signed(stoppedPath)) {
+		if err == nil {
 			noted = append(noted, member)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -43,40 +44,59 @@ func (p peers) others() []string {
 func (p peers) survey(ctx context.Context, path string, members []string, enough func(rejoin.Survey) bool) (rejoin.Survey, []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	reports, failures := make(chan rejoin.Report, len(members)), make(chan error, len(members))
-	for _, member := range members {
-		go func() {
-			if report, err := p.report(ctx, member, path); err != nil {
-				failures <- err
-			} else {
-				reports <- report
-			}
-		}()
-	}
 	survey, failed := rejoin.Survey{}, []error(nil)
-	for range members {
-		select {
-		case err := <-failures:
+	for report, err := range callEach(members, func(member string) (rejoin.Report, error) { return p.report(ctx, member, path) }) {
+		if err != nil {
 			failed = append(failed, err)
-		case report := <-reports:
-			if survey[report.Member] = report; enough != nil && enough(survey) {
-				return survey, failed
-			}
+		} else if survey[report.Member] = report; enough != nil && enough(survey) {
+			break
 		}
 	}
 	return survey, failed
 }
 
-func (p peers) report(ctx context.Context, member, path string) (report rejoin.Report, err error) {
-	body, err := p.post(ctx, member, path)
-	if err != nil {
-		return report, err
+// callEach calls the members all at once, and gives the outcomes as they come.
+func callEach[T any](members []string, call func(member string) (T, error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		outcomes := make(chan func() bool, len(members))
+		for _, member := range members {
+			go func() {
+				result, err := call(member)
+				outcomes <- func() bool { return yield(result, err) }
+			}()
+		}
+		for range members {
+			if give := <-outcomes; !give() {
+				return
+			}
+		}
 	}
-	defer body.Close()
-	if err = json.NewDecoder(body).Decode(&report); err == nil && report.Member != member {
+}
+
+func (p peers) report(ctx context.Context, member, path string) (report rejoin.Report, err error) {
+	if err = p.ask(ctx, member, path, &report); err == nil && report.Member != member {
 		err = fmt.Errorf("%s answers at the address of %s", report.Member, member)
 	}
 	return report, err
+}
+
+// tellEach gives each member's name with the outcome of a call that has no answer.
+func (p peers) tellEach(ctx context.Context, members []string, path string) iter.Seq2[string, error] {
+	return callEach(members, func(member string) (string, error) { return member, p.ask(ctx, member, path, nil) })
+}
+
+// ask decodes a member's answer, unless that is nil.
+func (p peers) ask(ctx context.Context, member, path string, answer any) error {
+	body, err := p.post(ctx, member, path)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	text, err := io.ReadAll(body) // to its end, or the connection would not be used again
+	if err != nil || answer == nil {
+		return err
+	}
+	return json.Unmarshal(text, answer)
 }
 
 func (p peers) post(ctx context.Context, member, path string) (io.ReadCloser, error) {

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -28,24 +27,16 @@ func (r *Replica) serveQuestion(_ http.ResponseWriter, request *http.Request) er
 
 // AskMajority returns nil once so many other members have said yes that they are a majority with this one.
 func (r *Replica) AskMajority(ctx context.Context, question string, details url.Values) error {
-	others := r.peers.others()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	answers := make(chan error, len(others))
 	defer cancel()
-	for _, member := range others {
-		go func() {
-			body, err := r.peers.post(ctx, member, fmt.Sprintf("%s%s?%s", questionPath, question, details.Encode()))
-			if err == nil {
-				_ = body.Close()
-			}
-			answers <- err
-		}()
-	}
-	var refusals []string
-	for needed := (len(others) + 1) / 2; needed > 0; {
-		if err := <-answers; err == nil {
-			needed--
-		} else if refusals = append(refusals, err.Error()); len(refusals) > len(others)/2 {
+	others, agreed, refusals := r.Others(), 0, []string(nil)
+	for _, err := range r.peers.tellEach(ctx, others, questionPath+question+"?"+details.Encode()) {
+		if err != nil {
+			refusals = append(refusals, err.Error())
+		} else if agreed++; 2*agreed >= len(others) {
+			break
+		}
+		if len(refusals) > len(others)/2 {
 			slices.Sort(refusals)
 			return errors.New(strings.Join(refusals, "; "))
 		}

@@ -130,7 +130,6 @@ func (r *Replica) run(ctx context.Context) {
 	defer background.Wait()
 	background.Go(func() { r.keepTrust(ctx) })
 	background.Go(func() { r.keepPlacement(ctx) })
-	background.Go(func() { r.keepTime(ctx) })
 	background.Go(func() { r.watchForHangs(ctx) })
 	e := r.join(ctx)
 	if e == nil {
@@ -202,14 +201,19 @@ func (r *Replica) awaitEtcd(ctx context.Context) *etcd {
 
 // Close stops the replica. A leader first hands over to another member.
 func (r *Replica) Close() {
-	othersCanGoOn := r.othersCanGoOn() // while the probes still run
+	othersCanGoOn := len(r.reachedPeers()) > len(r.group.PeerURLs)/2 // while the probes still run
 	r.close()
 	<-r.done
 	r.calls.Lock()
 	defer r.calls.Unlock()
 	e := r.etcd.Load()
 	if e != nil {
-		r.stopEtcd(e, othersCanGoOn)
+		// Otherwise a handover's election would be for nothing, and a stop in the middle of it would leave the
+		// successor with an entry that this replica cannot account for.
+		if !othersCanGoOn {
+			e.server.HardStop()
+		}
+		e.stop()
 	}
 	_ = r.peerServer.Close()
 	_ = r.peerPort.Close() // The server knows of it only once its goroutine has run.

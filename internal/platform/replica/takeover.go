@@ -22,11 +22,7 @@ const transferPatience = heartbeat
 
 // askToTakeOver has a member campaign at once, unless it has seen a later term of raft than this one.
 func (p peers) askToTakeOver(ctx context.Context, member string, leaderID, raftTerm uint64) error {
-	body, err := p.post(ctx, member, fmt.Sprintf("%s?leader=%d&term=%d", takeOverPath, leaderID, raftTerm))
-	if err == nil {
-		err = body.Close()
-	}
-	return err
+	return p.ask(ctx, member, fmt.Sprintf("%s?leader=%d&term=%d", takeOverPath, leaderID, raftTerm), nil)
 }
 
 // serveTakeOver campaigns. If that fails, another follower's log is longer, and so the leader's own request

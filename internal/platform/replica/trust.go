@@ -96,16 +96,30 @@ func (r *Replica) adoptStoredTrust(ctx context.Context, snapshot mvcc.ReadView) 
 }
 
 // ShareTrust returns nil once a majority of the group has stored the node's trust file.
-func (r *Replica) ShareTrust(ctx context.Context) error {
+func (r *Replica) ShareTrust(ctx context.Context) error { return r.share(ctx, trustKey, r.shareTrust) }
+
+func (r *Replica) share(ctx context.Context, key string, merge func(context.Context, []byte) error) error {
 	for {
 		var stored []byte
-		if err := store.Read(ctx, r, store.Bytes(trustKey, &stored)); err != nil {
+		if err := store.Read(ctx, r, store.Bytes(key, &stored)); err != nil {
 			return err
 		}
-		if err := r.shareTrust(ctx, stored); err != errTrustRaced {
+		if err := merge(ctx, stored); err != errTrustRaced {
 			return err
 		}
 	}
+}
+
+// replaceSigned puts the change down to the authority which signed the document, since anybody may carry that.
+func (r *Replica) replaceSigned(ctx context.Context, key string, stored, document []byte, authority, changes string) error {
+	done, err := audit.Write(audit.WithCaller(ctx, audit.Caller{Name: authority, At: time.Now()}), r, store.Change{
+		If:  []store.Condition{{Key: key, Exists: stored != nil, Value: stored}},
+		Put: []store.Entry{{Key: key, Value: document}},
+	}, audit.Note{Subject: pb.AuditEntry_SUBJECT_TRUST, Text: changes})
+	if err == nil && !done {
+		return errTrustRaced
+	}
+	return err
 }
 
 var errTrustRaced = errors.New("another member has just stored a trust file")
@@ -123,31 +137,12 @@ func (r *Replica) shareTrust(ctx context.Context, stored []byte) error {
 	if own.SaysTheSameAs(stored) {
 		return nil
 	}
-	// Anybody may carry the file, so the change is that of the authority which signed it.
-	ctx = audit.WithCaller(ctx, audit.Caller{Name: "the party's authority", At: time.Now()})
 	earlier, _ := identity.ParseTrust(stored) // It is nil for the first file.
-	done, err := audit.Write(ctx, r, store.Change{
-		If:  []store.Condition{{Key: trustKey, Exists: stored != nil, Value: stored}},
-		Put: []store.Entry{{Key: trustKey, Value: own.Document}},
-	}, audit.Note{Subject: pb.AuditEntry_SUBJECT_TRUST, Text: own.ChangesSince(earlier)})
-	if err == nil && !done {
-		return errTrustRaced
-	}
-	return err
+	return r.replaceSigned(ctx, trustKey, stored, own.Document, "the party's authority", own.ChangesSince(earlier))
 }
 
 // ShareCard stores the coordination service's later card in the group. If it fails, keepTrust tries again.
-func (r *Replica) ShareCard(ctx context.Context) error {
-	for {
-		var stored []byte
-		if err := store.Read(ctx, r, store.Bytes(cardKey, &stored)); err != nil {
-			return err
-		}
-		if err := r.shareCard(ctx, stored); err != errTrustRaced {
-			return err
-		}
-	}
-}
+func (r *Replica) ShareCard(ctx context.Context) error { return r.share(ctx, cardKey, r.shareCard) }
 
 // shareCard leaves the node and the store with the later of their cards. A stored one that the node cannot
 // follow is from an authority that has been expelled, and is replaced even by a lower serial.
@@ -162,15 +157,7 @@ func (r *Replica) shareCard(ctx context.Context, stored []byte) error {
 	if err != nil {
 		return err
 	}
-	ctx = audit.WithCaller(ctx, audit.Caller{Name: "the coordination service's authority", At: time.Now()})
-	done, err := audit.Write(ctx, r, store.Change{
-		If:  []store.Condition{{Key: cardKey, Exists: stored != nil, Value: stored}},
-		Put: []store.Entry{{Key: cardKey, Value: own.Document}},
-	}, audit.Note{Subject: pb.AuditEntry_SUBJECT_TRUST, Text: own.ChangesSince(earlier, file)})
-	if err == nil && !done {
-		return errTrustRaced
-	}
-	return err
+	return r.replaceSigned(ctx, cardKey, stored, own.Document, "the coordination service's authority", own.ChangesSince(earlier, file))
 }
 
 // askPeersForTrust comes before a replica opens its port or believes a report. If its whole disk is
