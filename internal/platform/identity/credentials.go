@@ -12,7 +12,7 @@ import (
 // Credentials are a process's own certificate and what it trusts. Both may change while it runs.
 type Credentials struct {
 	Self        Identity
-	certificate atomic.Pointer[tls.Certificate]
+	certificate atomic.Pointer[ownCertificate]
 	trust       atomic.Pointer[Trust]
 	// adopting is held while the trust is replaced.
 	adopting sync.Mutex
@@ -25,7 +25,7 @@ type Credentials struct {
 func NewCredentials(certificate tls.Certificate, trust *Trust) (c *Credentials, err error) {
 	c = &Credentials{}
 	c.trust.Store(trust)
-	c.certificate.Store(&certificate)
+	c.takeUp(certificate)
 	c.Self, err = c.holder(certificate)
 	return c, err
 }
@@ -38,12 +38,22 @@ func (c *Credentials) holder(certificate tls.Certificate) (Identity, error) {
 	return c.Verify(chain)
 }
 
+type ownCertificate struct {
+	tls.Certificate
+	chain []*x509.Certificate
+}
+
+func (c *Credentials) takeUp(certificate tls.Certificate) {
+	chain, _ := parseChain(certificate) // holder reports what is wrong with it.
+	c.certificate.Store(&ownCertificate{certificate, chain})
+}
+
 func parseChain(certificate tls.Certificate) ([]*x509.Certificate, error) {
 	return x509.ParseCertificates(bytes.Join(certificate.Certificate, nil))
 }
 
 // Certificate returns the one that new connections are shown.
-func (c *Credentials) Certificate() *tls.Certificate { return c.certificate.Load() }
+func (c *Credentials) Certificate() *tls.Certificate { return &c.certificate.Load().Certificate }
 
 // Renew replaces the certificate with another for the same holder. Open connections stay open.
 func (c *Credentials) Renew(certificate tls.Certificate) error {
@@ -52,7 +62,7 @@ func (c *Credentials) Renew(certificate tls.Certificate) error {
 		err = fmt.Errorf("is for %s, but this node is %s", holder, c.Self)
 	}
 	if err == nil {
-		c.certificate.Store(&certificate)
+		c.takeUp(certificate)
 	}
 	return err
 }

@@ -41,8 +41,7 @@ func (t *Trust) expiry(holder Identity, chain []*x509.Certificate) Expiry {
 
 // Expiry returns this process's own.
 func (c *Credentials) Expiry() Expiry {
-	chain, _ := parseChain(*c.Certificate()) // It was checked before it was taken up.
-	return c.Trust().expiry(c.Self, chain)
+	return c.Trust().expiry(c.Self, c.certificate.Load().chain)
 }
 
 // Expiries returns a replica's own, and then by name those of its party's workers that are connected

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ var handovers = promauto.NewCounter(prometheus.CounterOpts{
 type candidacy struct {
 	peers     *probe.Links[placement.Position]
 	stirredAt atomic.Pointer[time.Time]
+	troubled  atomic.Bool // it leads, and may have to hand over
 
 	mu         sync.Mutex
 	conditions []func() error
@@ -63,21 +65,12 @@ func (r *Replica) LocateBy(locate func(*placement.Position)) {
 	r.candidacy.locate = locate
 }
 
-func (r *Replica) isIdle() bool {
-	stirredAt := r.candidacy.stirredAt.Load()
-	return stirredAt == nil || time.Since(*stirredAt) >= placement.IdleAfter
-}
-
 // Position returns how well the replica is placed to lead.
 func (r *Replica) Position() (own placement.Position) {
 	if err := r.Unfit(); err != nil {
 		own.Unfit = err.Error()
 	}
-	var others []placement.Distance
-	for _, name := range r.Others() {
-		others = append(others, r.Peer(name).Distance)
-	}
-	own.Majority, own.DiskDelay, own.Idle = placement.ToMajority(others), r.delays.longest(), r.isIdle()
+	own.Majority, own.DiskDelay = placement.ToMajority(r.peerDistances()), r.delays.longest()
 	r.candidacy.mu.Lock()
 	locate := r.candidacy.locate
 	own.Handicap = r.candidacy.succession.Handicap()
@@ -119,13 +112,21 @@ func (r *Replica) LeaderName() string {
 // Standing returns a function that says what depends on a link behind one distance of a position.
 func (r *Replica) Standing(distance func(placement.Position) placement.Distance) func(link string) placement.Standing {
 	return func(link string) placement.Standing {
-		leader := r.LeaderName()
-		if leader == r.node.Name {
-			return placement.Standing{Leads: true, Idle: r.isIdle()}
+		leader, stirredAt := r.LeaderName(), r.candidacy.stirredAt.Load()
+		s := placement.Standing{Leads: leader == r.node.Name, ToLeader: link == leader, Leaders: distance(r.Peer(leader).Answer)}
+		s.Idle = stirredAt == nil || time.Since(*stirredAt) >= placement.IdleAfter
+		if r.group.PeerURLs[link] != "" && s.Leads && !s.Idle && !r.candidacy.troubled.Load() {
+			s.Spare = placement.IsSparePeer(r.peerDistances(), slices.Index(r.Others(), link))
 		}
-		leaders := r.Peer(leader).Answer
-		return placement.Standing{ToLeader: link == leader, Leaders: distance(leaders), Idle: leaders.Idle}
+		return s
 	}
+}
+
+func (r *Replica) peerDistances() (distances []placement.Distance) {
+	for _, name := range r.Others() {
+		distances = append(distances, r.Peer(name).Distance)
+	}
+	return distances
 }
 
 // LeaderUnfit returns an error if the member that holds raft's leadership says that it must not lead.
@@ -148,7 +149,11 @@ type probeAnswer struct {
 }
 
 func (r *Replica) servePosition(w http.ResponseWriter, request *http.Request) error {
-	count, _ := r.countCaller(request.URL.Query())
+	query := request.URL.Query()
+	if query.Get("troubled") == "true" {
+		r.candidacy.stirredAt.Store(new(time.Now()))
+	}
+	count, _ := r.countCaller(query)
 	return json.NewEncoder(w).Encode(probeAnswer{r.Position(), rejoin.Sighting{Life: r.life, Count: count}})
 }
 
@@ -163,7 +168,7 @@ func (r *Replica) keepPlacement(ctx context.Context) {
 		probing.Go(func() {
 			r.candidacy.peers.Keep(ctx, name, func(ctx context.Context) (placement.Position, error) {
 				var answer probeAnswer
-				err := lasting.ask(ctx, name, r.signed(positionPath), &answer)
+				err := lasting.ask(ctx, name, fmt.Sprint(r.signed(positionPath), "&troubled=", r.candidacy.troubled.Load()), &answer)
 				if err == nil {
 					r.see(name, answer.Sighting)
 				}
@@ -173,6 +178,7 @@ func (r *Replica) keepPlacement(ctx context.Context) {
 	}
 	for e := r.awaitEtcd(ctx); e != nil && machine.AwaitBeat(ctx, heartbeat); {
 		own, others := r.Position(), r.reachedPeers()
+		r.candidacy.troubled.Store(e.leads() && own.IsTroubled())
 		r.candidacy.mu.Lock()
 		successor := r.candidacy.succession.Successor(time.Now(), own, others)
 		r.candidacy.mu.Unlock()

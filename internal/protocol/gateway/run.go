@@ -55,6 +55,14 @@ type run struct {
 
 func (r *run) brief() *pb.Brief { return r.latest.GetOrder().GetBrief() }
 
+// hasAdmitted takes over an equal brief, so that the next comparison with it costs nothing.
+func (r *run) hasAdmitted(brief *pb.Brief) bool {
+	if proto.Equal(brief, r.admitted) {
+		r.admitted = brief
+	}
+	return brief == r.admitted
+}
+
 // advance does whatever the state of the run's branches calls for. Calling it again does no harm.
 func (l *Leader) advance(r *run) {
 	for _, b := range r.branches {
@@ -66,7 +74,7 @@ func (l *Leader) advance(r *run) {
 		case !b.unanswered() || b.order.Epoch != l.epoch || l.epoch != l.storedEpoch:
 		case !r.joined || r.inputsKey != publish.InputsKey(order.GetBrief()):
 			l.join(r, b)
-		case !proto.Equal(order.Brief, r.admitted), b.admitted != b.order && !acceptance.KeepsItsLimits(r.answered, l.Host.Now()):
+		case !r.hasAdmitted(order.Brief), b.admitted != b.order && !acceptance.KeepsItsLimits(r.answered, l.Host.Now()):
 			l.admit(r, b)
 		case b.unrecorded != nil:
 			l.recordShortages(r, b)

@@ -10,7 +10,7 @@ import (
 const (
 	// RestfulPause is for a link that would matter only if the leader's had a fault.
 	RestfulPause = time.Second
-	// IdleAfter is how long a leader stays watchful after its last run, since runs tend to come together.
+	// IdleAfter is how long a replica stays watchful after the last reason to be.
 	IdleAfter = 3 * time.Second
 	// WatchfulPause is for a link that is in use, or may soon be. Whoever waits for longer must ask for the
 	// Pause again this often.
@@ -32,7 +32,7 @@ type Links map[string]*Link
 type Standing struct {
 	// Leads says that this replica leads, and Spare that it would have no use for the link just now if it did.
 	Leads, Spare bool
-	// Idle says that no run is waiting for the group, so that a fault costs nothing yet.
+	// Idle says, at a leader, that no run is waiting for it, and at a follower, that its leader is not troubled.
 	Idle bool
 	// ToLeader says that the link is a follower's to its own leader.
 	ToLeader bool
@@ -92,6 +92,17 @@ func (l *Link) alarming(now time.Time) bool {
 	heldUp := func(t trip) bool { return t.took > shortest+suspect && now.Sub(t.ended) <= alarmLasts }
 	wait := l.Wait(now)
 	return wait < CutAfter && heldUp(trip{now, wait}) || slices.ContainsFunc(l.trips, heldUp)
+}
+
+// IsTroubled reports whether a leader in this position may soon hand over. Its probes then say so.
+func (p Position) IsTroubled() bool {
+	return p.Unfit != "" || p.DiskDelay > RestfulPause || max(p.Majority.Worst, p.Coordinator.Worst, p.Workers.Worst) > suspect
+}
+
+// IsSparePeer reports whether a leader has sound links to a majority among the members before one.
+func IsSparePeer(others []Distance, index int) bool {
+	needed := (len(others) + 1) / 2
+	return index >= needed && slices.MaxFunc(others[:needed], byWorst).Worst <= suspect
 }
 
 // IsSpare reports whether a route is a relay that is not needed, because the direct one is sound.

@@ -44,3 +44,13 @@ func TestALinkThatFallsSilentHurriesTheOthersUntilItIsKnownToBeCut(t *testing.T)
 		}
 	}
 }
+
+func TestALeaderWatchesEveryPeerOnceItsMajorityIsInDoubt(t *testing.T) {
+	sound := steady(ms)
+	if IsSparePeer([]Distance{sound, sound}, 0) || !IsSparePeer([]Distance{sound, sound}, 1) {
+		t.Error("of two sound links, only the second is spare")
+	}
+	if IsSparePeer([]Distance{{ms, 300 * ms}, sound}, 1) || IsSparePeer([]Distance{sound, Cut, sound, sound}, 3) {
+		t.Error("a link is spare although an earlier one has a fault")
+	}
+}

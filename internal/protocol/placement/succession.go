@@ -31,8 +31,6 @@ type Position struct {
 	Handicap time.Duration `json:"handicap_ns,omitempty"`
 	// DiskDelay is the longest that its disk has lately kept it waiting.
 	DiskDelay time.Duration `json:"disk_delay_ns,omitempty"`
-	// Idle says that no run has lately depended on it.
-	Idle bool `json:"idle,omitempty"`
 }
 
 // DiskPatience is how long a replica waits for its disk before it looks for one that outpaces it.

@@ -66,8 +66,8 @@ func (d *Dir) RecordedLife() string {
 
 // MarkFile holds the mark of a running member.
 type MarkFile struct {
-	file   *os.File
-	length int
+	file    *os.File
+	written []byte
 }
 
 // NewMark ties the disk to a life, and creates that life's mark, which is empty. Nothing needs a sync: if the
@@ -93,8 +93,10 @@ func (f *MarkFile) Write(mark rejoin.Mark) error {
 	if err != nil {
 		return err
 	}
-	f.length = max(f.length, len(encoded))
-	_, err = f.file.WriteAt(Seal(lifeFile, append(encoded, bytes.Repeat([]byte{' '}, f.length-len(encoded))...)), 0)
+	if encoded = fmt.Appendf(encoded, "%*s", max(0, len(f.written)-len(encoded)), ""); !bytes.Equal(encoded, f.written) {
+		_, err = f.file.WriteAt(Seal(lifeFile, encoded), 0)
+		f.written = encoded
+	}
 	return err
 }
 
