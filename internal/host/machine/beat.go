@@ -11,9 +11,14 @@ var processBegan = time.Now()
 // context has outlived that. Waking an idle process costs far more than most polls do, and loops that keep
 // to the same beat share that cost.
 func AwaitBeat(ctx context.Context, period time.Duration) bool {
+	return Sleep(ctx, period-time.Since(processBegan).Abs()%period)
+}
+
+// Sleep reports whether the context has outlived a pause.
+func Sleep(ctx context.Context, pause time.Duration) bool {
 	select {
-	case <-time.After(period - time.Since(processBegan).Abs()%period):
-		return true
+	case <-time.After(pause):
+		return ctx.Err() == nil
 	case <-ctx.Done():
 		return false
 	}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
 	"tieline/internal/protocol/publish"
@@ -93,7 +94,7 @@ func (k *Keeper) Trouble() error {
 
 // Watch looks at the archive from this replica, whether or not it leads, until the context ends.
 func (k *Keeper) Watch(ctx context.Context) {
-	for pause := time.Duration(0); sleep(ctx, pause); pause = interval {
+	for pause := time.Duration(0); machine.Sleep(ctx, pause); pause = interval {
 		var err error
 		if k.node.Archive != nil {
 			err = Folder(k.node.Archive.Dir).check()
@@ -122,7 +123,7 @@ func (k *Keeper) Keep(ctx context.Context, term store.Store) {
 		return
 	}
 	defer k.note(context.WithoutCancel(ctx), &k.moving, message, nil)
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); machine.Sleep(ctx, pause); {
 		hung := time.AfterFunc(longestMove, func() {
 			k.note(ctx, &k.moving, message, fmt.Errorf("%s has not answered for %s", k.node.Archive.Dir, longestMove))
 		})
@@ -217,14 +218,4 @@ func (k *Keeper) note(ctx context.Context, f *fault, message string, err error) 
 		f.logged = time.Now()
 	}
 	f.cause = err
-}
-
-// sleep reports whether the context outlived the pause.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-time.After(pause):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

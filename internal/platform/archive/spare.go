@@ -124,10 +124,7 @@ func (s spares) copy(key string) error {
 	if err != nil {
 		return err
 	}
-	return durable.Replace(s.folder.path(key), func(file *os.File) error {
-		_, err := file.Write(content)
-		return err
-	})
+	return durable.WriteFile(s.folder.path(key), content)
 }
 
 // room is how many bytes copies may take in a folder, which may be on the store's disk.

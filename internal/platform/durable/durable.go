@@ -11,6 +11,14 @@ import (
 // is returned, the file has all of the old content or all of the new.
 func Replace(path string, write func(*os.File) error) error { return put(path, write, os.Rename) }
 
+// WriteFile is Replace for content that is at hand.
+func WriteFile(path string, content []byte) error {
+	return Replace(path, func(file *os.File) error {
+		_, err := file.Write(content)
+		return err
+	})
+}
+
 // Create is Replace for a file that must never be overwritten. If it exists it stays as it is, and the
 // error is fs.ErrExist. Unlike a rename, a hard link says so atomically, on network storage too.
 func Create(path string, write func(*os.File) error) error { return put(path, write, os.Link) }

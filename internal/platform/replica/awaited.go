@@ -51,7 +51,7 @@ func (r *Replica) inspectTimed(dir *disk.Dir) (disk.Image, error) {
 	defer passes.Wait()
 	defer cancel()
 	passes.Go(func() {
-		for sleep(ctx, r.settings.lostAfter) {
+		for machine.Sleep(ctx, r.settings.lostAfter) {
 			dir.ReadThrough(r.delays.begin)
 		}
 	})

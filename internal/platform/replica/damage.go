@@ -127,7 +127,7 @@ func (r *Replica) answerSuspicions(ctx context.Context, e *etcd) {
 			return
 		}
 		r.log.Warn("a copy of this replica's database arrived damaged or not at all, but it has found no damage here", "error", err)
-		sleep(ctx, max(r.settings.upkeepInterval/2, 9*time.Since(began)))
+		machine.Sleep(ctx, max(r.settings.upkeepInterval/2, 9*time.Since(began)))
 	}
 }
 

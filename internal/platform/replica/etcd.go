@@ -112,7 +112,7 @@ func (e *etcd) leads() bool { return e.server.Leader() == e.server.MemberID() }
 // cancelWhenDeposed polls, since etcd announces a new leader but not the lack of one.
 func (e *etcd) cancelWhenDeposed(ctx context.Context, cancel context.CancelFunc) {
 	defer cancel()
-	for e.leads() && sleep(ctx, heartbeat) {
+	for e.leads() && machine.Sleep(ctx, heartbeat) {
 	}
 }
 

@@ -66,13 +66,6 @@ func hasEmptyNote(node *config.Node) bool {
 	return err == nil && note.Size() == 0
 }
 
-func writeNote(node *config.Node, content []byte) error {
-	return durable.Replace(notePath(node), func(file *os.File) error {
-		_, err := file.Write(content)
-		return err
-	})
-}
-
 func removeNote(node *config.Node) error {
 	if _, err := os.Stat(notePath(node)); err != nil {
 		return nil
@@ -87,7 +80,7 @@ func (r *Replica) rememberIdentity(ctx context.Context) bool {
 		return false
 	}
 	if !bytes.Equal(stored, notedIdentity(r.node)) {
-		if err := writeNote(r.node, disk.Seal(store.IdentityKey, stored)); err != nil {
+		if err := durable.WriteFile(notePath(r.node), disk.Seal(store.IdentityKey, stored)); err != nil {
 			r.log.Warn("cannot note the group's identity, so another group's disk would go unnoticed", "cause", err)
 		}
 	}
@@ -100,7 +93,7 @@ func adopt(node *config.Node, image disk.Image) error {
 	case image.Bears(notedIdentity(node)):
 		return nil
 	case checkAuthorities(node, image) != nil:
-		return writeNote(node, nil)
+		return durable.WriteFile(notePath(node), nil)
 	}
 	return removeNote(node)
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/platform/release"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
@@ -25,7 +26,7 @@ const (
 // join starts etcd once package rejoin says that it may vote. It returns nil
 // only if ctx ends first.
 func (r *Replica) join(ctx context.Context) *etcd {
-	if r.settings.failedBefore && !sleep(ctx, longestPause) { // a lasting fault must not spin
+	if r.settings.failedBefore && !machine.Sleep(ctx, longestPause) { // a lasting fault must not spin
 		return nil
 	}
 	evidence := rejoin.Evidence{Others: r.peers.others()}
@@ -37,7 +38,7 @@ func (r *Replica) join(ctx context.Context) *etcd {
 		if err == nil || ctx.Err() != nil {
 			return e
 		}
-		if !sleep(ctx, pause) {
+		if !machine.Sleep(ctx, pause) {
 			return nil
 		}
 	}

@@ -106,7 +106,7 @@ func (r *Replica) Lead(ctx context.Context, lead func(context.Context, *Term) er
 			continue
 		}
 		if r.Unfit() != nil { // keepPlacement hands over, if any member is fit
-			sleep(ctx, heartbeat)
+			machine.Sleep(ctx, heartbeat)
 			continue
 		}
 		if err := r.serveTerm(ctx, e, lead); errors.As(err, new(*machine.Stuck)) {
@@ -114,7 +114,7 @@ func (r *Replica) Lead(ctx context.Context, lead func(context.Context, *Term) er
 		} else if err != nil && ctx.Err() == nil && !errors.Is(err, context.Canceled) {
 			r.log.Warn("leading failed", "cause", err)
 		}
-		sleep(ctx, heartbeat)
+		machine.Sleep(ctx, heartbeat)
 	}
 	return nil
 }

@@ -232,13 +232,3 @@ func within(ctx, bound context.Context) (context.Context, context.CancelFunc) {
 	stop := context.AfterFunc(bound, cancel)
 	return ctx, func() { stop(); cancel() }
 }
-
-// sleep reports whether ctx outlived the pause.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-time.After(pause):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

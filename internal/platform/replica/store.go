@@ -12,6 +12,7 @@ import (
 	servererrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/protocol/placement"
@@ -228,7 +229,7 @@ func (r *Replica) Watch(ctx context.Context, prefix string) <-chan struct{} {
 				default:
 				}
 			}
-			if !sleep(ctx, heartbeat) {
+			if !machine.Sleep(ctx, heartbeat) {
 				return
 			}
 		}

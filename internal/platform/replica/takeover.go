@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/platform/identity"
 )
 
@@ -43,7 +44,7 @@ func (r *Replica) serveTakeOver(_ http.ResponseWriter, request *http.Request) er
 		return err
 	}
 	for _, member := range r.Others() {
-		if member != callerName(request) && sleep(ctx, transferPatience) && r.LeaderName() == "" {
+		if member != callerName(request) && machine.Sleep(ctx, transferPatience) && r.LeaderName() == "" {
 			if r.peers.askToTakeOver(ctx, member, leaderID, raftTerm+1) == nil {
 				raftTerm++
 			}

@@ -37,9 +37,6 @@ var ErrUnusable = errors.New("no usable state")
 // ErrInUse means that another process has a directory open.
 var ErrInUse = errors.New("in use by another process")
 
-// ErrInterrupted means that a directory must be opened and inspected again.
-var ErrInterrupted = errors.New("replacing the state was interrupted")
-
 // Image is a member's whole state: a database, and the log that continues it.
 type Image struct {
 	Database string // a file in the data directory
@@ -124,7 +121,7 @@ func (d *Dir) ReadLog() (Log, error) {
 
 // Install makes an image the member's state. A crash leaves either the old state
 // or the new: were it ever neither, one power cut could blank a majority of good
-// disks. Any error but ErrInterrupted leaves the old.
+// disks.
 func (d *Dir) Install(image Image) error {
 	if err := d.Prepare(image); err != nil {
 		return err
@@ -140,13 +137,8 @@ func (d *Dir) Prepare(image Image) error {
 	return nil
 }
 
-// Switch is the second half of Install.
-func (d *Dir) Switch() error {
-	if err := cmp.Or(d.rename(draft, next), d.finishInstall()); err != nil {
-		return fmt.Errorf("%w: %w", ErrInterrupted, err)
-	}
-	return nil
-}
+// Switch is the second half of Install. After an error the directory must be opened and inspected again.
+func (d *Dir) Switch() error { return cmp.Or(d.rename(draft, next), d.finishInstall()) }
 
 // writeDatabase inspects the database last, in the form in which it will be opened.
 func (d *Dir) writeDatabase(path string, image Image) error {

@@ -17,10 +17,7 @@ func (d *Dir) RecordStop(stop rejoin.Stop) error {
 	if err != nil {
 		return err
 	}
-	return durable.Replace(d.path(live, stopFile), func(file *os.File) error {
-		_, err := file.Write(Seal(stopFile, encoded))
-		return err
-	})
+	return durable.WriteFile(d.path(live, stopFile), Seal(stopFile, encoded))
 }
 
 // RecordedStop returns nil unless there is an intact record. It may be that of an older copy.
