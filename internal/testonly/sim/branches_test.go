@@ -56,10 +56,12 @@ type callChecks struct {
 	world   *world
 	orders  map[string]*pb.Order
 	results map[string][]*records.Result
+	// givers has the gateway's leader that first named each state.
+	givers map[uint64]*leader
 }
 
 func newCallChecks(w *world) *callChecks {
-	return &callChecks{w, map[string]*pb.Order{}, map[string][]*records.Result{}}
+	return &callChecks{w, map[string]*pb.Order{}, map[string][]*records.Result{}, map[uint64]*leader{}}
 }
 
 func (c *callChecks) watch(at step) {
@@ -85,7 +87,12 @@ func (c *callChecks) replied(at step, order *pb.Order) {
 	if targetsMW, _ := toy.Terms(order.GetTask()); answer.GetStatus() == pb.Answer_STATUS_SOLVED && !slices.Equal(targetsMW, answer.ExportsMw) {
 		c.world.promises.broken(ownAnswer, "%v, for %v", at, order)
 	}
-	lost := answer.GetStatus() == pb.Answer_STATUS_STATE_LOST || at.report.GetVote() == pb.Vote_VOTE_PLAN_LOST
+	if state := answer.GetState(); c.givers[state] == nil {
+		c.givers[state] = at.leader
+	}
+	// A what-if's state may have been only in the memory of another leader.
+	mayBeLost := order.Brief.WhatIf && c.givers[order.GetTask().GetFromState()] != at.leader
+	lost := answer.GetStatus() == pb.Answer_STATUS_STATE_LOST && !mayBeLost || at.report.GetVote() == pb.Vote_VOTE_PLAN_LOST
 	if undecided := c.world.coordinator.has(publish.OpenKey(order.Brief.Run)); lost && undecided {
 		c.world.promises.broken(statesKept, "%v", at)
 	}
