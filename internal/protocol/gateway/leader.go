@@ -49,6 +49,8 @@ type Leader struct {
 	pool               pool.Pool
 	// installed is a number of versions that the area is known to have.
 	installed uint64
+	// unapplied is the latest news, until its errand has ended.
+	unapplied *pb.Decisions
 	// began is the time of the first Tick.
 	began time.Time
 	// firstAgendaAt is when the first agenda of the present epoch came, and agendaAt when the latest did.
@@ -124,14 +126,27 @@ func (l *Leader) Receive(instruction *pb.Instruction) {
 	case *pb.Instruction_Order:
 		l.takeOrder(instruction)
 	case *pb.Instruction_Decisions:
-		l.errand(func(ctx context.Context) func() {
-			installed, err := l.Area.ApplyNews(ctx, body.Decisions)
-			return func() {
-				l.warn("cannot apply a decision", err)
-				l.noteInstalled(installed)
-			}
-		})
+		l.takeNews(body.Decisions)
 	}
+}
+
+// takeNews applies a decision. The agenda that follows it must not make every area ask for the same decision
+// meanwhile, since each inquiry has each replica of the coordinator read the whole version.
+func (l *Leader) takeNews(news *pb.Decisions) {
+	if l.errands < mostErrands {
+		l.unapplied = news
+	}
+	l.errand(func(ctx context.Context) func() {
+		installed, err := l.Area.ApplyNews(ctx, news)
+		return func() {
+			if l.unapplied == news {
+				l.unapplied = nil
+				l.following.Hasten()
+			}
+			l.warn("cannot apply a decision", err)
+			l.noteInstalled(installed)
+		}
+	})
 }
 
 // before reports whether one instruction, which may be nil, was issued before another.
@@ -163,7 +178,8 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 		return
 	}
 	agenda := instruction.GetAgenda()
-	if earlier := l.agenda.GetAgenda(); agenda.LatestVersion != earlier.GetLatestVersion() || !slices.Equal(agenda.OpenRuns, earlier.GetOpenRuns()) {
+	earlier := l.agenda.GetAgenda()
+	if l.unapplied == nil && (agenda.LatestVersion != earlier.GetLatestVersion() || !slices.Equal(agenda.OpenRuns, earlier.GetOpenRuns())) {
 		l.following.Hasten()
 	}
 	if instruction.Epoch != l.agenda.GetEpoch() {
