@@ -49,7 +49,6 @@ func (r *Replica) startEtcd(databaseBytes int64, opened func()) (*etcd, error) {
 	}
 	disk.Guard(server, r.fail)
 	disk.BoundLog(server)
-	disk.TimeLog(server, r.delays.begin)
 	disk.WatchLog(server, r.logWatcher())
 	opened()
 	boundBacklog(server, r.settings.backlogBytes)
@@ -110,9 +109,9 @@ func tickOnTheBeat(server *etcdserver.EtcdServer) {
 func (e *etcd) leads() bool { return e.server.Leader() == e.server.MemberID() }
 
 // cancelWhenDeposed polls, since etcd announces a new leader but not the lack of one.
-func (e *etcd) cancelWhenDeposed(ctx context.Context, cancel context.CancelFunc) {
+func (e *etcd) cancelWhenDeposed(ctx context.Context, cancel context.CancelFunc, unfit func() error) {
 	defer cancel()
-	for e.leads() && machine.Sleep(ctx, heartbeat) {
+	for e.leads() && unfit() == nil && machine.AwaitBeat(ctx, machine.TickInterval) {
 	}
 }
 

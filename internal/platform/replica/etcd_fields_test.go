@@ -39,7 +39,7 @@ func TestEtcdsPrivateFields(t *testing.T) {
 		{"tickOnTheBeat", server, "r.ticker", "*time.Ticker"},
 		{"boundBacklog", server, "r.Node", "raft.Node"},
 		{"disk.BoundLog", server, "consistIndex", "cindex.ConsistentIndexer"},
-		{"disk.TimeLog", server, "r.storage", "storage.Storage"},
+		{"disk.WatchLog", server, "r.storage", "storage.Storage"},
 		{"disk.WatchLog", server, "r.raftStorage", "*raft.MemoryStorage"},
 		{"disk.Guard", server, "kv", "mvcc.WatchableKV"},
 		{"disk.Guard", server, "uberApply", "apply.UberApplier"},

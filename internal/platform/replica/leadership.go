@@ -106,7 +106,7 @@ func (r *Replica) Lead(ctx context.Context, lead func(context.Context, *Term) er
 			continue
 		}
 		if r.Unfit() != nil { // keepPlacement hands over, if any member is fit
-			machine.Sleep(ctx, heartbeat)
+			machine.Sleep(ctx, machine.TickInterval)
 			continue
 		}
 		if err := r.serveTerm(ctx, e, lead); errors.As(err, new(*machine.Stuck)) {
@@ -114,7 +114,7 @@ func (r *Replica) Lead(ctx context.Context, lead func(context.Context, *Term) er
 		} else if err != nil && ctx.Err() == nil && !errors.Is(err, context.Canceled) {
 			r.log.Warn("leading failed", "cause", err)
 		}
-		machine.Sleep(ctx, heartbeat)
+		machine.Sleep(ctx, machine.TickInterval)
 	}
 	return nil
 }
@@ -122,11 +122,7 @@ func (r *Replica) Lead(ctx context.Context, lead func(context.Context, *Term) er
 func (r *Replica) serveTerm(ctx context.Context, e *etcd, lead func(context.Context, *Term) error) error {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	go func() {
-		defer end()
-		for e.leads() && r.Unfit() == nil && machine.AwaitBeat(ctx, heartbeat) { // etcd announces a new leader, but not the lack of one
-		}
-	}()
+	go e.cancelWhenDeposed(ctx, end, r.Unfit)
 	claim, err := r.claim(ctx)
 	if err != nil {
 		return fmt.Errorf("claiming an epoch: %w", err)

@@ -70,6 +70,7 @@ func (r *Replica) see(member string, sighting rejoin.Sighting) {
 // logWatcher keeps the mark, and the count of callers, up with the log.
 func (r *Replica) logWatcher() disk.LogWatcher {
 	return disk.LogWatcher{
+		Begin: r.delays.begin,
 		Saving: func(entries []*raftpb.Entry) {
 			for _, entry := range entries {
 				r.countLoggedCaller(entry)

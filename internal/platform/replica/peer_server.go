@@ -142,7 +142,7 @@ func (r *Replica) serveReport(w http.ResponseWriter, request *http.Request) erro
 	if e.leads() {
 		ctx, cancel := context.WithTimeout(request.Context(), 2*electionTimeout)
 		defer cancel()
-		go e.cancelWhenDeposed(ctx, cancel)
+		go e.cancelWhenDeposed(ctx, cancel, ctx.Err)
 		if committed := e.commitNothing(ctx, keyFor(request)) == nil; e.leads() {
 			if state = rejoin.Leading; !committed {
 				return errors.New("leading without a majority")

@@ -30,8 +30,7 @@ const (
 
 // keepTrust follows the node's files and the group's store, until ctx ends.
 func (r *Replica) keepTrust(ctx context.Context) {
-	written, ticker := r.Watch(ctx, trustKey), time.NewTicker(trustInterval)
-	defer ticker.Stop()
+	written, ticks := r.Watch(ctx, trustKey), time.Tick(trustInterval)
 	credentials, log := r.node.Credentials, news{log: r.log, last: map[string]string{}}
 	for {
 		err := r.node.Reload()
@@ -49,7 +48,7 @@ func (r *Replica) keepTrust(ctx context.Context) {
 		log.tell(slog.LevelWarn, "refused a certificate", "cause", credentials.LastRefusal())
 		select {
 		case <-written:
-		case <-ticker.C:
+		case <-ticks:
 		case <-ctx.Done():
 			return
 		}

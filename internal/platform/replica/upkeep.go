@@ -18,8 +18,7 @@ const flushesPerUpkeep = 10
 // keepUp writes the database, looks for damage in it and bounds its size, until ctx ends or etcd stops.
 func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 	defer disk.Survive(r.fail)()
-	ticker := time.NewTicker(r.settings.upkeepInterval / flushesPerUpkeep)
-	defer ticker.Stop()
+	ticks := time.Tick(r.settings.upkeepInterval / flushesPerUpkeep)
 	var flushed int64
 	var probed time.Time
 	var remembered bool
@@ -32,7 +31,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 			return
 		case <-e.server.StopNotify():
 			return
-		case <-ticker.C:
+		case <-ticks:
 		}
 		remembered = remembered || r.rememberIdentity(ctx)
 		var err error

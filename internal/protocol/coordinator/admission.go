@@ -36,10 +36,10 @@ func (d Frontend) checkRoom(ctx context.Context, request *pb.SubmitRunRequest) e
 	if err != nil || len(agenda.OpenRuns) < limit {
 		return err
 	}
-	requests, err := d.Ledger.Requests(ctx, agenda.OpenRuns)
+	runs, err := d.Ledger.Undecided(ctx, agenda.OpenRuns)
 	open := 0
-	for _, other := range requests {
-		if other.WhatIf == request.WhatIf {
+	for _, other := range runs {
+		if other.Request.WhatIf == request.WhatIf {
 			open++
 		}
 	}

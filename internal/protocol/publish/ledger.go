@@ -153,9 +153,7 @@ func (l Ledger) record(ctx context.Context, id string) (*records.Run, error) {
 	if record == nil {
 		return nil, fmt.Errorf("run %q: %w", id, ErrNotFound)
 	}
-	if progress != nil {
-		record.Run.Progress = progress
-	}
+	record.Run.Progress = cmp.Or(progress, record.Run.Progress)
 	return record, nil
 }
 

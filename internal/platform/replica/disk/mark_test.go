@@ -86,6 +86,7 @@ func TestAWatcherHearsOfEveryPromiseInTime(t *testing.T) {
 	var heard string
 	note := func(event string) { heard += event + " " }
 	log := watchedLog{notedLog{note: note}, saved, LogWatcher{
+		Begin:     func(string) func() { return func() {} },
 		Saving:    func([]*raftpb.Entry) { note("saving") },
 		Saved:     func(uint64) { note("saved") },
 		Replacing: func(rejoin.Position) { note("replacing") },

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -19,11 +18,7 @@ var errOnlySingleReads = errors.New("a copy of a database can only be read, and 
 
 // View lends out the records of an image that has passed inspection, as they were before its log.
 func (i Image) View(use func(store.Store) error) error {
-	db, err := bolt.Open(i.Database, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return err
-	}
-	err = db.View(func(tx *bolt.Tx) error {
+	return i.read(func(tx *bolt.Tx) error {
 		r := copiedStore{tx: tx, revisions: map[string][]byte{}}
 		err := forEachRecord(tx, func(revision []byte, record *mvccpb.KeyValue) error {
 			if r.revisions[string(record.Key)] = revision; mvcc.IsTombstone(revision) {
@@ -36,7 +31,6 @@ func (i Image) View(use func(store.Store) error) error {
 		}
 		return use(r)
 	})
-	return errors.Join(err, db.Close())
 }
 
 // copiedStore knows where the latest value of each key is.

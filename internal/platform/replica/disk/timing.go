@@ -3,12 +3,9 @@ package disk
 import (
 	"errors"
 	"os"
-	"reflect"
 	"syscall"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/storage"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // A disk that hangs gives no error. These let a replica see for how long its disk has kept it waiting.
@@ -25,37 +22,6 @@ const (
 
 // Timer is told when a use of the disk begins. The function that it returns is called when that ends.
 type Timer func(use string) (end func())
-
-// TimeLog has a member, which has not been started yet, time its writes to its log.
-func TimeLog(server *etcdserver.EtcdServer, begin Timer) {
-	log := settable(reflect.ValueOf(server).Elem().FieldByName("r"), "storage")
-	log.Set(reflect.ValueOf(timedLog{log.Interface().(storage.Storage), begin}))
-}
-
-type timedLog struct {
-	storage.Storage
-	begin Timer
-}
-
-func (l timedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error {
-	defer l.begin(WritingLog)()
-	return l.Storage.Save(state, entries)
-}
-
-func (l timedLog) Sync() error {
-	defer l.begin(WritingLog)()
-	return l.Storage.Sync()
-}
-
-func (l timedLog) SaveSnap(snapshot *raftpb.Snapshot) error {
-	defer l.begin(WritingSnapshot)()
-	return l.Storage.SaveSnap(snapshot)
-}
-
-func (l timedLog) Release(snapshot *raftpb.Snapshot) error {
-	defer l.begin(WritingSnapshot)()
-	return l.Storage.Release(snapshot)
-}
 
 // AwaitDatabase returns once a member's database can be read. Every write to the file, by whoever, shuts out its readers.
 func AwaitDatabase(server *etcdserver.EtcdServer) {

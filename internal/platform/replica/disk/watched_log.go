@@ -15,6 +15,7 @@ import (
 // LogWatcher hears of each write to a member's log before etcd acts on it, by sending a vote or an
 // acknowledgement or by counting its own.
 type LogWatcher struct {
+	Begin Timer
 	// Saving precedes a write of entries.
 	Saving func([]*raftpb.Entry)
 	// Saved follows a write of entries, or of a term or a vote. The term is 0 if it has not changed.
@@ -40,8 +41,9 @@ func (l watchedLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) error
 	if len(entries) > 0 {
 		l.watcher.Saving(entries)
 	}
+	end := l.watcher.Begin(WritingLog)
 	err := l.Storage.Save(state, entries)
-	if err == nil && (len(entries) > 0 || state.GetTerm() > 0) {
+	if end(); err == nil && (len(entries) > 0 || state.GetTerm() > 0) {
 		l.watcher.Saved(state.GetTerm())
 	}
 	return err
@@ -53,5 +55,16 @@ func (l watchedLog) SaveSnap(snapshot *raftpb.Snapshot) error {
 	if term, err := l.saved.Term(end.Index); term != end.Term && !errors.Is(err, raft.ErrCompacted) {
 		l.watcher.Replacing(end)
 	}
+	defer l.watcher.Begin(WritingSnapshot)()
 	return l.Storage.SaveSnap(snapshot)
+}
+
+func (l watchedLog) Sync() error {
+	defer l.watcher.Begin(WritingLog)()
+	return l.Storage.Sync()
+}
+
+func (l watchedLog) Release(snapshot *raftpb.Snapshot) error {
+	defer l.watcher.Begin(WritingSnapshot)()
+	return l.Storage.Release(snapshot)
 }
