@@ -41,6 +41,9 @@ class Commitment:
         found = self.outputs.schedules(np.arange(len(self._units)) if units is None else units)
         return found._replace(cost=found.cost + self._start_costs[found.unit])
 
+    def cost(self) -> float:
+        return float(self.schedules().cost.sum() + self.moves.weight @ self.moves.cost)
+
     def supply_mw(self) -> Floats:
         """Return a Coupling's supply, with the moves."""
         return self.outputs.counted_mw() + self.moves.supply_mw(self._fleet, self._sites)

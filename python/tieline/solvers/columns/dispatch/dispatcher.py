@@ -29,6 +29,9 @@ _LEAST_GAIN = 0.01
 _LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieves the others
 # No more moves are sought once all would gain this share of the cost, or after so many passes.
 _TOLERANCE, _MOST_PASSES = 2e-5, 30
+_STALLED_PASSES = 2
+_ROUNDING_MW = 1e-6
+_WORK_OF_A_PASS = 50_000  # whatever its size
 
 
 class Dispatcher:
@@ -64,6 +67,7 @@ class Dispatcher:
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         """Minimise cost plus terms."""
+        self._work = 0.0
         return without_burning(self._relaxed(terms, fixings), terms, self._relaxed)
 
     def _relaxed(self, terms: Terms, fixings: Fixings) -> Solution:
@@ -95,16 +99,25 @@ class Dispatcher:
         self._coupling.forget_slack_lines()
 
     def _seek_moves(self, masks: Masks) -> None:
-        units = self._units
-        enough = _TOLERANCE * abs(units.schedules().cost.sum())
-        for _ in range(_MOST_PASSES):
-            self._choose()
-            is_feasible = self._pass()
+        """Near the end, moves promise far more than they gain. So a stall ends the search too."""
+        units, objectives = self._units, [np.inf] * _STALLED_PASSES
+        enough = _TOLERANCE * abs(units.cost())
+        self._choose()
+        for passes in range(_MOST_PASSES):
+            self._optimise()
+            objectives.append(units.cost() + self._coupling.cost())
+            is_short = self._coupling.shortfall_mw().max() > _ROUNDING_MW
+            is_feasible = self._watch()
             units.adopt_whole_moves()
+            if not is_short and abs(objectives[passes] - objectives[-1]) < enough * passes:
+                break
+            could_gain = self._choose()
+            if could_gain and is_short:  # Such prices say nothing of the commitment.
+                continue
             found, gains = units.best_moves(masks, self._prices(), _LEAST_GAIN * self._money)
             if gains.sum() > enough:
                 units.add(found)
-            elif is_feasible and not self._choose():
+            elif is_feasible and not could_gain:
                 return
         self._dispatch()
 
@@ -112,20 +125,28 @@ class Dispatcher:
         """Solve with the known moves. Each pass only adds to the programme, so this ends."""
         is_feasible = False
         while self._choose() or not is_feasible:
-            is_feasible = self._pass()
+            self._optimise()
+            is_feasible = self._watch()
 
     def _choose(self) -> bool:
         """Let more outputs move. Return whether any of them could gain."""
         gain = self._units.outputs.choose(self._prices(), _NEAR_PRICE * self._money)
         return gain > ROUNDING_PRICE * self._money
 
-    def _pass(self) -> bool:
-        """Solve once, and watch the lines and ramps that it broke. Say if there were none."""
-        coupling, units = self._coupling, self._units
-        sections = units.sections(self._prices())
-        units.move_to(*optimise(coupling, units.supply_mw(), sections, self._money))
-        overloads = coupling.watch_overloads(units.supply_mw(), _LINES_AT_ONCE)
-        return not (units.outputs.watch_broken_ramps() or overloads)
+    def _optimise(self) -> None:
+        """Moves tie the periods together, so a pivot costs more the more of them are in use."""
+        units, sections = self._units, self._units.sections(self._prices())
+        step = optimise(self._coupling, units.supply_mw(), sections, self._money)
+        units.move_to(*step.ends)
+        moved = units.moves.holds[units.moves.basic].sum() * (2 + self._coupling.watched_lines())
+        self._work += (
+            _WORK_OF_A_PASS + units.outputs.on.size + step.entries + step.exchanges * moved
+        )
+
+    def _watch(self) -> bool:
+        """Watch the lines and the ramps that are exceeded. Return whether there were none."""
+        overloads = self._coupling.watch_overloads(self._units.supply_mw(), _LINES_AT_ONCE)
+        return not (self._units.outputs.watch_broken_ramps() or overloads)
 
     def _prices(self) -> Prices:
         return self._coupling.prices(self._coupling.vertex.duals)
@@ -146,6 +167,7 @@ class Dispatcher:
             relief_mw=coupling.relief_mw(),
             quantities=coupling.quantities(),
             burnt_mw=coupling.burnt_mw(),
+            work=self._work,
             best_responses=partial(
                 _best_responses, self._fleet, self._own_masks, now, self._prices(), self._money
             ),

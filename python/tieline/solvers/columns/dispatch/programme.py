@@ -28,11 +28,16 @@ class Section(NamedTuple):
     prices: Floats  # of the variables, at the start
 
 
-def optimise(
-    coupling: Coupling, supply_mw: Floats, sections: list[Section], money: float
-) -> list[Vertex]:
-    """Move the coupling to an optimum, and return the sections' parts of it. The supply is that at
-    their starts."""
+class Step(NamedTuple):
+    """Where the sections ended, and how much it took."""
+
+    ends: list[Vertex]
+    entries: int  # of the matrix
+    exchanges: int  # variables that entered the basis
+
+
+def optimise(coupling: Coupling, supply_mw: Floats, sections: list[Section], money: float) -> Step:
+    """Move the coupling to an optimum. The supply is that at the sections' starts."""
     for each in sections:
         moving_mw = each.feeds.value * each.start.values[each.feeds.column]
         supply_mw = supply_mw - sum_by_index(each.feeds.row, moving_mw, len(supply_mw))
@@ -49,7 +54,7 @@ def optimise(
     parts = np.split(end.values, widths), np.split(end.basic, widths), np.split(end.duals, heights)
     shared, *own = map(Vertex, *parts)
     coupling.move_to(shared)
-    return own
+    return Step(own, len(programme.matrix.value), int((end.basic > basic).sum()))
 
 
 def _joined(base: Separable, feed: Sparse, sections: list[Section]) -> Separable:
