@@ -498,16 +498,22 @@ class BoundTask(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     MULTIPLIERS_FIELD_NUMBER: _builtins.int
+    ATTAINED_RESIDUAL_FIELD_NUMBER: _builtins.int
+    attained_residual: _builtins.float
+    """If given, this is the area's own last residual, and the area keeps its state and its bound. It answers with the least
+    residual that any plan with whole units can have, as far as a little branching proves it, rounded down to two digits.
+    """
     @_builtins.property
     def multipliers(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
     def __init__(
         self,
         *,
         multipliers: _abc.Iterable[_builtins.float] | None = ...,
+        attained_residual: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["multipliers", b"multipliers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["attained_residual", b"attained_residual", "multipliers", b"multipliers"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

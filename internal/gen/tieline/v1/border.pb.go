@@ -1358,10 +1358,13 @@ func (x *PriceTask) GetTerms() *Terms {
 // BoundTask has the area prove a lower bound on its cost + sum(multipliers * exports), and report the
 // optimality residual of its latest answer. Later residuals are measured against this bound.
 type BoundTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Multipliers   []float64              `protobuf:"fixed64,1,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Multipliers []float64              `protobuf:"fixed64,1,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
+	// If given, this is the area's own last residual, and the area keeps its state and its bound. It answers with the least
+	// residual that any plan with whole units can have, as far as a little branching proves it, rounded down to two digits.
+	AttainedResidual float64 `protobuf:"fixed64,3,opt,name=attained_residual,json=attainedResidual,proto3" json:"attained_residual,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BoundTask) Reset() {
@@ -1399,6 +1402,13 @@ func (x *BoundTask) GetMultipliers() []float64 {
 		return x.Multipliers
 	}
 	return nil
+}
+
+func (x *BoundTask) GetAttainedResidual() float64 {
+	if x != nil {
+		return x.AttainedResidual
+	}
+	return 0
 }
 
 // CertifyTask asks for the area's share of an infeasibility certificate: see Answer.excess_mw.
@@ -4569,9 +4579,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"4\n" +
 	"\tPriceTask\x12'\n" +
-	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"3\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"`\n" +
 	"\tBoundTask\x12 \n" +
-	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliersJ\x04\b\x02\x10\x03\"J\n" +
+	"\vmultipliers\x18\x01 \x03(\x01R\vmultipliers\x12+\n" +
+	"\x11attained_residual\x18\x03 \x01(\x01R\x10attainedResidualJ\x04\b\x02\x10\x03\"J\n" +
 	"\vCertifyTask\x12\x1c\n" +
 	"\tdirection\x18\x01 \x03(\x01R\tdirection\x12\x1d\n" +
 	"\n" +

@@ -8,6 +8,7 @@ from typing import Self
 import numpy as np
 
 from tieline.area.engines.appraisal import REACH_MW, Appraiser
+from tieline.area.engines.branching import whole_unit_bound
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
 from tieline.area.engines.offers import commit_against_bids, makes_offers, net_exports_mw
@@ -100,6 +101,12 @@ class BuiltinEngine:
         bound = self._solver.bound(multipliers, shortfall_price)
         return Bounds(bound, bound)
 
+    def whole_unit_bound(self, prices: Terms, residual: float, search_s: float) -> float:
+        if len(self._problem.load_share) >= self._settings.large_network_buses:
+            return -np.inf  # Each branch would take as long as the run's first call.
+        new_solver = choose_solver(self._solver_name)
+        return whole_unit_bound(new_solver, self._problem, prices, residual, search_s)
+
     def least_exports(self, direction: Floats, shortfall_price: float) -> float:
         solver = choose_solver(self._solver_name)(without_costs(self._problem))
         return solver.bound(direction, _SHORTFALL_WITHOUT_COSTS)
@@ -121,7 +128,9 @@ class BuiltinEngine:
         if task.rounding:
             state = ON if task.rounding == task.ROUNDING_UP else OFF
             node = diver.lean(node, task.least_unit_mw, state)
-        if task.share:
+        if task.share and diver.large and not (task.seed or task.rounding):
+            node = diver.advance_or_backtrack(node, task.least_unit_mw)
+        elif task.share:
             node = diver.advance(node, task.least_unit_mw)
         polishes = task.polish and len(self._problem.load_share) < self._settings.unpolished_buses
         if diver.has_large_network and (polishes or (node.integral and node.has_shortfall)):

@@ -15,6 +15,7 @@ from tieline.area.model.stretch import Stretch, fractional, stretches
 from tieline.common.arrays import Bools
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
+    FREE,
     OFF,
     ON,
     Fixings,
@@ -120,6 +121,17 @@ class Diver:
         on = node.solution.on > 0.5
         return replace(node, fixings=np.where(chosen[:, None], on, node.fixings).astype(np.int8))
 
+    def advance_or_backtrack(self, node: Node, least_mw: float) -> Node:
+        """A dear step is mostly the late cost of an earlier one, whose two sides looked alike. So
+        the area then decides its large units again, by branch and bound."""
+        found, share = self.advance(node, least_mw), self.settings.backtrack_share
+        if node.is_near(found, share) or self.has_large_network or not self.left_s:
+            return found
+        root = self.solve(np.full_like(node.fixings, FREE))
+        cutoff = found.objective - node.share(share / 2)
+        better = self.search(root, cutoff, self.settings.backtrack_solves, least_mw)
+        return self.advance(better, least_mw) if better else found
+
     def lean(self, node: Node, least_mw: float, state: int) -> Node:
         """Fix the fractional units of at least this size one way, as far as their rules allow."""
         units = self.sizes_mw >= least_mw
@@ -130,7 +142,7 @@ class Diver:
                 units[chosen[0].unit] = False
         return node
 
-    def search(self, root: Node, cutoff: float, solves: int) -> Node | None:
+    def search(self, root: Node, cutoff: float, solves: int, least_mw: float = 0) -> Node | None:
         """Find an integral commitment below `cutoff`, by branch and bound.
 
         It dives from the most promising open node again and again, and starts no new dive once it
@@ -139,7 +151,7 @@ class Diver:
         best, open_nodes, limit = None, [root], self.solves + solves
         while open_nodes and open_nodes[0].objective < cutoff:
             node = heapq.heappop(open_nodes)
-            for node, sibling in self._descend(node, self.sizes_mw >= 0):  # noqa: B020
+            for node, sibling in self._descend(node, self.sizes_mw >= least_mw):  # noqa: B020
                 if sibling:
                     heapq.heappush(open_nodes, sibling)
                 if node.objective >= cutoff:

@@ -26,6 +26,9 @@ class SearchSettings:
     negligible_share: float = 1e-5
     # The most that it may cost to round all units of about one size at once.
     class_share: float = 3e-4
+    # A rung that costs more than this is searched again from the start, for about so many solves.
+    backtrack_share: float = 1.5e-3
+    backtrack_solves: int = 30
     # Where rounding to the nearest leaves too little capacity, so much of a unit rounds up.
     least_rounded_up: float = 0.02
     # In a fleet of so many units, searching gains little and takes long.

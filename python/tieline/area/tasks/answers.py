@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from decimal import ROUND_CEILING, Context
+from decimal import ROUND_CEILING, ROUND_FLOOR, Context
 from typing import TypeVar
 
 import numpy as np
 
 from tieline.area.engines.appraisal import unless_it_fails
+from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.engine import NOISE_MW, Engine, Optimum
 from tieline.area.engines.own.engine import NoPlanError
 from tieline.area.engines.patience import Attempt, relative_gap, until_good
@@ -19,7 +20,7 @@ from tieline.area.tasks.state import NO_PLAN, NO_PRICES, State
 from tieline.area.tasks.transit import with_transit
 from tieline.area.validator import validate
 from tieline.common.arrays import Bools, Floats
-from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Terms
+from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Terms, prices_only
 from tieline.v1.border_pb2 import Answer, FixTask, KeepTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
@@ -87,10 +88,20 @@ class Tasks:
     def _bound(self, task: Task, state: State) -> FinishJobRequest:
         """The stopping test compares a relaxed answer with the relaxation's own bound. Plans are
         later compared with the higher one that integrality may give."""
+        if task.bound.attained_residual:
+            return solved(state, Answer(residual=self._least_residual(task, state)))
         multipliers = self._terms.table(task.bound.multipliers)
         bounds = self._engine.bounds(multipliers, self._terms.shortfall_price(task))
         state = self._with_bound(task, multipliers, state, bounds.integral)
         return solved(state, Answer(residual=round_up(state.value() - bounds.relaxed)))
+
+    def _least_residual(self, task: Task, state: State) -> float:
+        if not isinstance(self._prover, BuiltinEngine) or state.bound == -np.inf:
+            return 0
+        prices = prices_only(state.bound_multipliers, self._terms.shortfall_price(task))
+        residual = task.bound.attained_residual
+        bound = self._prover.whole_unit_bound(prices, residual, task.search_seconds or np.inf)
+        return float(Context(2, ROUND_FLOOR).create_decimal(max(bound - state.bound, 0.0)))
 
     def _with_bound(
         self, task: Task, multipliers: Floats, state: State, found: float | None = None
