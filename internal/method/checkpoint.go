@@ -28,7 +28,7 @@ const (
 	// A market's tables take at least this much for each row and period, once the areas have answered.
 	marketCellBytes = 60
 
-	wholeTag, essentialsTag = "whole\n", "essentials\n"
+	wholeTag, essentialsTag = "whole\n", "thinned\n"
 )
 
 // Checkpoint returns the whole state if that is small, and otherwise its essentials.

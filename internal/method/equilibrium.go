@@ -15,6 +15,8 @@ type equilibrium struct {
 	// SlowGap is the part of any gap that the slow areas' plans and tangents leave, and no attempt mends.
 	// Where ties are many, it is the part that pricing has left, since that stops early there.
 	SlowGap float64
+	// Unavoidable has the residual that every plan of an area must have, if it has been asked: see tighten.go.
+	Unavoidable map[int]float64
 	// LooseBound says that the bound is too wide to tell how good any flows are: see onlyTheBoundIsLoose.
 	LooseBound bool
 	// Converged is false for an inherited market that has passed no stopping test on today's data.
@@ -53,16 +55,20 @@ func (b *branch) tempered(a *area) table.Table {
 	})
 }
 
-// returnToEquilibrium gives the branch the equilibrium's market. The areas go on from their latest
-// states, which hold the same bounds, because a gateway does not keep old states for ever.
 func (b *branch) returnToEquilibrium() {
 	m := b.run.Equilibrium.Market.copy()
+	m.continueFrom(b.Market)
+	b.Market = m
+}
+
+// continueFrom has the areas go on from their states in a later market, which hold the same bounds, because a
+// gateway does not keep old states for ever.
+func (m *market) continueFrom(later *market) {
 	for i, a := range m.Areas {
 		if called(a) {
-			a.State, a.ConfirmedResidual = b.Market.Areas[i].State, b.Market.Areas[i].ConfirmedResidual
+			a.State, a.ConfirmedResidual = later.Areas[i].State, later.Areas[i].ConfirmedResidual
 		}
 	}
-	b.Market = m
 }
 
 // returnToPricing takes up the prices again where they were left. An agreement that was reached under

@@ -1,6 +1,8 @@
 package method
 
 import (
+	"maps"
+	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -8,15 +10,13 @@ import (
 )
 
 // The whole state of a large run is many times what one write can store. Its checkpoint therefore has only what is dear
-// to recompute: the prices, and the best agreement. A new leader takes up pricing from there, as after a lost state, and
-// can publish that agreement at any time. journal/small-checkpoints.md has the measurements.
+// to recompute: the prices, the best agreement, and where the first attempt stands. The unit commitments are in the
+// areas' states, so a new leader repeats at most the open round. journal/small-checkpoints.md has the measurements.
 
 // essentials is what such a checkpoint holds.
 type essentials struct {
-	// Run has no branches, and its equilibrium has no market.
+	// Run has at most its main branch, which has no stage if that cannot be resumed.
 	Run shared
-	// Market is the equilibrium's or else the main branch's, with little more than the supply curves.
-	Market *market
 	// Over says that the run has its outcome.
 	Over bool
 }
@@ -24,77 +24,163 @@ type essentials struct {
 func (r *Run) essentials() essentials {
 	e := essentials{Run: r.shared, Over: len(r.Branches) == 0}
 	run := &e.Run
-	run.Branches, run.Equilibrium, run.Best, run.Doubted, run.SlowCalls = nil, nil, nil, nil, slowCalls{}
-	switch {
-	case r.Equilibrium != nil:
-		e.Market = r.Equilibrium.Market.curvesAlone()
-	case !e.Over:
-		e.Market = r.Branches[0].Market.curvesAlone()
+	run.Branches, run.Doubted = nil, nil
+	if r.Equilibrium != nil {
+		run.Equilibrium = new(*r.Equilibrium)
+		run.Equilibrium.Market = r.Equilibrium.Market.thinned(false)
 	}
-	if r.hasAgreed() {
-		equilibrium, best := *r.Equilibrium, *r.Best
-		equilibrium.Market, best.Areas = nil, nil
-		run.Equilibrium, run.Best = &equilibrium, &best
-	} else if !e.Over {
-		run.Attempts, run.LastGainAt = 0, 0
+	if r.Best != nil {
+		run.Best = new(*r.Best)
+		run.Best.Areas = nil
 	}
-	if !e.Over {
-		run.Repricing = r.publicStage() != pb.Progress_STAGE_PRICE
+	if e.Over {
+		return e
+	}
+	main := r.Branches[0].interrupted()
+	if run.Branches = []*branch{main}; r.canPublish() {
+		run.Equilibrium.Market.continueFrom(r.Branches[0].Market)
+	} else if main.Stage == nil {
+		run.Repricing, run.SlowCalls = r.publicStage() != pb.Progress_STAGE_PRICE, slowCalls{}
 	}
 	return e
 }
 
-// curvesAlone leaves out the tables that the next round replaces, or that can be worked out from the curves.
-func (m *market) curvesAlone() *market {
+// interrupted returns a thin copy of the branch, in which only the slow areas' plans are still awaited.
+func (b *branch) interrupted() *branch {
+	r, thin := b.run, &branch{Round: b.Round}
+	if s, ok := b.Stage.(resumable); ok && b.Attempt.Move == nil && !b.Attempt.Traded {
+		thin.Stage = s.withoutOpenRound()
+	} else {
+		if r.Equilibrium == nil {
+			thin.Market = b.Market.thinned(false)
+		}
+		return thin
+	}
+	thin.StageRounds, thin.Attempt, thin.Calls = b.StageRounds, b.Attempt, map[int]*call{}
+	thin.Attempt.Fixed, thin.Attempt.Settled, thin.Attempt.FromBase = nil, nil, maps.Clone(b.Attempt.FromBase)
+	m := b.Market.copy()
+	for i, open := range b.Calls {
+		if a, task := m.Areas[i], open.Task.task; a.StandIn && searches(task) {
+			thin.Calls[i] = open
+		} else if task.GetConfirm() != nil {
+			if a.Confirmed, a.Latest.ExportsMW = false, a.Terms.ExportsMW; task.GetConfirm().GetFromBase() {
+				thin.Attempt.FromBase[i] = true
+			}
+		}
+	}
+	thin.Market = m.thinned(b.Stage.name() == confirmStage)
+	return thin
+}
+
+// A resumable stage can go on although only some areas have answered its open round.
+type resumable interface{ withoutOpenRound() stage }
+
+func (p *pricing) withoutOpenRound() stage {
+	p = new(*p)
+	p.Heard, p.Test, p.Certificate = nil, nil, nil
+	return p
+}
+
+// An area that has already taken a rung has nothing more to fix when it is asked again.
+func (f *fixing) withoutOpenRound() stage {
+	f = new(*f)
+	if f.Repriced == 0 || f.Turns.Taken > 0 {
+		f.Rung = f.RungBelow
+	}
+	f.Below, f.Turns = nil, turns{Failed: true}
+	return f
+}
+
+func (c *confirming) withoutOpenRound() stage {
+	c = new(*c)
+	c.Certificate = nil
+	return c
+}
+
+func (p *planning) withoutOpenRound() stage { return p }
+
+func (s *settling) withoutOpenRound() stage { return s }
+
+// thinned leaves out the tables that the next round replaces, or that can be worked out from the curves. Plans
+// are kept, if at all, by their distances from the targets, since nearly all of those are zero.
+func (m *market) thinned(withPlans bool) *market {
 	m = m.copy()
-	m.FlowsMW, m.RampRents = rounded(m.FlowsMW), nil
-	m.forgetStates() // A gateway may have dropped them by the time that the checkpoint is read.
+	if m.RampRents = rounded(m.RampRents); !withPlans {
+		m.FlowsMW = rounded(m.FlowsMW)
+	}
 	for _, a := range m.Areas {
+		if a.OffMW = nil; withPlans && called(a) {
+			a.OffMW = a.Terms.ExportsMW.Map(func(i, t int) float64 { return math.Round(a.offTargetMW(i, t)*0x1p30) / 0x1p30 })
+		}
+		if called(a) {
+			a.Latest, a.Stated, a.BoundMultipliers = point{}, statement{}, nil
+		}
 		a.Curve = point{rounded(a.Curve.ExportsMW), rounded(a.Curve.Multipliers)}
-		a.Terms, a.Latest, a.Stated = point{}, point{}, statement{}
-		a.OffMW, a.BoundMultipliers, a.MarginalCosts, a.Firmness, a.AskedBefore, a.PlannedBeforeMW = nil, nil, nil, nil, nil, nil
+		a.Terms, a.Firmness, a.MarginalCosts, a.AskedBefore, a.PlannedBeforeMW = point{}, rounded(a.Firmness), nil, nil, nil
+		if a.Penalty.Net != nil {
+			weights := rounded(table.Table{a.Penalty.Net, a.Penalty.Split})
+			a.Penalty = penalty{weights[0], weights[1]}
+		}
 	}
 	return m
 }
 
-// rounded keeps seven digits, which gob stores in two thirds of the room.
+// rounded keeps six digits, which gob stores in half the room.
 func rounded(values table.Table) table.Table {
-	if values == nil {
-		return nil
-	}
-	return values.Map(func(i, t int) float64 { return float64(float32(values[i][t])) })
+	return values.Map(func(i, t int) float64 {
+		return math.Float64frombits((math.Float64bits(values[i][t]) + 1<<31) >> 32 << 32)
+	})
 }
 
-func (e essentials) resume() *Run {
-	r := &Run{shared: e.Run}
-	if e.Market == nil { // It has failed.
-		r.link()
-		return r
-	}
-	main := &branch{Market: e.Market, Round: r.Round}
-	if r.Branches = []*branch{main}; r.Equilibrium != nil {
-		r.Equilibrium.Market = e.Market
-	}
-	r.link()
-	for _, a := range e.Market.Areas {
-		a.Latest = a.Curve
+// refill works out the tables that thinned has left out.
+func (r *Run) refill(m *market, withPlans bool) {
+	m.setFlows(m.FlowsMW)
+	for _, a := range m.Areas {
+		if a.Terms.Multipliers = a.Curve.Multipliers; a.StandIn {
+			continue
+		}
+		if a.Latest = a.Curve; withPlans {
+			a.Latest.ExportsMW, a.OffMW = a.OffMW.Map(func(i, t int) float64 { return a.Terms.ExportsMW[i][t] + a.OffMW[i][t] }), nil
+		}
 		if r.Equilibrium != nil {
 			a.BoundMultipliers = r.Coupling.Rows(a.Index, r.Equilibrium.Prices)
 		}
 	}
-	if !slices.ContainsFunc(e.Market.Areas, func(a *area) bool { return a.Penalty.Net == nil }) {
-		e.Market.clear()
+	if !withPlans && !slices.ContainsFunc(m.Areas, func(a *area) bool { return a.Penalty.Net == nil }) {
+		m.clear()
 	}
-	main.Market, r.Budget.ReliefEnds = e.Market.copy(), 0
+}
+
+func (e essentials) resume() *Run {
+	r := &Run{shared: e.Run}
+	if r.Budget.ReliefEnds = 0; e.Over {
+		if r.link(); r.Equilibrium != nil {
+			r.refill(r.Equilibrium.Market, false)
+		}
+		return r
+	}
+	main := r.Branches[0]
+	if main.Market == nil {
+		main.Market = r.Equilibrium.Market.copy()
+	}
+	if r.link(); r.Equilibrium != nil {
+		r.refill(r.Equilibrium.Market, false)
+	}
+	r.refill(main.Market, main.Stage != nil && main.Stage.name() == confirmStage)
 	switch {
-	case e.Over:
-		r.Branches = nil
-	case r.Best != nil && r.Best.Appraised:
+	case main.Stage != nil:
+		main.Attempt.Fixed = main.Market.copy().Areas
+	case r.Best != nil && r.Best.Appraised, r.canPublish() && !worthAnotherAttempt(main):
 		r.Branches, r.Best.Appraised = nil, false
 		r.appraise(main)
+		return r
+	case r.canPublish():
+		main.Stage = startMoreAttempts(main)
 	default:
+		r.Equilibrium, r.Best, r.Attempts = nil, nil, 0
+		main.Market.forgetStates()
 		main.follow(stateLost)
-		r.advance()
 	}
+	r.advance()
 	return r
 }

@@ -88,6 +88,31 @@ func TestARunGoesOnFromItsEssentialsAtAnyMoment(t *testing.T) {
 	}
 }
 
+func TestAFailoverFromTheEssentialsDoesNotLoseTheAttempt(t *testing.T) {
+	for _, name := range []string{"quick", "slow"} {
+		d, lostSeconds, failovers := failoverDays[name], 0.0, 0.0
+		d.moves, d.units = 0, 40
+		for seed := range uint64(6) {
+			steady, _, answers := d.failOver(t, seed, 0, nil)
+			for step := 1; step < 8; step++ {
+				result, _, _ := d.failOver(t, seed, answers*step/8, (*Run).smallCheckpoint)
+				lostSeconds, failovers = lostSeconds+result.seconds-steady.seconds, failovers+1
+			}
+		}
+		if t.Logf("%s: %.1f s", name, lostSeconds/failovers); lostSeconds/failovers > 3*d.call.Seconds()+d.slowCall.Seconds()/4 {
+			t.Errorf("%s: a failover costs %.1f s", name, lostSeconds/failovers)
+		}
+	}
+}
+
+func BenchmarkAContinentalCheckpoint(b *testing.B) {
+	r := large(60, 150, 192, 1, false)
+	r.Best, r.Base, r.Branches[0].Stage = nil, inheritance{}, &fixing{}
+	for b.Loop() {
+		b.ReportMetric(float64(len(r.Checkpoint())), "bytes")
+	}
+}
+
 // large returns a run in its later stages, with every table full of numbers that cannot be compressed.
 func large(areas, ties, periods, branches int, meshed bool) *Run {
 	random := rand.New(rand.NewPCG(1, 0))
