@@ -14,6 +14,9 @@ type agreement struct {
 	States     []uint64
 	GapBound   float64
 	MismatchMW float64
+	// Unavoidable is the part of the gap that every schedule has. EarlierBounds says that the run has since proven other bounds.
+	Unavoidable   float64
+	EarlierBounds bool
 	// Score ranks agreements. One that leans on the tolerance must be clearly cheaper to win.
 	Score float64
 	// Held says that these are the base version's flows.
@@ -30,7 +33,7 @@ type agreement struct {
 // their mean does. It reports false if that schedule is not yet known to be deliverable, and may then have
 // opened a round.
 func (r *Run) consider(b *branch, m *market) bool {
-	found := &agreement{GapBound: m.gap(), MismatchMW: m.mismatchMW(), Held: holding(b)}
+	found := &agreement{GapBound: m.gap(), Unavoidable: r.Equilibrium.unavoidable(), MismatchMW: m.mismatchMW(), Held: holding(b)}
 	mismatchCost := r.Settings.Improve.MismatchPrices * m.TypicalPrice * m.totalMismatchMW()
 	found.Score = m.refinedGap() + mismatchCost
 	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
@@ -123,7 +126,7 @@ func (r *Run) hasAgreed() bool { return r.canPublish() || r.Best != nil && r.Bes
 
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
-	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.GapBound, Prices: r.tiePrices(), WarmStart: r.warmStart()}
+	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.provenGap(), Prices: r.tiePrices(), WarmStart: r.warmStart()}
 	result.NoGapBound = r.noGapBound()
 	result.WideGap = r.gapIsWide() && result.NoGapBound == ""
 	for i, name := range r.Names {

@@ -78,7 +78,7 @@ func startDiving(b *branch) stage {
 	return startFixing(b)
 }
 
-// within reports whether a gap exceeds what the slow areas left by at most a share of the value traded.
+// within reports whether a gap exceeds what no attempt can mend by at most a share of the value traded.
 func (r *Run) within(gap, share float64) bool {
-	return gap-r.Equilibrium.SlowGap <= share*r.Equilibrium.ValueTraded
+	return gap-r.Equilibrium.SlowGap-r.Equilibrium.unavoidable() <= share*r.Equilibrium.ValueTraded
 }

@@ -116,6 +116,8 @@ func (b *branch) withdrawOverdueCalls() {
 		} else if task.GetTransit() != nil && open.Left != 0 && r.Budget.overdue(i, taken) { // Its plan serves as it is.
 			delete(b.Calls, i)
 			b.Market.Areas[i].stopTransits(func(int) bool { return true })
+		} else if tightens(task) && open.Left != 0 && taken > r.Settings.SlowAreas.LongCall {
+			delete(b.Calls, i)
 		} else if task.GetQuote() != nil && open.Left != 0 && r.standInsAllowed() && r.Budget.lagging(i, taken) {
 			// It is too soon to call the area slow, but not for the others to begin pricing.
 			open.Late = true
@@ -166,6 +168,13 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 		b.StageRounds++
 		b.beginRound(last)
 	}
+}
+
+// askAside opens a round that the stage does not count, since no plan changes.
+func (b *branch) askAside(taskFor func(*area) *pb.Task) {
+	rounds := b.StageRounds
+	b.ask(taskFor)
+	b.StageRounds = rounds
 }
 
 // searches reports whether a task may have the area search among unit commitments.

@@ -54,12 +54,19 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 		r.Solves[a.Index]++
 		// A side branch's call may have waited for a worker, and an offer is as much work as dozens of other calls.
 		// An appraisal must not change the pace that the next run inherits.
-		if b.isMain() && open.Task.task.GetOffer() == nil && b.Stage.name() != appraiseStage {
+		if b.isMain() && open.Task.task.GetOffer() == nil && !tightens(open.Task.task) && b.Stage.name() != appraiseStage {
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
 		}
 	}
 	if b.Stage.name() == appraiseStage { // The run has its agreement, which no answer can take away.
 		b.Stage.learn(b, a, open.Task.task, answer)
+		r.advance()
+		return nil
+	}
+	if task := open.Task.task; tightens(task) { // The run can do without it, so no failure counts.
+		if answer.GetStatus() == pb.Answer_STATUS_SOLVED && !answer.GetPlansOnly() {
+			r.noteUnavoidable(a.Index, min(answer.GetResidual(), task.GetBound().GetAttainedResidual()))
+		}
 		r.advance()
 		return nil
 	}

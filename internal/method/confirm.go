@@ -63,7 +63,7 @@ func (c *confirming) step(b *branch) event {
 	}
 	if b.StageRounds > 0 {
 		if m.every(confirmed) && m.mismatchMW() <= toleratedMW && b.run.consider(b, m) && (closeEnough(b) || mustRelieveNow(b)) {
-			return finished
+			return b.agreed(m)
 		}
 		if len(b.Calls) > 0 || b.Stage == nil { // The areas are checking their lines, or the run has started over.
 			return pending
@@ -100,7 +100,7 @@ func (c *confirming) step(b *branch) event {
 	})
 	if len(b.Calls) == 0 { // Every plan is at its targets.
 		if b.run.consider(b, m) {
-			return finished
+			return b.agreed(m)
 		}
 		b.StageRounds++
 	}

@@ -100,8 +100,7 @@ func (b *branch) askToCheckLines(m *market, flowsMW table.Table, doubtsMW []floa
 	if b.LineChecks == nil {
 		b.LineChecks = map[int]lineCheck{}
 	}
-	rounds := b.StageRounds
-	b.ask(func(a *area) *pb.Task {
+	b.askAside(func(a *area) *pb.Task {
 		exportsMW, state := m.coupling.Exports(a.Index, flowsMW)[:a.Ties], m.Areas[a.Index].confirmedState()
 		was := b.LineChecks[a.Index]
 		if !a.meshed() || m.coupling.Meshes[a.Index].OneBus || was.State == state && slices.EqualFunc(was.ExportsMW, exportsMW, slices.Equal) {
@@ -113,7 +112,6 @@ func (b *branch) askToCheckLines(m *market, flowsMW table.Table, doubtsMW []floa
 	for i, open := range b.Calls {
 		open.Task.task.FromState = b.LineChecks[i].State
 	}
-	b.StageRounds = rounds // The stage sees no round, since no plan changes.
 }
 
 func (b *branch) learnLineCheck(a *area, answer *pb.Answer) {

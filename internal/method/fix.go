@@ -17,6 +17,8 @@ type fixing struct {
 	Rung, Stride int
 	// Repriced counts the rounds since the latest decisions, and Polished the rounds of polishing.
 	Repriced, Polished int
+	// Unpolished is the sum of the residuals before each area's latest turn to polish.
+	Unpolished float64
 	// Below has the areas as they were before the latest rung, at RungBelow.
 	Below     []*area
 	RungBelow int
@@ -59,7 +61,12 @@ func (f *fixing) step(b *branch) event {
 	case unitsAreFree:
 		f.Turns.Failed = f.Turns.Failed || f.Turns.Taken > 0 && unrest > s.ClashTolerance
 		f.climb(b)
+	case b.Attempt.Move == nil && b.tightensBounds(b.Market):
+		return pending
 	case f.worthPolishing(b):
+		if f.Polished%2 == 0 {
+			f.Unpolished = b.Market.optimalityResidual()
+		}
 		f.Polished++
 	default:
 		return finished
@@ -116,7 +123,8 @@ func (f *fixing) climb(b *branch) {
 // worthPolishing is false for an attempt that makes a move, since more moves gain more in the same time.
 func (f *fixing) worthPolishing(b *branch) bool {
 	r, s := b.run, b.run.Settings.Fix
-	return b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(s.RoundsForPolishing) &&
+	pays := f.Polished == 0 || f.Polished%2 == 1 || b.Market.optimalityResidual() < (1-r.Settings.Improve.WorthwhileGain)*f.Unpolished
+	return pays && b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(s.RoundsForPolishing) &&
 		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
 }
 

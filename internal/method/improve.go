@@ -11,12 +11,12 @@ func (r *Run) goodEnoughGap() float64 {
 	return max(s.GoodEnoughMoney, s.WideGap*r.Equilibrium.ValueTraded)
 }
 
-func (r *Run) gapIsWide() bool { return r.Best.GapBound > r.goodEnoughGap() }
+func (r *Run) gapIsWide() bool { return r.Best.provenGap() > r.goodEnoughGap() }
 
 // goodEnough reports whether the run's cheapest agreement leaves little for an attempt to gain.
 func goodEnough(b *branch) bool {
 	r := b.run
-	return r.Best != nil && r.LeastGap-r.Equilibrium.SlowGap <= r.goodEnoughGap()
+	return r.Best != nil && r.LeastGap-r.Best.Unavoidable-r.Equilibrium.SlowGap <= r.goodEnoughGap()
 }
 
 // worthAnotherAttempt is true until many attempts in a row have gained nothing. Much of a wide gap may be
@@ -36,7 +36,7 @@ func worthAnotherAttempt(b *branch) bool {
 	if r.Attempts == 1 && worthReplanning(b) {
 		return true
 	}
-	patience := min(s.Patience*r.Best.GapBound/r.goodEnoughGap(), float64(s.MostFailures))
+	patience := min(s.Patience*r.Best.provenGap()/r.goodEnoughGap(), float64(s.MostFailures))
 	if traders := len(r.traders()); traders == len(r.Names) {
 		patience = min(patience, float64(traders*r.Settings.Offers.FailuresAnArea))
 	}

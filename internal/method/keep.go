@@ -98,7 +98,7 @@ func (k *keeping) step(b *branch) event {
 	case wanted && slices.Contains(k.Asked, false): // A slow area's call is dear, so it is asked last.
 		k.ask(b, func(a *area) bool { return !k.Asked[a.Index] })
 	case wanted && r.consider(b, plans):
-		return finished
+		return b.agreed(plans)
 	case len(b.Calls) == 0: // Otherwise the areas are checking their lines.
 		return k.giveUpPlans(b)
 	}

@@ -18,11 +18,17 @@ func (a *trader) openings() []*pb.Task {
 
 func TestMovesStartFromTheBestAgreementInSeveralWays(t *testing.T) {
 	m := wasteful(t, math.MaxUint32)
-	best := m.version().States["east"]
+	best := map[uint64]bool{}
+	m.watch = func() {
+		if m.run.Best != nil {
+			best[m.run.Best.States[1]] = true
+		}
+	}
+	m.version()
 	var windows, wholes, reversals int
 	for _, task := range m.traders["east"].openings() {
-		if fix := task.GetFix(); task.FromState != best {
-			t.Fatalf("a move started from state %d, and the best is %d", task.FromState, best)
+		if fix := task.GetFix(); !best[task.FromState] {
+			t.Fatalf("a move started from state %d, which was never the best", task.FromState)
 		} else if len(fix.KeptPeriods) > 0 {
 			windows++
 		} else {

@@ -17,6 +17,9 @@ type pricing struct {
 	// The earliest rounds for the next stopping test and for the next certificate.
 	NextTest, NextCertificate int
 	FailedTests               int
+	// Stalls counts the rounds in a row that have hardly brought the flows together, and Residual is the last one's primal residual.
+	Stalls   int
+	Residual float64
 	// Test or Certificate is set while the areas are answering for it.
 	Test        *stoppingTest
 	Certificate *certificate
@@ -40,7 +43,9 @@ func (p *pricing) step(b *branch) event {
 			b.run.SlowCalls.LastGap = e.SlowGap
 			return needsPlans
 		}
-		b.run.Equilibrium = e
+		if b.run.Equilibrium = e; b.run.Best != nil {
+			b.run.Best.EarlierBounds = true
+		}
 		return finished
 	case test != nil && test.Earlier == nil && slices.ContainsFunc(m.Areas, hasTangent):
 		p.Test = askForBounds(b, p.FailedTests, test)
@@ -67,13 +72,16 @@ func (p *pricing) step(b *branch) event {
 	priced := p.Rounds > 0 && test == nil && certificate == nil && m.every(func(a *area) bool { return a.StandIn || p.Heard[a.Index] })
 	if priced {
 		p.adoptScale(b)
+		p.noteProgress(m)
 	}
 	testable := priced && p.Rounds >= p.NextTest && p.worthTesting(b)
 	// Prices can converge on a shortfall, since it is only a cost. Short of that, a slow call is too dear, until
 	// the prices are beyond any scarcity.
 	// An integer-only area answers without calling its engine.
 	cheap := m.every(func(a *area) bool { return called(a) || a.IntegerOnly })
-	suspect := testable && m.anywhere((*area).shortIn) || !testable && (cheap && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
+	// A proof costs as much as a cold solve, and a scarce hour has high prices too. But its flows keep coming together.
+	stalled := p.Stalls >= 2 || !m.every(called)
+	suspect := testable && m.anywhere((*area).shortIn) || !testable && (cheap && stalled && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
 	switch {
 	case priced && suspect && p.Rounds >= p.NextCertificate:
 		p.Certificate, p.NextCertificate = askForCertificate(b), p.Rounds+s.CertificatePause+p.Rounds/s.CertificatePauseDivisor
@@ -98,6 +106,14 @@ func (p *pricing) step(b *branch) event {
 		b.ask(m.withTransits(priceTask))
 	}
 	return pending
+}
+
+func (p *pricing) noteProgress(m *market) {
+	const stalledShare = 0.9
+	was := p.Residual
+	if p.Stalls, p.Residual = p.Stalls+1, m.primalResidual(); was == 0 || p.Residual < stalledShare*was {
+		p.Stalls = 0
+	}
 }
 
 func priceTask(a *area) *pb.Task {

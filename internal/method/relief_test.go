@@ -45,13 +45,24 @@ func TestWithNoTimeForImprovingAnAgreementThatStrainsAnAreaIsPublishedAtOnce(t *
 	}
 }
 
-// strainedTrials are runs whose default time for improving is over before their first agreement.
+var strainedSeeds []uint64
+
+// strainedTrials are the first few runs that need relief although their default time for improving is over. About one in a hundred does.
 func strainedTrials(t *testing.T) (trials []*trial) {
-	for seed := range uint64(40) {
+	trial := func(seed uint64) *trial {
 		settings := testSettings()
 		settings.Improve.MostShare = 0
 		grid, fleets := slowScarceDay.study(seed)
-		trials = append(trials, slowScarceDay.trial(t, Problem{Grid: grid, Settings: settings}, fleets))
+		return slowScarceDay.trial(t, Problem{Grid: grid, Settings: settings}, fleets)
+	}
+	for seed := uint64(0); seed < 600 && len(strainedSeeds) < 3; seed++ {
+		m := trial(seed)
+		if m.playUntilDeadline(); m.run.Budget.ReliefEnds > 0 {
+			strainedSeeds = append(strainedSeeds, seed)
+		}
+	}
+	for _, seed := range strainedSeeds {
+		trials = append(trials, trial(seed))
 	}
 	return trials
 }

@@ -27,7 +27,8 @@ func worthSettlingAgain(b *branch) bool {
 	if b.Attempt.Traded && b.Market.refinedGap() > r.Settings.Improve.Cutoff*r.Best.Score+r.goodEnoughGap() {
 		return false
 	}
-	return r.Settings.Improve.SettleAgain && (b.StageRounds > 1 || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
+	lost := b.Market.gap() > (1+r.Settings.Improve.WorthwhileGain)*b.Market.with(b.Attempt.Fixed).optimalityResidual()
+	return r.Settings.Improve.SettleAgain && (b.StageRounds > 1 && lost || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
 		!r.within(r.Best.GapBound, r.Settings.Improve.NarrowGap) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
 }
 

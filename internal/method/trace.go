@@ -52,10 +52,10 @@ func (b *branch) endRound() {
 	if m.TypicalPrice != 0 {
 		line.PrimalResidual, line.DualResidual = single(m.primalResidual()), single(m.dualResidual())
 	}
-	if line.Task == "bound" {
+	if line.Task == "bound" && b.Stage.name() == priceStage {
 		line.GapBound = proto.Float32(single(m.optimalityResidual()))
 	} else if b.run.Best != nil {
-		line.GapBound = proto.Float32(single(b.run.Best.GapBound))
+		line.GapBound = proto.Float32(single(b.run.Best.provenGap()))
 	}
 	if b == b.run.Branches[0] {
 		b.run.MismatchMW = mismatchMW

@@ -51,6 +51,8 @@ type trader struct {
 	boundSlack float64
 	// lumpLoss is what any whole commitment wastes.
 	lumpLoss float64
+	// unavoidableLoss is as much of that as it can prove.
+	unavoidableLoss float64
 	// strainLoss is what the base version's commitment wastes, unless a trial premium below its price shows that.
 	strainLoss float64
 	// quoteError is how far its solver misstates its prices, up and down in turn.
@@ -198,6 +200,9 @@ func (a *trader) calls(kind string) int {
 func (a *trader) reply(task *pb.Task) *pb.Answer {
 	if task.GetAppraise() != nil {
 		return a.appraise(task)
+	}
+	if tightens(task) {
+		return &pb.Answer{Status: pb.Answer_STATUS_SOLVED, Residual: a.unavoidableLoss}
 	}
 	answer := a.solve(task)
 	if answer.Status == pb.Answer_STATUS_SOLVED && !a.statesNoPrices && (task.GetConfirm() != nil || task.GetPlan() != nil || task.GetKeep() != nil) {
