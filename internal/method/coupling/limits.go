@@ -167,17 +167,26 @@ func (c *Coupling) Reconcile() (atFault table.Table) {
 	if h == nil {
 		return nil
 	}
-	excessesMW, prices := c.ExcessesMW(flowsMW), c.LimitPrices(h.rents())
+	excessesMW := c.ExcessesMW(flowsMW)
 	if !c.passesLimits(flowsMW, easedMW) {
 		for l, limit := range c.Limits {
 			floats.Add(limit.MostMW, mapped(excessesMW[l], func(mw float64) float64 { return max(mw, 0) }))
 		}
 		return nil
 	}
-	// Single periods are solved exactly. With ramps it takes a proof, which is a bound below zero on a sum that is zero.
-	none := mapped(c.Ends, func(ends []End) table.Table { return table.Zeros(len(ends), c.Periods) })
-	if len(h.ramped) > 0 && c.Bound(none, prices) >= 0 {
-		return nil
+	if len(h.ramped) == 0 { // Single periods are solved exactly.
+		return excessesMW.Map(func(l, t int) float64 { return excessesMW[l][t] - projectedMW })
 	}
-	return excessesMW.Map(func(l, t int) float64 { return excessesMW[l][t] - projectedMW })
+	// With ramps it takes a proof: a bound below zero on a sum that is zero. The limits' prices run away toward one.
+	h.draw()
+	before := c.LimitPrices(h.rents())
+	h.followRamps()
+	after := c.LimitPrices(h.rents())
+	none := mapped(c.Ends, func(ends []End) table.Table { return table.Zeros(len(ends), c.Periods) })
+	for _, ray := range []table.Table{after, after.Map(func(l, t int) float64 { return max(after[l][t]-before[l][t], 0) })} {
+		if size := ray.Largest(); c.Bound(none, ray) < -projectedMW*size {
+			return ray.Map(func(l, t int) float64 { return ray[l][t] - size/1000 })
+		}
+	}
+	return nil
 }

@@ -102,13 +102,13 @@ def relax_central(study: Study, time_limit_s: float = 600) -> CentralSolution:
         return CentralSolution(Outcome.TIME_LIMIT)
 
 
-def joint_limits(study: Study) -> list[JointLimit]:
+def joint_limits(study: Study, from_period: int = 0) -> list[JointLimit]:
     """A tie's flow is the export of the area that it is from."""
     grid = study.grid
     return [
         JointLimit(
-            {(grid.ties[tie].from_area, tie): w for tie, w in grid.limit_weights(name).items()},
-            np.broadcast_to(limit.limit_mw, grid.periods),
+            {(grid.ties[tie].from_area, tie): w[from_period:] for tie, w in grid.limit_weights(name).items()},
+            np.broadcast_to(limit.limit_mw, grid.periods)[from_period:],
         )
         for name, limit in grid.limits.items()
     ]
