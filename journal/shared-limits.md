@@ -26,8 +26,9 @@ times above were taken beside the rehearsal's workers, so they flatter the gain.
 | 30 × 48, 0 | 1.5 (2.5) | 0.03 | 0.2 | 0.1 |
 | 30 × 48, 120 | 9 (24) | 4 | 0.4 | 0.1 |
 | 150 × 192, 0 | 10 (13) | 0.5 | 3 | 2.5 |
-| 150 × 192, 120 | 43 (62) | 33 (40) | 11 | 2.7 |
+| 150 × 192, 120 | 29 to 41 (49 to 62) | 33 (40) | 11 | 2.7 |
 
+With limits, the periods are not first cleared apart if a ramp held the last flows. Before that the large case took 43 (62).
 The worst clearing is the cold one. A third of the time goes to substitutions in the areas' Laplacian, which are chains of
 dependent loads, and an eighth to the rows' products.
 

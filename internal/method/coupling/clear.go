@@ -49,7 +49,9 @@ func (c *Coupling) Clear(curves []Curve, startMW table.Table) table.Table {
 // a table of prices with those of the ties' ramps, and of the limits.
 func (c *Coupling) ClearAgain(curves []Curve, startMW, startRents table.Table) (flowsMW, rents table.Table) {
 	h := c.newHorizon(startMW, startRents, func(p *period, t int) { c.fill(p, curves, t) })
-	if h.startRamps(startMW, startRents) {
+	// With limits it is dear to find out that a ramp which held the last flows still binds.
+	if len(c.Limits) > 0 && c.passesRamps(startMW, -rampNoiseMW) || !h.clearApart() {
+		h.startRamps(startMW, startRents)
 		h.followRamps()
 		h.pin(1, c.LimitPrices(h.rents()))
 	}

@@ -38,13 +38,10 @@ type rampedTie struct {
 	work                                       *tieWork
 }
 
-// newHorizon clears each period by itself, once the caller has given it its costs.
+// newHorizon has the caller give each period its costs.
 func (c *Coupling) newHorizon(startMW, startRents table.Table, fill func(p *period, t int)) *horizon {
 	h := &horizon{Coupling: c.prepared(), periods: make([]*period, c.Periods)}
-	h.each(c.Periods, func(t int) {
-		h.periods[t] = c.periodAt(t, startMW, startRents, fill)
-		h.periods[t].solve()
-	})
+	h.each(c.Periods, func(t int) { h.periods[t] = c.periodAt(t, startMW, startRents, fill) })
 	return h
 }
 
@@ -76,15 +73,23 @@ func (h *horizon) rents() table.Table {
 	return append(rents, table.Of(len(h.Limits), h.Periods, func(l, t int) float64 { return max(h.periods[t].rows[l].price, 0) })...)
 }
 
-// startRamps begins ADMM if the flows break a ramp, and reports whether they do.
-func (h *horizon) startRamps(startMW, startRents table.Table) bool {
-	broken := false
-	for k, flowsMW := range h.flowsMW() {
-		broken = broken || h.Ties[k].breaksRamps(flowsMW)
+// clearApart clears each period by itself, and reports whether those flows keep the ramps.
+func (h *horizon) clearApart() bool {
+	h.each(h.Periods, func(t int) { h.periods[t].solve() })
+	return !h.passesRamps(h.flowsMW(), rampNoiseMW)
+}
+
+func (c *Coupling) passesRamps(flowsMW table.Table, byMW float64) bool {
+	for k := range c.Ties {
+		if c.Ties[k].passesRamps(flowsMW[k], byMW) {
+			return true
+		}
 	}
-	if !broken {
-		return false
-	}
+	return false
+}
+
+// startRamps begins ADMM.
+func (h *horizon) startRamps(startMW, startRents table.Table) {
 	for k, tie := range h.Ties {
 		if !math.IsInf(slices.Min(tie.RampMW), 1) {
 			h.ramped = append(h.ramped, h.newRampedTie(k, startMW[k], startRents))
@@ -99,7 +104,6 @@ func (h *horizon) startRamps(startMW, startRents table.Table) bool {
 			}
 		}
 	}
-	return true
 }
 
 // newRampedTie takes for a weight the geometric mean of the tie's slope when other ties make up for it and when none does.

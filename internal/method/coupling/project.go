@@ -36,9 +36,10 @@ func (c *Coupling) project(wantedMW table.Table, spared func(area, t int) bool, 
 			p.linear[k] = -p.split[k] * flowsMW[k][t]
 		}
 	})
-	if !h.startRamps(h.flowsMW(), nil) {
+	if h.clearApart() {
 		return h.flowsMW(), h
 	}
+	h.startRamps(h.flowsMW(), nil)
 	for range mostTries {
 		h.draw()
 		h.followRamps()

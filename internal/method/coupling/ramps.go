@@ -45,11 +45,8 @@ func (tie *Tie) firstStranded() (period int, shortMW float64) {
 	return -1, 0
 }
 
-// breaksRamps allows for a solver's tolerance, since the flows may be an area's own.
-func (tie *Tie) breaksRamps(flowsMW []float64) bool {
-	const noiseMW = 1e-5
-	return tie.passesRamps(flowsMW, noiseMW)
-}
+// rampNoiseMW allows for a solver's tolerance, since flows may be an area's own.
+const rampNoiseMW = 1e-5
 
 // KeepsRamps reports whether flows are within every ramp, but for rounding.
 func (tie *Tie) KeepsRamps(flowsMW []float64) bool { return !tie.passesRamps(flowsMW, RoundingMW) }
@@ -101,7 +98,7 @@ func (tie *Tie) nearest(wantedMW, weights []float64, work *tieWork) []float64 {
 	for t, mw := range wantedMW {
 		flowsMW[t], gains[t] = table.Clamp(mw, tie.LowMW[t], tie.HighMW[t]), weights[t]*mw
 	}
-	if tie.breaksRamps(flowsMW) {
+	if tie.passesRamps(flowsMW, rampNoiseMW) {
 		return tie.minimise(weights, gains, work)
 	}
 	return flowsMW

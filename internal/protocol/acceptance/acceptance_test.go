@@ -96,6 +96,7 @@ func TestWhatARunMayChange(t *testing.T) {
 		"another name":      {unknown, func(_ *pb.Brief, tie *pb.Tie) { tie.Name = "new" }},
 		"another neighbour": {unknown, func(_ *pb.Brief, tie *pb.Tie) { tie.ToArea = "west" }},
 		"a reactance":       {unknown, func(_ *pb.Brief, tie *pb.Tie) { tie.Reactance = proto.Float64(0.1) }},
+		"higher losses":     {unknown, func(_ *pb.Brief, tie *pb.Tie) { tie.LossFactor = 0.01 }},
 		"swapped ends":      {unknown, func(_ *pb.Brief, tie *pb.Tie) { tie.FromArea, tie.ToArea = tie.ToArea, tie.FromArea }},
 		"others' tie":       {unknown, func(b *pb.Brief, _ *pb.Tie) { b.Ties = grid(100).Ties }},
 		"closed, with no past": {unknown, func(b *pb.Brief, tie *pb.Tie) {

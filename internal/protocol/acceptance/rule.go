@@ -35,7 +35,7 @@ func object(cause pb.Decline_Cause, tie int, format string, args ...any) *Object
 // widest returns a tie's largest limits from a period on. Neither is below 0, so that a tie whose
 // file forces a flow can still be closed.
 func widest(tie *pb.Tie, from int) *pb.TieLimits_Tie {
-	w := &pb.TieLimits_Tie{Name: tie.Name, FromArea: tie.FromArea, ToArea: tie.ToArea, HasReactance: tie.Reactance != nil}
+	w := &pb.TieLimits_Tie{Name: tie.Name, FromArea: tie.FromArea, ToArea: tie.ToArea, HasReactance: tie.Reactance != nil, LossFactor: tie.LossFactor}
 	for _, mw := range tie.LimitMw[from:] {
 		w.LimitMw, w.ForcedMw = max(w.LimitMw, mw), max(w.ForcedMw, -mw)
 	}
@@ -117,6 +117,8 @@ func check(asked *pb.TieLimits, files []*pb.TieLimits, past []string) *Objection
 			return object(pb.Decline_CAUSE_UNKNOWN_TIE, i, "no tie %.200q from %.200q to %.200q has been accepted", tie.Name, tie.FromArea, tie.ToArea)
 		case tie.HasReactance && !limits.HasReactance:
 			return object(pb.Decline_CAUSE_UNKNOWN_TIE, i, "tie %s has been accepted only without a reactance", tie.Name)
+		case tie.LossFactor > limits.LossFactor:
+			return object(pb.Decline_CAUSE_UNKNOWN_TIE, i, "tie %s: loss_factor is %g, and %g has been accepted", tie.Name, tie.LossFactor, limits.LossFactor)
 		case tie.LimitMw > limits.LimitMw:
 			return object(pb.Decline_CAUSE_WIDER_LIMIT, i, "tie %s: limit_mw is %.10g, and %.10g has been accepted", tie.Name, tie.LimitMw, limits.LimitMw)
 		case tie.ReverseLimitMw > limits.ReverseLimitMw:
@@ -150,6 +152,7 @@ func union(earlier, later *pb.TieLimits) *pb.TieLimits {
 		}
 		wide.LimitMw, wide.ReverseLimitMw = max(wide.LimitMw, tie.LimitMw), max(wide.ReverseLimitMw, tie.ReverseLimitMw)
 		wide.ForcedMw, wide.HasReactance = max(wide.ForcedMw, tie.ForcedMw), wide.HasReactance || tie.HasReactance
+		wide.LossFactor = max(wide.LossFactor, tie.LossFactor)
 	}
 	slices.SortStableFunc(both.Ties, byName)
 	return both

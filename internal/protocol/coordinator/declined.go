@@ -21,6 +21,8 @@ func declineReason(area string, brief *pb.Brief, decline *pb.Decline) string {
 	case pb.Decline_CAUSE_UNKNOWN_TIE:
 		if int(decline.Tie) < len(brief.Ties) && brief.Ties[decline.Tie].Reactance != nil {
 			tie += " with a reactance"
+		} else if int(decline.Tie) < len(brief.Ties) && brief.Ties[decline.Tie].LossFactor > 0 {
+			tie += " with this loss_factor"
 		}
 		return fmt.Sprintf("%s has not accepted %s between these areas: %s, or the run must do without the tie", area, tie, load)
 	case pb.Decline_CAUSE_WIDER_LIMIT:

@@ -124,6 +124,7 @@ def _accepted(gateway: Gateway, scenario: str = "") -> Brief | None:
             limit_mw=[tie.limit_mw] * last.periods,
             reverse_limit_mw=[tie.reverse_limit_mw] * last.periods,
             reactance=1.0 if tie.has_reactance else None,
+            loss_factor=tie.loss_factor,
         )
         for tie in last.ties
     ]

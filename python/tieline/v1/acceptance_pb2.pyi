@@ -41,6 +41,7 @@ class TieLimits(_message.Message):
         REVERSE_LIMIT_MW_FIELD_NUMBER: _builtins.int
         FORCED_MW_FIELD_NUMBER: _builtins.int
         HAS_REACTANCE_FIELD_NUMBER: _builtins.int
+        LOSS_FACTOR_FIELD_NUMBER: _builtins.int
         name: _builtins.str
         from_area: _builtins.str
         to_area: _builtins.str
@@ -51,6 +52,8 @@ class TieLimits(_message.Message):
         """The largest flow that a negative limit forces in any period, in either direction."""
         has_reactance: _builtins.bool
         """With a reactance the area also answers with its market flow on the tie."""
+        loss_factor: _builtins.float
+        """The area supplies half of the losses, so higher ones widen the range in which it answers."""
         def __init__(
             self,
             *,
@@ -61,10 +64,11 @@ class TieLimits(_message.Message):
             reverse_limit_mw: _builtins.float = ...,
             forced_mw: _builtins.float = ...,
             has_reactance: _builtins.bool = ...,
+            loss_factor: _builtins.float = ...,
         ) -> None: ...
         _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["forced_mw", b"forced_mw", "from_area", b"from_area", "has_reactance", b"has_reactance", "limit_mw", b"limit_mw", "name", b"name", "reverse_limit_mw", b"reverse_limit_mw", "to_area", b"to_area"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["forced_mw", b"forced_mw", "from_area", b"from_area", "has_reactance", b"has_reactance", "limit_mw", b"limit_mw", "loss_factor", b"loss_factor", "name", b"name", "reverse_limit_mw", b"reverse_limit_mw", "to_area", b"to_area"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 

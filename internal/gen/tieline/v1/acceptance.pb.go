@@ -838,7 +838,9 @@ type TieLimits_Tie struct {
 	// The largest flow that a negative limit forces in any period, in either direction.
 	ForcedMw float64 `protobuf:"fixed64,6,opt,name=forced_mw,json=forcedMw,proto3" json:"forced_mw,omitempty"`
 	// With a reactance the area also answers with its market flow on the tie.
-	HasReactance  bool `protobuf:"varint,7,opt,name=has_reactance,json=hasReactance,proto3" json:"has_reactance,omitempty"`
+	HasReactance bool `protobuf:"varint,7,opt,name=has_reactance,json=hasReactance,proto3" json:"has_reactance,omitempty"`
+	// The area supplies half of the losses, so higher ones widen the range in which it answers.
+	LossFactor    float64 `protobuf:"fixed64,8,opt,name=loss_factor,json=lossFactor,proto3" json:"loss_factor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,17 +924,24 @@ func (x *TieLimits_Tie) GetHasReactance() bool {
 	return false
 }
 
+func (x *TieLimits_Tie) GetLossFactor() float64 {
+	if x != nil {
+		return x.LossFactor
+	}
+	return 0
+}
+
 var File_tieline_v1_acceptance_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\n" +
 	"\x1btieline/v1/acceptance.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\xe6\x02\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\x87\x03\n" +
 	"\tTieLimits\x12\x1a\n" +
 	"\bscenario\x18\x01 \x01(\tR\bscenario\x12\x18\n" +
 	"\aperiods\x18\x02 \x01(\rR\aperiods\x12\x1b\n" +
 	"\tperiod_ms\x18\x03 \x01(\x03R\bperiodMs\x12-\n" +
-	"\x04ties\x18\x04 \x03(\v2\x19.tieline.v1.TieLimits.TieR\x04ties\x1a\xd6\x01\n" +
+	"\x04ties\x18\x04 \x03(\v2\x19.tieline.v1.TieLimits.TieR\x04ties\x1a\xf7\x01\n" +
 	"\x03Tie\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
@@ -940,7 +949,9 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\blimit_mw\x18\x04 \x01(\x01R\alimitMw\x12(\n" +
 	"\x10reverse_limit_mw\x18\x05 \x01(\x01R\x0ereverseLimitMw\x12\x1b\n" +
 	"\tforced_mw\x18\x06 \x01(\x01R\bforcedMw\x12#\n" +
-	"\rhas_reactance\x18\a \x01(\bR\fhasReactance\"L\n" +
+	"\rhas_reactance\x18\a \x01(\bR\fhasReactance\x12\x1f\n" +
+	"\vloss_factor\x18\b \x01(\x01R\n" +
+	"lossFactor\"L\n" +
 	"\tWhatIfCap\x12\x12\n" +
 	"\x04most\x18\x01 \x01(\rR\x04most\x12+\n" +
 	"\x03per\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03per\"p\n" +

@@ -107,7 +107,10 @@ def joint_limits(study: Study, from_period: int = 0) -> list[JointLimit]:
     grid = study.grid
     return [
         JointLimit(
-            {(grid.ties[tie].from_area, tie): w[from_period:] for tie, w in grid.limit_weights(name).items()},
+            {
+                (grid.ties[tie].from_area, tie): w[from_period:]
+                for tie, w in grid.limit_weights(name).items()
+            },
             np.broadcast_to(limit.limit_mw, grid.periods)[from_period:],
         )
         for name, limit in grid.limits.items()
