@@ -18,7 +18,7 @@ from tieline.solvers.columns.flows import MOST_ARCS, Flows
 from tieline.solvers.columns.separable import Vertex
 from tieline.solvers.columns.sparse import Indices, Sparse
 
-_STEPS, _SWEEPS = 2, 2  # of the method of multipliers, and over all variables in each of those
+_STEPS, _SWEEPS = 3, 2  # of the method of multipliers, and over all variables in each of those
 _GRAIN = 2.0**-30  # flows are multiples of this, so that their sums are exact
 _NONE = -1
 
@@ -42,6 +42,7 @@ class _Rows(NamedTuple):
     centre: Floats  # the dual if it lacks nothing
     supply_mw: Floats
     dual: Floats
+    turnover_mw: Floats  # all changes to the supply, either way
     room_mw: Floats  # how far the supply can move either way before the dual does
 
 
@@ -59,8 +60,8 @@ class _Paths(NamedTuple):
 
 def balance(
     coupling: Coupling, flows: Flows, bus: Ints, supply_mw: Floats, stiffness: Floats
-) -> Floats:
-    """Move the flows and the coupling's vertex towards the optimum. Return what each row lacks."""
+) -> tuple[Floats, Floats]:
+    """Move the flows and the coupling's vertex. Return what each row lacks, and its turnover."""
     programme, vertex = coupling.programme(supply_mw), coupling.vertex
     curves, size = programme.curves, len(stiffness)
     values = np.clip(vertex.values, curves.start[curves.first], curves.end[curves.last])
@@ -70,13 +71,13 @@ def balance(
     )
     levels, centre = programme.slacks, vertex.duals.copy()
     by_row_mw = programme.matrix.times(values) + values[levels] - programme.rhs
-    rows = _Rows(int(levels[0]), stiffness, 1 / stiffness, centre, by_row_mw, *np.empty((2, size)))
+    rows = _Rows(int(levels[0]), stiffness, 1 / stiffness, centre, by_row_mw, *np.zeros((3, size)))
     shape = 2, flows.counts.shape[1], MOST_ARCS
     tables = *np.empty(shape), *np.empty(shape, np.int64), np.empty(shape[1:], np.bool_)
     paths = _Paths._make([*tables, np.empty(size + 1, np.uint32), np.empty(size + 1)])
     _descend(programme.matrix, coupling.feed, variables, rows, flows, bus, paths, _STEPS, _SWEEPS)
     coupling.move_to(Vertex(values, vertex.basic, rows.dual))
-    return np.asarray(values[levels] - rows.supply_mw)
+    return values[levels] - rows.supply_mw, rows.turnover_mw
 
 
 @compiled
@@ -136,6 +137,7 @@ def _supply(variables: _Variables, rows: _Rows, i: int, more_mw: float) -> None:
     """Add to a row's supply, and let its level and its dual follow."""
     j = rows.first_level + i
     rows.supply_mw[i] += more_mw
+    rows.turnover_mw[i] += abs(more_mw)
     level = _settle(variables, j, rows.supply_mw[i], -rows.centre[i], rows.softness[i])
     variables.value[j], at = level, variables.at[j]
     rows.dual[i] = rows.centre[i] + rows.stiffness[i] * (level - rows.supply_mw[i])

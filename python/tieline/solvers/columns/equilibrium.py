@@ -10,7 +10,7 @@ from typing import Self
 
 import numpy as np
 
-from tieline.common.arrays import Floats
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.balancing import balance
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
@@ -18,6 +18,8 @@ from tieline.solvers.columns.fleet import Fleet, Masks
 from tieline.solvers.columns.flows import Flows
 from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.predictor import clear, first_prices
+from tieline.solvers.columns.start_cost import last_stop_decides
+from tieline.solvers.columns.stiffness import Stiffness
 from tieline.solvers.columns.unit_dp import cheapest_schedules
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
@@ -34,11 +36,9 @@ from tieline.solvers.relaxation import (
 # latter is large only while the targets are far off, when the next round will change them anyway.
 _TOLERANCE, _PENALTY_TOLERANCE = 4e-5, 0.02
 _MOST_PASSES = 60
-# A dual moves by one typical price if its row lacks this share of the demand.
-_ELASTICITY = 0.3
-# A row gets stiffer while over this share of what it lacks stays, and softer when it overshoots.
-_STUCK_SHARE, _STIFFER, _SOFTER, _STIFFEST = 0.5, 1.5, 0.7, 1e5
-_LEAST_METRIC = 1e-4
+_PASSES_A_SURVEY = 3  # in between, only the units that last gained are asked
+_PASSES_A_CLEARING = 4  # coordinate descent moves a store's energy by only a period in each sweep
+_LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieves the others
 _UNSEEN_PRICE = 0.01  # in typical prices: the error counted for a MW on a line that had no row
 _STEPS = 1e-5 * 3.5 ** np.arange(14)  # of the virtual supply, in typical prices
 _LEAST_GAIN_MW = 1e-6  # valued at the typical price: what a new schedule must save
@@ -59,6 +59,7 @@ class Equilibrium:
         self._size_mw = max(
             np.abs(problem.demand_mw).mean(), *(u.maximum_mw for u in problem.units)
         )
+        self._is_charged_exactly = all(map(last_stop_decides, problem.units))  # for its starts
         self.last_coupling: Coupling | None = None  # cleared against the units' last supply
         self._coupling: Coupling  # where the descent goes on
         self._flows: Flows
@@ -80,7 +81,7 @@ class Equilibrium:
 
     def _relaxed(self, terms: Terms) -> Solution:
         """What the rows still lack is charged at their duals."""
-        coupling = self._converge(terms)
+        coupling, _ = self._converge(terms)
         lack_mw = self._lack_mw(coupling)
         on, output_mw, reserve_mw, costs = self._flows.mixture
         cost = float(costs.sum() + lack_mw @ coupling.vertex.duals)
@@ -104,8 +105,10 @@ class Equilibrium:
         """Return the Lagrangian bound. Without weights the ties go far from where the next solve
         will want them, so a twin finds it."""
         solver = self.twin() if self.last_coupling else self
-        coupling = solver._converge(prices_only(multipliers, shortfall_price))
-        return solver._proven(coupling, coupling.vertex.duals)
+        coupling, bound = solver._converge(prices_only(multipliers, shortfall_price))
+        return (
+            bound if self._is_charged_exactly else solver._proven(coupling, coupling.vertex.duals)
+        )
 
     def tangent(self) -> Tangent:
         """Return what the duals of the last solve prove."""
@@ -138,50 +141,65 @@ class Equilibrium:
             self._flows = Flows.of(self._fleet, found)
         self._shares_flows = False
 
-    def _converge(self, terms: Terms) -> Coupling:
-        """Return the cleared coupling whose duals gave the best bound."""
+    def _converge(self, terms: Terms) -> tuple[Coupling, float]:
+        """Return the cleared coupling, and the best bound on the objective."""
         self._begin(terms)
         coupling, flows, supply_mw = self._coupling, self._flows, self._supply_mw()
-        stiffness = _Stiffness(self._price / self._size_mw / _ELASTICITY)
-        clear(coupling, supply_mw, 1 / stiffness.of(coupling), self._price, _STEPS)
-        gain = 0.0
+        stiffness = Stiffness(coupling, self._price, self._size_mw)
+        clear(coupling, supply_mw, 1 / stiffness.by_row(), self._price, _STEPS)
+        gains, bound = np.zeros(len(self._fleet.bus)), -np.inf
         for passes in range(1, _MOST_PASSES + 1):
-            by_row = stiffness.of(coupling)
-            lack_mw = balance(coupling, flows, self._fleet.bus, supply_mw, by_row)
-            stiffness.adapt(lack_mw)
+            by_row = stiffness.by_row()
+            if self._problem.components and passes % _PASSES_A_CLEARING == 0:
+                self._move_sources(supply_mw, by_row)
+            lack_mw, turnover_mw = balance(coupling, flows, self._fleet.bus, supply_mw, by_row)
+            stiffness.adapt(lack_mw, turnover_mw)
             flows.follow()
-            supply_mw, cost, seen = self._supply_mw(), flows.mixture.cost.sum(), coupling.cost()
-            objective = cost + seen + lack_mw @ coupling.vertex.duals
-            error = by_row @ lack_mw**2
-            if coupling.watch_overloads(supply_mw, 3):
-                unseen_mw = (coupling.cost() - seen) / terms.shortfall_price
-                error += _UNSEEN_PRICE * self._price * unseen_mw
-            allowed = self._allowed(terms, cost)
-            if gain / 2 + error > allowed and passes < _MOST_PASSES:
-                _, gain = self._offer_schedules(coupling)
+            supply_mw, cost = self._supply_mw(), flows.mixture.cost.sum()
+            objective = cost + coupling.cost() + lack_mw @ coupling.vertex.duals
+            error = by_row @ lack_mw**2 + self._watch_overloads(supply_mw)
+            slack = self._allowed(terms, cost) - error
+            if gains.sum() / 2 > slack and passes < _MOST_PASSES:  # a pass about halves the gains
+                asked = (gains > 0) | (passes % _PASSES_A_SURVEY == 1)
+                _, gains = self._offer_schedules(coupling, asked)
                 continue
-            cleared = self._cleared(supply_mw, stiffness.of(coupling))
-            bound, gain = self._offer_schedules(cleared)
-            if max(objective - bound, gain) + error <= allowed:
+            cleared = self._cleared(supply_mw, stiffness.units_mw_per_price())
+            known, gains = self._offer_schedules(cleared, np.ones(len(gains), np.bool_))
+            latest = cleared.least_value(cleared.vertex.duals) + float((known - gains).sum())
+            bound = max(bound, latest)
+            if max(objective - latest, gains.sum()) <= slack:
                 break
         self.last_coupling = cleared
-        return cleared
+        return cleared, bound
 
-    def _offer_schedules(self, coupling: Coupling) -> tuple[float, float]:
-        """Return the bound at the coupling's duals, and what the units could gain there."""
+    def _watch_overloads(self, supply_mw: Floats) -> float:
+        """Return the error that is due to lines which had no row."""
+        seen = self._coupling.cost()
+        if not self._coupling.watch_overloads(supply_mw, _LINES_AT_ONCE):
+            return 0
+        return _UNSEEN_PRICE * self._price * (self._coupling.cost() - seen) / self._shortfall_price
+
+    def _offer_schedules(self, coupling: Coupling, asked: Bools) -> tuple[Floats, Floats]:
+        """Return each unit's value at the coupling's duals, and what its best schedule gains."""
         fleet, prices = self._fleet, coupling.prices(coupling.vertex.duals)
-        known = self._flows.mixture.values(fleet.bus, prices)
-        cutoffs = known - _LEAST_GAIN_MW * self._price
+        known = self._flows.mixture.values(fleet.bus, prices) - _LEAST_GAIN_MW * self._price
+        cutoffs = np.where(asked, known, -np.inf)
         found, values = cheapest_schedules(fleet, prices, self._masks, cutoffs)
         self._flows.add(fleet, found)
-        bound = coupling.least_value(coupling.vertex.duals) + values.sum()
-        return float(bound), float((cutoffs - values).sum())
+        return known, np.where(asked, known - values, 0)
 
-    def _cleared(self, supply_mw: Floats, stiffness: Floats) -> Coupling:
+    def _move_sources(self, supply_mw: Floats, stiffness: Floats) -> None:
+        """Take one step of the descent in all the sources at once."""
+        coupling, rows = self._coupling, self._coupling.unit_rows()
+        duals = coupling.vertex.duals[rows]
+        clear(coupling, supply_mw, 1 / stiffness, self._price, _STEPS)
+        coupling.vertex.duals[rows] = duals
+
+    def _cleared(self, supply_mw: Floats, mw_per_price: Floats) -> Coupling:
         """Return a copy in which the sources obey their own rows, and the duals fit them exactly.
         A bound would otherwise lose a tie's whole range times the error in its price."""
         coupling, rows = copy(self._coupling), self._coupling.unit_rows()
-        programme = clear(coupling, supply_mw, 1 / stiffness, self._price, _STEPS)
+        programme = clear(coupling, supply_mw, mw_per_price, self._price, _STEPS)
         vertex, levels = coupling.vertex, programme.slacks[rows]
         self._coupling.vertex = replace(self._coupling.vertex, basic=vertex.basic)
         # The virtual supply is no shortfall, so the levels go back to where their prices put them.
@@ -207,24 +225,3 @@ class Equilibrium:
     def _supply_mw(self) -> Floats:
         mixture, sites = self._flows.mixture, len(self._problem.load_share)
         return self._fleet.supply_mw(mixture.output_mw, mixture.reserve_mw, sites)
-
-
-class _Stiffness:
-    """By how much each row's dual rises for a MW that it lacks. Rows may be added at the end."""
-
-    def __init__(self, of_balance: float) -> None:
-        self._of_balance = of_balance
-        self._factor = self._lack_mw = np.zeros(0)
-
-    def of(self, coupling: Coupling) -> Floats:
-        metric = coupling.metric
-        if new := len(metric) - len(self._factor):
-            self._factor = np.append(self._factor, np.ones(new))
-            self._lack_mw = np.append(self._lack_mw, np.zeros(new))
-        return np.asarray(self._of_balance * self._factor / np.sqrt(metric.clip(min=_LEAST_METRIC)))
-
-    def adapt(self, lack_mw: Floats) -> None:
-        trend = lack_mw * self._lack_mw
-        is_stuck = (trend > _STUCK_SHARE * self._lack_mw**2) & (np.abs(lack_mw) > _ROUNDING)
-        change = np.where(is_stuck, _STIFFER, np.where(trend > 0, 1, _SOFTER))
-        self._factor, self._lack_mw = np.clip(self._factor * change, 1, _STIFFEST), lack_mw

@@ -1,0 +1,47 @@
+"""By how much each row's dual rises for a MW that the row lacks, in an augmented Lagrangian."""
+
+import numpy as np
+
+from tieline.common.arrays import Floats
+from tieline.solvers.columns.coupling import Coupling
+
+_ELASTICITY = 0.6  # a balance that lacks this share of the area's size rises by a typical price
+_OF_OWN_ROWS = 0.3  # the sources', relative to a balance
+_LEAST_METRIC = 1e-4
+# A row is stuck if over the first share of its lack stays, and that exceeds the second share of its
+# turnover. If it lacks less than the third, it only slows the trade among the units.
+_STAYING_SHARE, _STUCK_SHARE, _BUSY_SHARE = 0.5, 0.3, 0.05
+_STIFFER, _SOFTER = 1.5, 0.7
+_FACTORS = 0.03, 1e5
+_LONG_RUN = 10  # the units would at last answer a price about so many times as strongly
+_ROUNDING_MW = 1e-6
+
+
+class Stiffness:
+    """Adapts row by row, since a scarce hour's price may have to rise a thousandfold."""
+
+    def __init__(self, coupling: Coupling, typical_price: float, size_mw: float) -> None:
+        """The coupling may gain rows at its end."""
+        self._coupling, self._of_balance = coupling, typical_price / size_mw / _ELASTICITY
+        self._usual = self._factor = self._lack_mw = np.zeros(0)
+
+    def by_row(self) -> Floats:
+        metric = self._coupling.metric
+        if new := len(metric) - len(self._factor):
+            self._usual = _OF_OWN_ROWS * self._of_balance / np.sqrt(metric.clip(min=_LEAST_METRIC))
+            self._usual[self._coupling.unit_rows()] /= _OF_OWN_ROWS
+            self._factor = np.append(self._factor, np.ones(new))
+            self._lack_mw = np.append(self._lack_mw, np.zeros(new))
+        return self._usual * self._factor
+
+    def units_mw_per_price(self) -> Floats:
+        """Estimate the slope of the units' supply to each row."""
+        return np.asarray(_LONG_RUN / self.by_row() * np.sqrt(self._factor))
+
+    def adapt(self, lack_mw: Floats, turnover_mw: Floats) -> None:
+        trend, size_mw = lack_mw * self._lack_mw, np.abs(lack_mw)
+        stays = trend > _STAYING_SHARE * self._lack_mw**2
+        is_stuck = stays & (size_mw > _STUCK_SHARE * turnover_mw + _ROUNDING_MW)
+        hinders = (trend < 0) | (size_mw < _BUSY_SHARE * turnover_mw)
+        change = np.where(is_stuck, _STIFFER, np.where(hinders, _SOFTER, 1))
+        self._factor, self._lack_mw = np.clip(self._factor * change, *_FACTORS), lack_mw
