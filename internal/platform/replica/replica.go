@@ -4,6 +4,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -174,15 +175,10 @@ func (r *Replica) Ready() error {
 	if err := r.outpaced(); err != nil {
 		return r.errWaiting(err)
 	}
-	select {
-	case <-r.caughtUp:
+	if isClosed(r.caughtUp) {
 		return nil
-	default:
-		if err := r.Hung(); err != nil {
-			return r.errWaiting(err)
-		}
-		return r.errWaiting(*r.waitingFor.Load())
 	}
+	return r.errWaiting(cmp.Or(r.Hung(), *r.waitingFor.Load()))
 }
 
 func (r *Replica) errWaiting(reason error) error {
