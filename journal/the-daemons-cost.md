@@ -1,0 +1,60 @@
+# What the daemons cost
+
+## The problem
+
+Twelve idle areas with three replicas in each group used 1.1 cores, and a run at that size cost the daemons 15
+core-seconds. The first guess was that the runs' cost lay in encodings, hashes and etcd's writes. It does not. In a run
+of 60 s with 192 periods, a gateway's own events and effects were 3% of its samples. Most of the rest goes by the second,
+whether or not a run does anything: probes, heartbeats, and above all waking up.
+
+An idle gateway replica was switched in 850 times a second, at 39 µs each. `perf` put 26% in Go's scheduler and 23% in
+its monitor thread, which sleeps for 20 µs at a time while any goroutine runs.
+
+All figures here are single runs on three cores of a busy shared machine, with `GOMAXPROCS=32`. On it the unchanged
+cluster of twelve areas idled at 1.66 cores instead of 1.1. The runs were not alternated, and the load varied, so the
+switches are the steadier measure.
+
+## Waking less
+
+Each row adds to the one before. The first has twelve areas, and the others three.
+
+| A gateway replica, idle | ms a second | Switches a second |
+|---|---|---|
+| Before | 33 | 850 |
+| One processor unless the process is busy | 29 | 494 |
+| A timer slack of 2 ms | 19 | 188 |
+| Five raft ticks a second on the common beat, none of etcd's probes, ours once a second, half the agendas | 11 | 131 |
+
+- The slack in use is 1 ms. With one processor, a blocking `fdatasync` holds it until the monitor has woken twice.
+  A thread inherits its slack, and the monitor starts before `main`, so the daemon executes itself again.
+- A replica that uses 30% of a processor over 200 ms gets up to eight, for 10 s.
+- The election timeout is still 1 s, now five ticks instead of ten. A follower campaigns after 0.8 to 1.8 s of silence
+  instead of 0.9 to 1.9 s.
+- In a run, a leader still probes each link that it uses five times a second. But one peer makes a majority, and a follower
+  need not poll its leader if the leader's probes say when it is troubled. That leaves 27 of an area's 37 probes a second.
+- A gateway is idle only on a fresh agenda without runs, since silence may hide one.
+
+**The limit.** The target of 4 ms a second allows about 100 switches at the price above, with no work in them. A wake
+takes three, and etcd alone wakes a follower 22 times a second: 12 for its own timers, 5 for ticks and 5 for heartbeats.
+So the target is missed, and would need a raft that falls quiet when it has nothing to do.
+
+**Not built.** Resting all probes during runs too, and waking them when an agenda or a write is late, would save about a
+quarter of a run's cost, by estimate. It would notice a cut about 0.25 s later.
+
+## The work of a run
+
+| Change | What it removes |
+|---|---|
+| A what-if's results stay in the gateway leader's memory for its first 20 s | 19 of 21 replicated writes in a simulated what-if of 20 rounds |
+| A vote reads a plan only as far as its flows | Parsing the whole plan, on the path of every commit |
+| Plans use `klauspost/compress` | Not measured by itself. Files keep the standard compressor, since their limits are stated in its bytes. |
+| An agenda causes no inquiry while its news is being applied | Up to three reads of the whole version at the coordinator for each area, after each commit. Found by reading, not measured. |
+| Raft keeps about 150 MB of entries in memory at most | Up to 356 entries, which at 150 ties and 192 periods have megabytes each. Not measured. |
+
+A publishing run still stores each result before its answer leaves. A lost state makes the negotiation start over, which
+would make a failover slower. A what-if pays that price at most once, since the next leader stores everything.
+
+The operator's list of answered runs must not understate what a coordinator has asked. Writing the count afterwards
+would, after a crash. So a write counts 32 calls in advance, and the unused ones are given back.
+
+`frozen.go` stays. Callers' deadlines do not keep its promise for a caller that sets none.
