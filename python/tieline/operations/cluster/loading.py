@@ -23,6 +23,7 @@ from tieline.operations.cluster.folder_load import (
 )
 from tieline.operations.cluster.layout import Cluster
 from tieline.operations.cluster.study_files import StudyFiles, digest_of
+from tieline.study.documents import Source
 from tieline.v1.coordinator_pb2 import CheckInputRequest
 
 
@@ -156,6 +157,17 @@ def _carry_out(cluster: Cluster, study: StudyFiles, load: FolderLoad) -> None:
     coordinator.load()
 
 
+def _check_unpatched(check: Callable[[], object], patch: Path) -> None:
+    """The check sees the grid without the patch, so it cannot judge what the patch changes."""
+    try:
+        check()
+    except BadRequestError as error:
+        changes = Source(str(patch), patch.read_bytes()).decode() if patch.exists() else {}
+        changed = (f"{key}.{name}" for key in ("ties", "limits") for name in changes.get(key) or ())
+        if not any(f"grid.json: {field}." in str(error) for field in changed):
+            raise
+
+
 def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lambda: None) -> None:
     """Loads a scenario of the study if it is new or changed, unless `check` then objects."""
     folder, path = _folder(cluster), f"scenarios/{name}"
@@ -175,7 +187,7 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
                 f"{folder}: has changed, so scenario {name} would patch other files than the "
                 "cluster holds: run `tieline load`"
             )
-        check()
+        _check_unpatched(check, folder / path / "grid.json")
         # To ask for a scenario that has been deleted is to want it back.
         load = _ask(
             cluster, study, Choices(bring_back=not is_known), lambda part: covers([path], part.path)
