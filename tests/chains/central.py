@@ -8,8 +8,8 @@ import numpy as np
 from scipy.optimize import Bounds, LinearConstraint, milp
 
 from tests.chains.history import SCHEDULE, Period
-from tests.chains.problem import TOLERANCE_MW, OpenTie, OpenUnit, Problem
-from tests.chains.system import HOT_PERIODS, RESERVE_PRICE, SHEDDING_PRICE
+from tests.chains.problem import TOLERANCE_MW, OpenStore, OpenTie, OpenUnit, Problem
+from tests.chains.system import EFFICIENCY, HOT_PERIODS, PERIOD_HOURS, RESERVE_PRICE, SHEDDING_PRICE
 
 Terms = list[tuple[float, int]]  # coefficients and variables
 
@@ -64,7 +64,8 @@ def cheapest(
     Those flows, and the first step from the past, may be off by `slack_mw`.
     """
     program, count = _Program(), len(problem.periods)
-    units = {n: _add_unit(program, unit, count, slack_mw) for n, unit in problem.units.items()}
+    units = {n: _add_unit(program, u, problem.periods, slack_mw) for n, u in problem.units.items()}
+    stores = {name: _add_store(program, store) for name, store in problem.stores.items()}
     flows = {n: _add_tie(program, tie, count, slack_mw) for n, tie in problem.ties.items()}
     supply: dict[tuple[str, int], Terms] = defaultdict(list)
     reserve: dict[tuple[str, int], Terms] = defaultdict(list)
@@ -73,9 +74,14 @@ def cheapest(
         for name, each in problem.units.items():
             supply[each.unit.area, t].append((1, units[name][t].mw))
             reserve[each.unit.area, t].append((1, units[name][t].reserve))
+        for name, store in problem.stores.items():
+            charge, discharge, spare, _ = stores[name][t]
+            supply[store.store.area, t] += [(-1, charge), (1, discharge)]
+            reserve[store.store.area, t].append((1, spare))
         for name, tie in problem.ties.items():
+            loss = _add_loss(program, [(1, flows[name][t])], tie.tie.loss_factor)
             for sign, end in zip((-1, 1), tie.tie.ends, strict=True):
-                supply[end, t].append((sign, flows[name][t]))
+                supply[end, t] += [(sign, flows[name][t]), *loss]
             if held_area in tie.tie.ends:
                 mw = held[t].flow_mw(name)
                 program.require([(1, flows[name][t])], low=mw - slack_mw, high=mw + slack_mw)
@@ -100,6 +106,8 @@ def cheapest(
             },
             shed_mw={area: x[shortages[area, t][0]] for area in problem.system.areas},
             reserve_short_mw={area: x[shortages[area, t][1]] for area in problem.system.areas},
+            storing={name: tuple(x[n] for n in steps[t][:3]) for name, steps in stores.items()},
+            levels_mwh={name: x[steps[t][3]] for name, steps in stores.items()},
         )
         for t in range(count)
     ]
@@ -110,12 +118,13 @@ def wrong_prices(
 ) -> list[tuple[str, int]]:
     """The ties and periods on which an area, with its commitment fixed, would trade over 1 MW away
     from its plan at its end prices, even if it lost 1% on each further MW."""
-    program, count, own = _Program(), len(planned), problem.system.areas[area]
+    program, own = _Program(), problem.system.areas[area]
     units = {
-        name: _add_unit(program, each, count, TOLERANCE_MW)
+        name: _add_unit(program, each, problem.periods, TOLERANCE_MW)
         for name, each in problem.units.items()
         if each.unit.area == area
     }
+    stores = [_add_store(program, s) for s in problem.stores.values() if s.store.area == area]
     further = {}
     for t, (period, plan) in enumerate(zip(problem.periods, planned, strict=True)):
         mw, supply = own.demand_mw[period], [(1.0, steps[t].mw) for steps in units.values()]
@@ -124,21 +133,57 @@ def wrong_prices(
             program.require([(1, steps[t].on)], low=on, high=on)
         for name, series in prices.items():
             price, loss = series[t], 0.01 * max(abs(series[t]), 1)
-            mw += plan.flow_mw(name, area) * (1 if problem.ties[name].tie.ends[0] == area else -1)
+            tie = problem.ties[name].tie
+            planned_mw = plan.flow_mw(name, area) * (1 if tie.ends[0] == area else -1)
             sold, bought = (
                 program.variable(0, 1, loss - price),
                 program.variable(0, 1, loss + price),
             )
-            supply += [(-1, program.variable(-1, 1, -price)), (-1, sold), (1, bought)]
+            near = program.variable(planned_mw - 1, planned_mw + 1, -price)
+            imported: Terms = [(-1, near), (-1, sold), (1, bought)]
+            supply += imported + _add_loss(program, imported, tie.loss_factor)
             further[name, t] = sold, bought
         shed = program.variable(0, own.prices_shortage * own.demand_mw[period], SHEDDING_PRICE)
         short = program.variable(0, own.prices_shortage * own.reserve_mw, RESERVE_PRICE)
+        supply += [term for steps in stores for term in ((-1, steps[t][0]), (1, steps[t][1]))]
         program.require([*supply, (1, shed)], low=mw, high=mw)
         reserve = [(1.0, steps[t].reserve) for steps in units.values()]
+        reserve += [(1, steps[t][2]) for steps in stores]
         program.require([*reserve, (1, short)], low=own.reserve_mw)
     x = program.solve()
     assert x, f"{area} has no dispatch near its plan"
     return [at for at, pair in further.items() if max(x[n] for n in pair) > 5 * TOLERANCE_MW]
+
+
+def _add_loss(program: _Program, flow: Terms, loss_factor: float) -> Terms:
+    """What one end's half of the loss adds to its supply."""
+    if not loss_factor:
+        return []
+    forward, back = (program.variable(0, np.inf) for _ in range(2))
+    is_forward = program.variable(0, 1, integer=True)
+    program.require([*flow, (-1, forward), (1, back)], low=0, high=0)
+    program.require([(1, forward), (-_MORE_THAN_ANY_MW, is_forward)], high=0)
+    program.require([(1, back), (_MORE_THAN_ANY_MW, is_forward)], high=_MORE_THAN_ANY_MW)
+    return [(-loss_factor / 2, forward), (-loss_factor / 2, back)]
+
+
+def _add_store(program: _Program, each: OpenStore) -> list[tuple[int, int, int, int]]:
+    """Its charge, discharge, reserve and level in each period."""
+    steps, before = [], program.constant(each.start_mwh)
+    gain, drain = PERIOD_HOURS * EFFICIENCY, PERIOD_HOURS / EFFICIENCY
+    for most in each.limits:
+        charge, discharge = (program.variable(0, mw) for mw in (most.charge_mw, most.discharge_mw))
+        reserve = program.variable(0, _MORE_THAN_ANY_MW * each.store.holds_reserve)
+        level = program.variable(most.least_mwh, most.most_mwh)
+        kept: Terms = [(1, level), (-1, before), (-gain, charge), (drain, discharge)]
+        program.require(kept, low=0, high=PERIOD_HOURS * most.inflow_mw)
+        busy = [(most.discharge_mw, charge), (most.charge_mw, discharge)]
+        program.require(busy, high=most.charge_mw * most.discharge_mw)
+        program.require([(1, reserve), (1, discharge), (-1, charge)], high=most.discharge_mw)
+        program.require([(drain, reserve), (-1, level)], high=0)
+        steps.append((charge, discharge, reserve, level))
+        before = level
+    return steps
 
 
 def _add_tie(program: _Program, each: OpenTie, count: int, slack_mw: float) -> list[int]:
@@ -151,19 +196,22 @@ def _add_tie(program: _Program, each: OpenTie, count: int, slack_mw: float) -> l
     return flows[1:]
 
 
-def _add_unit(program: _Program, each: OpenUnit, count: int, slack_mw: float) -> list[_Dispatch]:
+def _add_unit(
+    program: _Program, each: OpenUnit, periods: range, slack_mw: float
+) -> list[_Dispatch]:
     unit, state = each.unit, each.state
     steps = [_Dispatch(*map(program.constant, (state.on, state.mw, state.reserve_mw)))]
     starts: Terms = []
     stops: Terms = []
     cold_periods = unit.down_periods + HOT_PERIODS
-    for t in range(count):
-        before = steps[-1]
+    for t, period in enumerate(periods):
+        before, factor = steps[-1], unit.factor(period)
         now = _Dispatch(
-            program.variable(0, t not in each.out, unit.idle_cost, integer=True),
-            program.variable(0, np.inf, unit.price),
+            program.variable(0, t not in each.out, factor * unit.idle_cost, integer=True),
+            program.variable(0, np.inf, factor * unit.price),
             program.variable(0, np.inf),
         )
+        program.require([(1, now.mw), (1, now.reserve)], high=unit.most_mw(period))
         start = program.variable(0, 1, unit.cold_cost, integer=True)
         stop = program.variable(0, 1, integer=True)
         program.require([(1, now.on), (-1, before.on), (-1, start), (1, stop)], low=0, high=0)

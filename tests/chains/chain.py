@@ -84,7 +84,7 @@ class Chain:
         deadline = f"{self._deadline_for(request, feasible=bool(best))}s"
         report = self.cluster.run("--deadline", deadline, "--out", out, *self._options(request))
         shutil.rmtree(self.cluster.study / "scenarios", ignore_errors=True)
-        for name, each in (*problem.units.items(), *problem.ties.items()):
+        for name, each in (*problem.units.items(), *problem.ties.items(), *problem.stores.items()):
             self.cluster.note(f"  {name}: {each}")
         self.cluster.note(f"  {report}")
         self.counts[report["refusal"] or report["outcome"]] += 1
@@ -102,9 +102,10 @@ class Chain:
             stated = {name: unit.initial for name, unit in system.units.items()}
             origin = request.base.origin if problem.periods.start else stated
             stitched = (*request.base.periods[: request.offset], *periods)
-            self.versions.append(
-                History(report["version"], request.offset, request.first, stitched, origin, signs)
-            )
+            levels = {name: store.initial_mwh for name, store in system.stores.items()}
+            levels = request.base.first_levels_mwh if problem.periods.start else levels
+            place = report["version"], request.offset, request.first
+            self.versions.append(History(*place, stitched, origin, signs, levels))
         return True
 
     def _expect_rejection(self, request: Request, reason: str) -> None:

@@ -8,7 +8,7 @@ from random import Random
 
 from tests.chains.chain import Chain, Request
 from tests.chains.cluster import LocalCluster
-from tests.chains.system import FORECAST_PERIODS, PERIODS, System, random_system
+from tests.chains.system import FORECAST_PERIODS, PERIODS, System, random_system, with_real_features
 from tests.cluster.rig import write_json
 
 EVENTS = 16
@@ -18,7 +18,10 @@ COORDINATOR = None
 def play(seed: int, folder: Path, deadline_s: int, *, faults: bool = False) -> Counter[str]:
     """Plays one chain on a new cluster, and counts what happened."""
     cluster = LocalCluster(folder, Random(f"{seed}/faults") if faults else None)
-    chain = Chain(folder, cluster, random_system(Random(seed)), deadline_s)
+    system = random_system(Random(seed))
+    if seed % 2:
+        system = with_real_features(system, Random(f"{seed}/features"))
+    chain = Chain(folder, cluster, system, deadline_s)
     try:
         cluster.up()
         _Events(chain, seed).play()
@@ -55,6 +58,9 @@ class _Events:
             self._back_up_or_restore: 3,
         }
         for step in range(EVENTS):
+            self._rng.seed(f"{self._seed}/{step}/stores")
+            if self._system.stores and self._chain.latest.version and self._rng.random() < 0.3:
+                self._change_store()
             # Each step has its own numbers, so that a different result moves no later event.
             self._rng.seed(f"{self._seed}/{step}")
             event = self._rng.choices(list(weights), list(weights.values()))[0]
@@ -141,13 +147,15 @@ class _Events:
             self._set_outages(name, tuple(o for o in _outages(self._system)[name] if o != outage))
 
     def _naming(self, name: str) -> list[str]:
-        units = self._system.units
-        return [name, "--area", units[name].area] if name in units else [name]
+        area = _owner(self._system, name)
+        return [name, "--area", area] if area else [name]
 
     def _set_outages(self, name: str, outages: tuple[range, ...]) -> None:
         system = self._system
         if name in system.units:
             system = system.with_unit(name, replace(system.units[name], outages=outages))
+        elif name in system.stores:
+            system = system.with_store(name, replace(system.stores[name], outages=outages))
         else:
             system = system.with_tie(name, replace(system.ties[name], outages=outages))
         self._chain.system = system
@@ -211,6 +219,21 @@ class _Events:
         if self._chain.latest.offset:
             self._chain.load(self._rng.choice([lost, self._derated(name)]))
 
+    def _change_store(self) -> None:
+        """An outage, other inflows and another capacity, or a what-if without the store."""
+        rng, system = self._rng, self._system
+        name, store = rng.choice(list(system.stores.items()))
+        self._cluster.note(f"{name}: {(kind := rng.choice(['outage', 'revised', 'removed']))}")
+        if kind == "outage":
+            self._new_outage(name)
+        elif kind == "revised":
+            inflow_mw = tuple(rng.sample(store.inflow_mw, PERIODS))
+            store = replace(store, capacity_mwh=rng.choice([400, 900]), inflow_mw=inflow_mw)
+            self._chain.load(system.with_store(name, store))
+        else:
+            without = system.with_store(name, replace(store, removed=True))
+            self._chain.run(replace(self._request(), what_if=True, scenario=without))
+
     def _correct_initial_state(self) -> None:
         name = self._slow_unit()
         unit = self._system.units[name]
@@ -265,9 +288,9 @@ class _Events:
     def _record_outages_again(self, party: str | None, then: System) -> None:
         system = self._system
         for name, outages in _outages(system).items():
-            if party == (system.units[name].area if name in system.units else COORDINATOR):
+            if party == _owner(system, name):
                 self._set_outages(name, known := _outages(then)[name])
-                in_files = name in system.units or not system.ties[name].removed
+                in_files = name not in system.ties or not system.ties[name].removed
                 for outage in outages:
                     if in_files and all(outage.start != other.start for other in known):
                         self._record(name, outage)
@@ -287,6 +310,10 @@ class _Events:
                     last.running[name] = last.running[name][0], 0.0
                 initial = base.state_before(name, start)
                 system = system.with_unit(name, replace(unit, initial=initial))
+            for name, store in system.stores.items():
+                if store.area == area:
+                    level_mwh = base.level_before(name, start)
+                    system = system.with_store(name, replace(store, initial_mwh=level_mwh))
             self._chain.load(system)
         self._stranded = not self._chain.run(Request(base, shift))
         del self._chain.versions[:-1]
@@ -294,4 +321,10 @@ class _Events:
 
 def _outages(system: System) -> dict[str, tuple[range, ...]]:
     of_units = {name: unit.outages for name, unit in system.units.items()}
-    return of_units | {name: tie.outages for name, tie in system.ties.items()}
+    of_stores = {name: store.outages for name, store in system.stores.items()}
+    return of_units | of_stores | {name: tie.outages for name, tie in system.ties.items()}
+
+
+def _owner(system: System, name: str) -> str | None:
+    owned = system.units.get(name) or system.stores.get(name)
+    return owned.area if owned else COORDINATOR

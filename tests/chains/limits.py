@@ -3,8 +3,15 @@
 from collections.abc import Iterator, Sequence
 
 from tests.chains.history import SCHEDULE, Period, state_after
-from tests.chains.problem import TOLERANCE_MW, OpenTie, OpenUnit, Problem
-from tests.chains.system import HOT_PERIODS, RESERVE_PRICE, SHEDDING_PRICE, UnitState
+from tests.chains.problem import TOLERANCE_MW, OpenTie, OpenUnit, Problem, StorePeriod
+from tests.chains.system import (
+    EFFICIENCY,
+    HOT_PERIODS,
+    PERIOD_HOURS,
+    RESERVE_PRICE,
+    SHEDDING_PRICE,
+    UnitState,
+)
 
 AGREEMENT_MW = 0.25
 
@@ -28,8 +35,10 @@ def cost(problem: Problem, periods: Sequence[Period]) -> float:
     )
     for name, each in problem.units.items():
         unit = each.unit
-        for _, before, now in _steps(name, each, periods):
-            total += now.on * (unit.idle_cost + unit.price * now.mw)
+        for t, before, now in _steps(name, each, periods):
+            total += (
+                now.on * unit.factor(problem.periods[t]) * (unit.idle_cost + unit.price * now.mw)
+            )
             if now.on and not before.on:
                 hot = before.periods < unit.down_periods + HOT_PERIODS
                 total += unit.hot_cost if hot else unit.cold_cost
@@ -50,6 +59,15 @@ def _excesses(problem: Problem, periods: Sequence[Period]) -> Iterator[tuple[str
     for name, unit in problem.units.items():
         for t, before, now in _steps(name, unit, periods):
             yield name, t, _of_unit(unit, t, before, now)
+            over_mw = now.mw + now.reserve_mw - unit.unit.most_mw(problem.periods[t])
+            yield name, t, {"available output": over_mw * bool(unit.unit.available_mw)}
+    for name, store in problem.stores.items():
+        before_mwh = store.start_mwh
+        for t, period in enumerate(periods):
+            powers, level_mwh = period.storing.get(name, (0, 0, 0)), period.levels_mwh[name]
+            excesses = _of_store(store.limits[t], powers, before_mwh, level_mwh)
+            yield name, t, excesses | {"holds reserve": powers[2] * (not store.store.holds_reserve)}
+            before_mwh = level_mwh
     for name, tie in problem.ties.items():
         for party, before_mw in tie.start_mw.items():
             for t, period in enumerate(periods):
@@ -61,8 +79,8 @@ def _excesses(problem: Problem, periods: Sequence[Period]) -> Iterator[tuple[str
     for t, period in enumerate(periods):
         for area in problem.system.areas:
             yield area, t, _of_area(problem, area, t, period)
-        in_use = {*period.running, *(tie for tie, _ in period.flows_mw)}
-        for name in sorted(in_use - {*problem.units, *problem.ties}):
+        in_use = {*period.running, *period.storing, *(tie for tie, _ in period.flows_mw)}
+        for name in sorted(in_use - {*problem.units, *problem.ties, *problem.stores}):
             yield name, t, {"is in use although it was removed": 1}
 
 
@@ -89,6 +107,20 @@ def _of_unit(each: OpenUnit, t: int, before: UnitState, now: UnitState) -> Exces
     }
 
 
+def _of_store(most: StorePeriod, powers: Sequence[float], before: float, level: float) -> Excesses:
+    charge, discharge, reserve = powers
+    kept_mw = (level - before) / PERIOD_HOURS - EFFICIENCY * charge + discharge / EFFICIENCY
+    busy = charge / (most.charge_mw or 1) + discharge / (most.discharge_mw or 1)
+    return {
+        "power": max(-min(powers), charge - most.charge_mw, discharge - most.discharge_mw),
+        "time": (busy - 1) * most.discharge_mw,
+        "energy": max(-kept_mw, kept_mw - most.inflow_mw),
+        "level": max(most.least_mwh - level, level - most.most_mwh),
+        "reserve": reserve - (most.discharge_mw - discharge + charge),
+        "stored reserve": reserve - level * EFFICIENCY / PERIOD_HOURS,
+    }
+
+
 def _of_tie(each: OpenTie, t: int, before_mw: float, mw: float) -> Excesses:
     lowest_mw, highest_mw = each.range_mw(t)
     excesses = {"limit": max(lowest_mw - mw, mw - highest_mw)}
@@ -100,8 +132,12 @@ def _of_tie(each: OpenTie, t: int, before_mw: float, mw: float) -> Excesses:
 def _of_area(problem: Problem, name: str, t: int, period: Period) -> Excesses:
     area, units = problem.system.areas[name], problem.system.units
     running = [amounts for unit, amounts in period.running.items() if units[unit].area == name]
+    for store, (charge_mw, discharge_mw, reserve_mw) in period.storing.items():
+        if problem.system.stores[store].area == name:
+            running.append((discharge_mw - charge_mw, reserve_mw))
     export_mw = sum(
         period.flow_mw(label, name) * (1 if name == each.tie.ends[0] else -1)
+        + abs(period.flow_mw(label, name)) * each.tie.loss_factor / 2
         for label, each in problem.ties.items()
     )
     shed_mw, short_mw = period.shed_mw.get(name, 0), period.reserve_short_mw.get(name, 0)

@@ -7,7 +7,16 @@ trips are those of docs/outages.md. Periods in this file count from the first op
 from dataclasses import dataclass, replace
 
 from tests.chains.history import SCHEDULE, History
-from tests.chains.system import PERIODS, System, Tie, Unit, UnitState
+from tests.chains.system import (
+    EFFICIENCY,
+    PERIOD_HOURS,
+    PERIODS,
+    Store,
+    System,
+    Tie,
+    Unit,
+    UnitState,
+)
 
 # Plans are valid to 0.005 MW, and a step between two periods has that error at both its ends.
 TOLERANCE_MW = 0.01
@@ -34,11 +43,28 @@ class OpenTie:
 
 
 @dataclass(frozen=True)
+class StorePeriod:
+    charge_mw: float
+    discharge_mw: float
+    inflow_mw: float
+    least_mwh: float
+    most_mwh: float
+
+
+@dataclass(frozen=True)
+class OpenStore:
+    store: Store
+    start_mwh: float
+    limits: list[StorePeriod]
+
+
+@dataclass(frozen=True)
 class Problem:
     system: System
     periods: range  # counted from the start of the first horizon
     units: dict[str, OpenUnit]
     ties: dict[str, OpenTie]
+    stores: dict[str, OpenStore]
 
 
 def problem_of(system: System, past: History, offset: int, first: int) -> Problem:
@@ -53,7 +79,27 @@ def problem_of(system: System, past: History, offset: int, first: int) -> Proble
         for name, tie in system.ties.items()
         if not tie.removed
     }
-    return Problem(system, periods, units, ties)
+    stores = {
+        name: _open_store(name, store, past, periods)
+        for name, store in system.stores.items()
+        if not store.removed
+    }
+    return Problem(system, periods, units, ties, stores)
+
+
+def _open_store(name: str, store: Store, past: History, periods: range) -> OpenStore:
+    """It comes as near as it can to a capacity or a final level that is out of its reach."""
+    start_mwh = past.level_before(name, periods.start) if periods.start else store.initial_mwh
+    emptiest, fullest, limits = start_mwh, start_mwh, []
+    for t, period in enumerate(periods):
+        works, inflow_mw = t not in _out(store.outages, periods), store.inflow_mw[period % PERIODS]
+        charge_mw, discharge_mw = works * store.charge_mw, works * store.discharge_mw
+        emptiest -= PERIOD_HOURS * discharge_mw / EFFICIENCY
+        most_mwh = max(store.capacity_mwh, emptiest)
+        fullest = min(fullest + PERIOD_HOURS * (EFFICIENCY * charge_mw + inflow_mw), most_mwh)
+        least_mwh = min(store.initial_mwh, fullest) * (period == periods[-1])
+        limits.append(StorePeriod(charge_mw, discharge_mw, inflow_mw, least_mwh, most_mwh))
+    return OpenStore(store, start_mwh, limits)
 
 
 def _out(outages: tuple[range, ...], periods: range) -> frozenset[int]:

@@ -5,7 +5,7 @@ to its second, whichever way round the files name them.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
 from random import Random
 from typing import Any
@@ -15,6 +15,7 @@ FORECAST_PERIODS = 30 * PERIODS
 SHEDDING_PRICE, RESERVE_PRICE = 1000, 200
 # A start is hot for this many periods after the minimum down time is over.
 HOT_PERIODS = 2
+EFFICIENCY = 0.9  # of a store, each way
 
 
 @dataclass(frozen=True)
@@ -42,10 +43,19 @@ class Unit:
     initial: UnitState
     outages: tuple[range, ...] = ()
     removed: bool = False
+    available_mw: tuple[float, ...] = ()  # These two repeat every day.
+    cost_factor: tuple[float, ...] = ()
 
-    def entry(self) -> dict[str, Any]:
+    def most_mw(self, period: int) -> float:
+        return min([self.maximum_mw, *self.available_mw[period % PERIODS :][:1]])
+
+    def factor(self, period: int) -> float:
+        return self.cost_factor[period % PERIODS] if self.cost_factor else 1
+
+    def entry(self, days: int) -> dict[str, Any]:
         on, periods = self.initial.on, self.initial.periods
-        return {
+        series = {"available_mw": self.available_mw, "cost_factor": self.cost_factor}
+        return {field: day * days for field, day in series.items() if day} | {
             "must_run": int(self.must_run),
             "power_output_minimum": self.minimum_mw,
             "power_output_maximum": self.maximum_mw,
@@ -71,6 +81,27 @@ class Unit:
 
 
 @dataclass(frozen=True)
+class Store:
+    area: str
+    charge_mw: float
+    discharge_mw: float
+    capacity_mwh: float
+    initial_mwh: float  # and the least at the end of every horizon
+    inflow_mw: tuple[float, ...]  # It repeats every day.
+    holds_reserve: bool
+    outages: tuple[range, ...] = ()
+    removed: bool = False
+
+    def entry(self, days: int) -> dict[str, Any]:
+        fields = "charge_mw", "discharge_mw", "capacity_mwh", "initial_mwh", "holds_reserve"
+        return {name: getattr(self, name) for name in fields} | {
+            "inflow_mw": self.inflow_mw * days,
+            "charge_efficiency": EFFICIENCY,
+            "discharge_efficiency": EFFICIENCY,
+        }
+
+
+@dataclass(frozen=True)
 class Tie:
     ends: tuple[str, str]
     lowest_mw: float
@@ -80,6 +111,7 @@ class Tie:
     swapped: bool = False
     outages: tuple[range, ...] = ()
     removed: bool = False
+    loss_factor: float = 0.0
 
     @property
     def sign(self) -> int:
@@ -97,6 +129,7 @@ class Tie:
             "from": source,
             "to": sink,
             "kind": "hvdc",
+            "loss_factor": self.loss_factor,
             "limit_mw": [limit_mw] * periods if periods else limit_mw,
             "reverse_limit_mw": [reverse_limit_mw] * periods if periods else reverse_limit_mw,
             "flow_t0_mw": self.sign * self.initial_mw,
@@ -124,6 +157,10 @@ class System:
     units: dict[str, Unit]
     ties: dict[str, Tie]
     limits_until: int | None = None  # the period at which the ties' limits run out
+    stores: dict[str, Store] = field(default_factory=dict)
+
+    def with_store(self, name: str, store: Store) -> "System":
+        return replace(self, stores=self.stores | {name: store})
 
     def with_area(self, name: str, area: Area) -> "System":
         return replace(self, areas=self.areas | {name: area})
@@ -156,15 +193,21 @@ class System:
     def _area_file(self, name: str) -> dict[str, Any]:
         area = self.areas[name]
         demand_mw = area.demand_mw[:PERIODS] if area.daily else area.demand_mw
+        days = len(demand_mw) // PERIODS
         prices = {"shedding_price": SHEDDING_PRICE, "reserve_shortfall_price": RESERVE_PRICE}
         return {
             "time_periods": len(demand_mw),
             "demand": demand_mw,
             "reserves": area.reserve_mw,
             "thermal_generators": {
-                label: unit.entry()
+                label: unit.entry(days)
                 for label, unit in self.units.items()
                 if unit.area == name and not unit.removed
+            },
+            "storage": {
+                label: store.entry(days)
+                for label, store in self.stores.items()
+                if store.area == name and not store.removed
             },
         } | (prices if area.prices_shortage else {})
 
@@ -188,6 +231,30 @@ def random_system(rng: Random) -> System:
     if rng.random() < 0.5:
         areas["south"] = replace(areas["south"], daily=True).with_demand(areas["south"].demand_mw)
     return System(timed, areas, units, ties)
+
+
+def with_real_features(system: System, rng: Random) -> System:
+    """Adds stores, losses, deratings and fuel prices."""
+
+    def day(low: float, high: float) -> tuple[float, ...]:
+        return tuple(round(rng.uniform(low, high), 2) for _ in range(PERIODS))
+
+    for area in system.areas:
+        charge_mw, most_inflow_mw = rng.choice([(60, 0), (40, 10), (0, 40)])
+        store = Store(area, charge_mw, 70, 900, 400, day(0, most_inflow_mw), rng.random() < 0.5)
+        system = system.with_store(f"{area}-store", store)
+        if UNITS:
+            unit = system.units[name := f"{area}-peak"]
+            available_mw = day(0.8 * unit.maximum_mw, 1.1 * unit.maximum_mw)
+            system = system.with_unit(name, replace(unit, available_mw=available_mw))
+            unit = system.units[name := f"{area}-mid"]
+            system = system.with_unit(name, replace(unit, cost_factor=day(0.5, 1.5)))
+    for name, tie in system.ties.items():
+        system = system.with_tie(name, replace(tie, loss_factor=rng.choice([0, 0.02, 0.1])))
+    return system
+
+
+UNITS = False
 
 
 def _swinging_demand(rng: Random, periods: int) -> tuple[float, ...]:

@@ -40,6 +40,7 @@ type trial struct {
 	areas, workers                             int
 	daemon                                     string
 	events, reactances, patient, bidsOnly      bool
+	storage                                    bool
 	hangingDisks, unmountedArchive, lateCopies bool
 	// slowSolves is the least time that each solver call of the first area takes.
 	slowSolves time.Duration
@@ -55,6 +56,9 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	}
 	if t.reactances {
 		generate = append(generate, "--reactances")
+	}
+	if t.storage {
+		generate = append(generate, "--storage", "--losses")
 	}
 	if err := testbed.Tieline(generate...); err != nil {
 		return err
@@ -148,6 +152,7 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&t.lateCopies, "late-copies", false, "a day with events, in which old requests arrive again")
 	flags.BoolVar(&t.Hold, "hold", false, "let most runs hold an area, and take areas' workers away more often")
 	command.MarkFlagsMutuallyExclusive("day", "events", "late-copies", "pool", "hold")
+	flags.BoolVar(&t.storage, "storage", false, "give the areas stores, and the ties losses")
 	flags.BoolVar(&t.reactances, "reactances", false, "give the AC ties reactances")
 	flags.BoolVar(&t.patient, "patient", false, "let runs look for a cheaper agreement for the default time")
 	flags.BoolVar(&t.bidsOnly, "bids-only", false, "let one area's solver return only complete plans")

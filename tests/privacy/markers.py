@@ -25,7 +25,7 @@ LOOP, LOOP_WITHOUT_CONSENT, LOOP_TIE = "loop", "loop-without-consent", "second-u
 # In this one that tie has no reactance, and the middle's network can take little from it.
 TRANSIT = "transit"
 
-# It is part of the name of each of the north's units, buses and lines, and of each of its errors.
+# It is part of the name of each of the north's units, stores, buses, lines and errors.
 NAME = "Zanzibarite"
 # Paid in every period whatever the north does, and far above any other number in the study. So
 # every cost or objective that the north computes is close to a small multiple of it.
@@ -45,6 +45,9 @@ NUMBERS = {
     "demand": 131.4159265358979,
     "line limit": 466.9201609102990,
     "reactance": 0.1202056903159594,
+    "stored energy": 268.5452001065306,
+    "a store's capacity": 1282.427129100622,
+    "a store's price": 86.60254037844386,
 }
 
 
@@ -100,15 +103,22 @@ def _north() -> dict[str, Any]:
         f"{NAME}-idle": unit_document(0, 1, NUMBERS["price of an idle unit"]),
     }
     units[f"{NAME}-standing"]["piecewise_production"] = [{"mw": 10, "cost": STANDING_COST}]
+    lake = {
+        "discharge_mw": 0,  # so that every level in every plan is the marker
+        "initial_mwh": NUMBERS["stored energy"],
+        "capacity_mwh": NUMBERS["a store's capacity"],
+        "cost_per_mwh": NUMBERS["a store's price"],
+    }
     plant, town = f"{NAME}-plant", f"{NAME}-town"
     line = {"reactance": NUMBERS["reactance"], "limit_mw": NUMBERS["line limit"]}
     return _area(NUMBERS["demand"], **units) | {
+        "storage": {f"{NAME}-lake": lake},
         "network": {
             "load_share": {plant: 0, town: 1},
             "lines": {f"{NAME}-line": {"from": plant, "to": town} | line},
-            "generator_bus": dict.fromkeys(units, plant),
+            "generator_bus": dict.fromkeys([*units, f"{NAME}-lake"], plant),
             "tie_bus": {"upper-tie": town},
-        }
+        },
     }
 
 

@@ -123,9 +123,9 @@ func carryOver(old, next document, key string, own outagesByUnit, request *pb.Lo
 	if ownSolver || hasRead && request.OutageChanges != "" || states && (hasRead || key == stated) {
 		return false
 	}
-	var units map[string]json.RawMessage
+	units := next.equipment()
 	var oldStart, nextStart string
-	_, _, _ = json.Unmarshal(next["thermal_generators"], &units), json.Unmarshal(old["start"], &oldStart), json.Unmarshal(next["start"], &nextStart)
+	_, _ = json.Unmarshal(old["start"], &oldStart), json.Unmarshal(next["start"], &nextStart)
 	earlier, _ := old.outages(key) // No run has used what cannot be read.
 	for unit, outages := range earlier {
 		if key == stated && units[unit] == nil { // A file can state outages of its own units only.
@@ -143,6 +143,19 @@ func carryOver(old, next document, key string, own outagesByUnit, request *pb.Lo
 		}
 	}
 	return added
+}
+
+// equipment returns all in the file that can have an outage, by name.
+func (d document) equipment() map[string]json.RawMessage {
+	var network document
+	_ = json.Unmarshal(d["network"], &network)
+	all := document{}
+	for _, table := range []json.RawMessage{d["thermal_generators"], d["renewable_generators"], d["storage"], network["lines"]} {
+		var items document
+		_ = json.Unmarshal(table, &items)
+		maps.Copy(all, items)
+	}
+	return all
 }
 
 func (d document) describeOutages() (texts []string) {

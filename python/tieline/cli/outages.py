@@ -24,7 +24,7 @@ def outage(
         str | None,
         Argument(
             metavar="[UNIT|TIE]",
-            help="A thermal unit or a tie. Without one, the outages are listed.",
+            help="A generator, a store, a line or a tie. Without one, the outages are listed.",
         ),
     ] = None,
     area: options.Area = None,
@@ -102,7 +102,9 @@ def _area_of(access: Access, area: str | None, name: str) -> str | None:
         hint = suggestion(name, known) or "; for a unit, give --area"
         raise BadRequestError(f"{name}: is not a tie{hint}")
     hint = suggestion(name, known) or "; an area with its own solver revises its file instead"
-    raise BadRequestError(f"{name}: is neither a thermal unit of {area} nor a tie{hint}")
+    raise BadRequestError(
+        f"{name}: is neither a generator, store or line of {area} nor a tie{hint}"
+    )
 
 
 def _change_unit(access: Access, area: str, unit: str, change: Change, *, as_json: bool) -> None:

@@ -156,11 +156,13 @@ def miscarried(study: Study, spool: Path, read: Read) -> Iterator[str]:
         recorded = initial["flows"] | {
             name: unit["mw"] for name, unit in initial["thermal"].items()
         }
+        committed |= {n: store["level_mwh"][period] for n, store in then.get("storage", {}).items()}
+        recorded |= initial.get("storage", {})
         for name in sorted(committed.keys() & recorded.keys()):
             if abs(recorded[name] - committed[name]) > 0.005:
                 yield (
-                    f"carried: {read['name']}: {area} starts {name} from {recorded[name]} MW, "
-                    f"but {last['name']} left it at {committed[name]} MW"
+                    f"carried: {read['name']}: {area} starts {name} from {recorded[name]}, "
+                    f"but {last['name']} left it at {committed[name]}"
                 )
 
 

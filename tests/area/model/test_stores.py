@@ -1,0 +1,206 @@
+"""Stores: their rules, and their levels through time."""
+
+import json
+from dataclasses import replace
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+from tieline.area.alone import Finding, go_alone
+from tieline.area.engines.own.pglib_view import PglibView
+from tieline.area.model.assemble import assemble_plan
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
+from tieline.area.tasks.transit import with_transit
+from tieline.area.validator import validate
+from tieline.solvers.columns import ColumnRelaxation
+from tieline.solvers.plain import PlainRelaxation
+from tieline.solvers.problem import InfeasibleAreaError
+from tieline.solvers.relaxation import prices_only
+from tieline.study import InputError, parse_area
+from tieline.v1.border_pb2 import Brief, Tie
+
+PERIODS = 6
+PRICES = np.array([50.0, 40, 10, 5, 20, 30])
+STORE = {"discharge_mw": 20, "charge_mw": 20, "capacity_mwh": 100, "initial_mwh": 50}
+SOLVERS = pytest.mark.parametrize("solver", [ColumnRelaxation, PlainRelaxation])
+
+
+def time(hour):
+    return f"2030-01-01T{hour:02}:00:00Z"
+
+
+def inputs(store=None, base=None, first=0, hour=None, losses=(0,), **area):
+    document = {"time_periods": PERIODS, "demand": 0, "reserves": 0, "thermal_generators": {}}
+    document |= {"storage": {"s": STORE | (store or {})}} | area
+    brief = Brief(periods=PERIODS, period_ms=3_600_000, from_period=first)
+    for number, loss in enumerate(losses):
+        tie = Tie(name=f"t{number}", from_area="a", to_area="b", loss_factor=loss)
+        tie.limit_mw[:] = tie.reverse_limit_mw[:] = [50] * PERIODS
+        brief.ties.append(tie)
+    if hour is not None:
+        brief.start_unix_ms = int(datetime(2030, 1, 1, hour, tzinfo=UTC).timestamp() * 1000)
+        document |= {"start": time(0), "time_periods": 24}
+    file = parse_area("a", brief, json.dumps(document).encode())
+    return AreaInputs.over_horizon("a", file, brief, base)
+
+
+def planned(given, solver=ColumnRelaxation, prices=PRICES):
+    """The area's best plan at these prices, which must be valid, as it is read back."""
+    problem = build_problem(given)
+    terms = prices_only(-np.tile(prices, (len(problem.ties), 1)), 1e4)
+    solution = solver(problem).solve(terms, np.zeros((0, problem.periods), np.int8))
+    plan = Plan.from_json("a", PERIODS, assemble_plan(given, problem, solution).to_json())
+    assert validate(given, plan).violations == ()
+    assert validate(given, plan).cost == pytest.approx(solution.cost)
+    return plan
+
+
+def levels(given, solver=ColumnRelaxation):
+    plan = planned(given, solver, PRICES[given.brief.from_period :])
+    return plan.storage["s"].level_mwh.round(3).tolist()
+
+
+@SOLVERS
+def test_a_store_sells_dear_and_buys_cheap(solver):
+    assert levels(inputs(), solver) == [30, 10, 30, 50, 70, 50]
+
+
+@SOLVERS
+def test_a_full_reservoir_spills_rather_than_sell_at_a_loss(solver):
+    lake = {"charge_mw": 0, "initial_mwh": 100, "inflow_mw": 30, "cost_per_mwh": 25}
+    plan = planned(inputs(lake), solver).storage["s"]
+    assert plan.discharge_mw.tolist() == [20, 20, 0, 0, 0, 20]
+
+
+@SOLVERS
+def test_reserve_keeps_its_energy_in_the_store(solver):
+    given = inputs({"holds_reserve": True, "initial_mwh": 20}, reserves=10)
+    assert min(levels(given, solver)) == 10
+
+
+@pytest.mark.parametrize(
+    ("change", "rule"),
+    [
+        ({"charge_mw": 19}, "storage_power"),
+        ({"discharge_mw": 19}, "storage_power"),
+        ({"capacity_mwh": 69}, "storage_level"),
+        ({"minimum_mwh": 11}, "storage_level"),
+        ({"final_mwh": 51}, "storage_final"),
+        ({"initial_mwh": 49}, "storage_balance"),
+        ({"charge_efficiency": 0.99}, "storage_balance"),
+        ({"initial_mwh": 51}, "storage_spill"),
+    ],
+)
+def test_the_validator_knows_each_rule(change, rule):
+    assert rule in {v.rule for v in validate(inputs(change), planned(inputs())).violations}
+
+
+@pytest.mark.parametrize(
+    ("field", "rule"), [("reserve_mw", "storage_reserve"), ("charge_mw", "storage_time")]
+)
+def test_a_store_at_full_output_can_do_nothing_else(field, rule):
+    given = inputs({"holds_reserve": True})
+    getattr((plan := planned(given)).storage["s"], field)[0] = 1
+    assert rule in {v.rule for v in validate(given, plan).violations}
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        ({"charge_efficiency": 87}, "storage.s.charge_efficiency"),
+        ({"minimum_mwh": 101}, "storage.s.minimum_mwh: is above capacity_mwh"),
+        ({"inflow_mw": -1}, "storage.s.inflow_mw: is negative"),
+        ({"capacity": 1}, "did you mean 'capacity_mwh'"),
+        ({"measured": {"at": time(1), "level_mwh": 1}}, "storage.s.measured.at: is a time"),
+    ],
+)
+def test_a_bad_store_is_named(change, message):
+    with pytest.raises(InputError, match=message):
+        inputs(change)
+
+
+def test_a_level_that_the_file_itself_puts_out_of_reach_is_infeasible():
+    with pytest.raises(InfeasibleAreaError, match="store s cannot reach"):
+        build_problem(inputs({"charge_mw": 1, "final_mwh": 90}))
+
+
+def test_the_final_level_does_not_drift_as_the_horizon_rolls():
+    plan = planned(inputs(hour=0))
+    for hour in range(1, 6):
+        level_mwh, plan = plan.storage["s"].level_mwh[0], planned(inputs(base=plan, hour=hour))
+        assert plan.initial.storage == {"s": level_mwh}
+        assert plan.storage["s"].level_mwh[-1] == pytest.approx(50)
+    assert level_mwh == 0
+
+
+def test_series_move_with_the_horizon():
+    assert inputs({"inflow_mw": [*range(24)]}, hour=3).file.storage["s"].inflow_mw[0] == 3
+
+
+@pytest.mark.parametrize(
+    ("change", "area", "rest"),
+    [
+        ({"initial_mwh": 0, "final_mwh": 50}, {}, [30, 50, 70, 50]),
+        ({"capacity_mwh": 2, "discharge_mw": 5}, {}, [5, 2, 2, 2]),
+        ({"minimum_mwh": 60}, {}, [30, 50, 70, 60]),
+        ({}, {"outages": {"s": {"from": 3}}}, [30, 30, 30, 30]),
+        ({"measured": {"at": 2, "level_mwh": 5}}, {}, [25, 45, 65, 50]),
+        ({"measured": {"at": 1, "level_mwh": 25}}, {}, [25, 45, 65, 50]),
+    ],
+)
+def test_an_intraday_run_comes_as_near_as_it_can_to_revised_limits(change, area, rest):
+    assert levels(inputs(change, planned(inputs()), 2, **area)) == [30, 10, *rest]
+
+
+def test_a_measurement_counts_once_however_the_horizon_rolls():
+    measured = {"measured": {"at": time(1), "level_mwh": 80}}
+    plan = planned(inputs(measured, planned(inputs(hour=0)), hour=2))
+    assert plan.initial.storage == {"s": 60}
+    assert inputs(measured, plan, hour=2).file.storage["s"].initial_mwh == 60
+    assert inputs(measured, plan, hour=3).file.storage["s"].initial_mwh == 40
+
+
+def test_a_store_may_come_and_go_in_mid_horizon():
+    without = planned(inputs(base=planned(inputs()), first=1, storage={}), prices=PRICES[1:])
+    assert levels(inputs(base=without, first=3))[:4] == [30, 30, 30, 50]
+    added = planned(inputs(base=planned(inputs(storage={})), first=2), prices=PRICES[2:])
+    assert levels(inputs(base=added, first=2)) == [50, 50, 70, 90, 70, 50]
+    assert not planned(inputs(base=added, first=2, storage={}), prices=PRICES[2:]).storage
+
+
+def test_a_renewable_gives_nothing_in_its_outage():
+    wind = {"w": {"power_output_minimum": 5, "power_output_maximum": 9}}
+    given = inputs(renewable_generators=wind, recorded_outages={"w": {"from": 1, "until": 3}})
+    assert planned(given).renewable_mw["w"].tolist() == [9, 0, 0, 9, 9, 9]
+
+
+@pytest.mark.parametrize(("inflow", "finding"), [(10, Finding.POSSIBLE), (9, Finding.IMPOSSIBLE)])
+def test_a_reservoir_can_go_alone_on_its_inflow(inflow, finding):
+    assert go_alone(inputs({"inflow_mw": inflow}, demand=10)).finding == finding
+
+
+@SOLVERS
+@pytest.mark.parametrize("price", [-30, -5, 0, 30])
+def test_no_plan_burns_energy_on_a_tie(solver, price):
+    given = inputs({"inflow_mw": 90, "discharge_mw": 90, "cost_per_mwh": -20}, losses=[0.2])
+    plan = planned(given, solver, np.full(PERIODS, price))
+    flow_mw = plan.flows_mw["t0"]
+    assert plan.storage["s"].output_mw == pytest.approx(flow_mw + 0.1 * abs(flow_mw), abs=1e-4)
+
+
+def test_a_transit_supplies_its_own_losses():
+    given = inputs({"discharge_mw": 0, "charge_mw": 0}, losses=[0.2, 0.1])
+    idle_mw = np.zeros((2, PERIODS))
+    plan = replace(planned(given), flows_mw={"t0": idle_mw[0], "t1": idle_mw[1]})
+    moved, exports_mw = with_transit(given, plan, idle_mw, idle_mw + np.array([[22], [-22]]))
+    assert exports_mw[:, 0] == pytest.approx([19, -22])
+    assert validate(given, moved).valid
+
+
+def test_an_engine_is_refused_what_it_would_ignore():
+    with pytest.raises(InputError, match="cannot supply the losses of tie 't0'"):
+        inputs(losses=[0.1], solver="pypsa")
+    with pytest.raises(InputError, match=r"storage\.s: needs the built-in solver"):
+        PglibView(inputs())
