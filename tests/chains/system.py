@@ -243,18 +243,14 @@ def with_real_features(system: System, rng: Random) -> System:
         charge_mw, most_inflow_mw = rng.choice([(60, 0), (40, 10), (0, 40)])
         store = Store(area, charge_mw, 70, 900, 400, day(0, most_inflow_mw), rng.random() < 0.5)
         system = system.with_store(f"{area}-store", store)
-        if UNITS:
-            unit = system.units[name := f"{area}-peak"]
-            available_mw = day(0.8 * unit.maximum_mw, 1.1 * unit.maximum_mw)
-            system = system.with_unit(name, replace(unit, available_mw=available_mw))
-            unit = system.units[name := f"{area}-mid"]
-            system = system.with_unit(name, replace(unit, cost_factor=day(0.5, 1.5)))
+        unit = system.units[name := f"{area}-peak"]
+        available_mw = day(0.8 * unit.maximum_mw, 1.1 * unit.maximum_mw)
+        system = system.with_unit(name, replace(unit, available_mw=available_mw))
+        unit = system.units[name := f"{area}-mid"]
+        system = system.with_unit(name, replace(unit, cost_factor=day(0.5, 1.5)))
     for name, tie in system.ties.items():
         system = system.with_tie(name, replace(tie, loss_factor=rng.choice([0, 0.02, 0.1])))
     return system
-
-
-UNITS = False
 
 
 def _swinging_demand(rng: Random, periods: int) -> tuple[float, ...]:

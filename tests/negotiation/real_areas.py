@@ -58,7 +58,7 @@ def random_area(rng):
         unit["time_up_minimum"] = rng.randint(1, 3)
         for field, most in (("available_mw", 320), ("cost_factor", 2)):
             values = series(rng, 0, most)
-            if rng.random() < 0.5 and UNITS:
+            if rng.random() < 0.5:
                 unit[field] = values
     wind = {"power_output_minimum": 0, "power_output_maximum": series(rng, 0, rng.choice([9, 300]))}
     return area | {
@@ -121,8 +121,6 @@ def check_against_central(folder, seed, setting):
         assert found.cost - central.cost <= run.gap_bound + 0.5, "the bound is false"
     return run
 
-
-UNITS = False
 
 if __name__ == "__main__":
     with TemporaryDirectory() as scratch:

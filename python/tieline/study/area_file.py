@@ -182,8 +182,6 @@ class AreaFile(Model):
 
     def check_plannable(self, brief: border_pb2.Brief) -> None:
         for name, unit in self.thermal_generators.items():
-            for field, _ in all_series(unit):
-                raise FieldError("is not supported yet", "thermal_generators", name, field)
             if unit.power_output_maximum > 0:
                 first_mw = min(point.mw for point in unit.piecewise_production)
                 check_curve(name, first_mw, unit.power_output_minimum)
