@@ -47,6 +47,7 @@ nav:
       - docs/timetable.md
       - docs/loading.md
       - docs/outages.md
+      - docs/storage.md
       - docs/acceptance.md
   - Connect to it:
       - docs/formats.md

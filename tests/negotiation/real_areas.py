@@ -4,6 +4,7 @@ python -m tests.negotiation.real_areas FIRST END tries many.
 """
 
 import sys
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
@@ -111,7 +112,7 @@ def check_against_central(folder, seed, setting):
     assert best.valid, best.violations
     assert best.cost == pytest.approx(central.cost, abs=0.01)
 
-    run = rehearse(study, setting)
+    run = rehearse(study, replace(setting, processor_limit_s=20))
     assert run.result, run.reason
     found = audit(study, run.result, also=wrong_prices)
     assert found.valid, found.violations

@@ -45,6 +45,7 @@ NUMBERS = {
     "demand": 131.4159265358979,
     "line limit": 466.9201609102990,
     "reactance": 0.1202056903159594,
+    "emergency limit": 561.4594835668851,
     "stored energy": 268.5452001065306,
     "a store's capacity": 1282.427129100622,
     "a store's price": 86.60254037844386,
@@ -111,6 +112,7 @@ def _north() -> dict[str, Any]:
     }
     plant, town = f"{NAME}-plant", f"{NAME}-town"
     line = {"reactance": NUMBERS["reactance"], "limit_mw": NUMBERS["line limit"]}
+    line["emergency_limit_mw"] = NUMBERS["emergency limit"]
     return _area(NUMBERS["demand"], **units) | {
         "storage": {f"{NAME}-lake": lake},
         "network": {
@@ -118,6 +120,7 @@ def _north() -> dict[str, Any]:
             "lines": {f"{NAME}-line": {"from": plant, "to": town} | line},
             "generator_bus": dict.fromkeys([*units, f"{NAME}-lake"], plant),
             "tie_bus": {"upper-tie": town},
+            "contingencies": "all",
         },
     }
 

@@ -236,6 +236,8 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
             raise BadRequestError(
                 f"{unit}: is not a generator, a store or a line{suggestion(unit, units)}"
             )
+        if not change.over and units.count(unit) == 1:
+            _check_not_radial(file, unit)
         has_time = isinstance(change.since, datetime) or isinstance(change.until, datetime)
         # A date that was taken while nobody could check it must be named to be ended.
         is_checked = not change.over or (latest.version and change.until is not None)
@@ -245,6 +247,16 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
         _change_in_file(file, unit, change, best_known() if is_open and is_ahead else periods)
 
     revising.change_file(gateway, "the outage", edit)
+
+
+def _check_not_radial(file: Document, name: str) -> None:
+    """Such an outage would have every area's runs refused."""
+    if name in unit_outages.lines(file):
+        from tieline.study.network import Network  # It brings SciPy, which is slow to import.
+
+        network = Network.model_validate(file["network"], context={"periods": file["time_periods"]})
+        for bus in network.cut_off_without(name, network.in_service().max(axis=1)):
+            raise BadRequestError(f"{name}: is the only path to bus {bus}: revise the file instead")
 
 
 def _change_in_file(file: Document, unit: str, change: Change, periods: Periods) -> None:

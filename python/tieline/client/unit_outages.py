@@ -29,8 +29,14 @@ def listed(file: Document, key: str) -> dict[str, list[Outage]]:
 
 def equipment(file: Document) -> list[str]:
     """The names of all that can have an outage."""
+    if "solver" in file:
+        return []
     tables = (file.get(key) for key in ("thermal_generators", "renewable_generators", "storage"))
-    return [] if "solver" in file else [name for table in tables for name in table or ()]
+    return [name for table in (*tables, lines(file)) for name in table or ()]
+
+
+def lines(file: Document) -> Document:
+    return (file.get("network") or {}).get("lines") or {}
 
 
 def store(file: Document, key: str, by_unit: dict[str, list[Outage]]) -> None:

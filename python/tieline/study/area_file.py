@@ -171,7 +171,8 @@ class AreaFile(Model):
 
     def equipment(self) -> dict[str, Model]:
         """All that can have an outage. A shared name means a unit, and a line last of all."""
-        return {**self.storage, **self.renewable_generators, **self.thermal_generators}
+        lines = self.network.lines if self.network else {}
+        return {**lines, **self.storage, **self.renewable_generators, **self.thermal_generators}
 
     @classmethod
     def over(cls, document: dict[str, Any], periods: int) -> Self:

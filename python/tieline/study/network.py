@@ -75,7 +75,7 @@ class Network(Model):
         for name, line in self.lines.items():
             self._check_bus(line.from_bus, "lines", name, "from")
             self._check_bus(line.to_bus, "lines", name, "to")
-        self._check_connected()
+        self.check_connected()
         if any(line.reactance < 0 for line in self.lines.values()):
             self._check_solvable()
         return self
@@ -135,7 +135,8 @@ class Network(Model):
         if bus not in self.load_share:
             raise FieldError(f"{bus!r} is not a bus of load_share", *path)
 
-    def _check_connected(self) -> None:
+    def check_connected(self) -> None:
+        """Raise FieldError unless the lines in service join all the buses in every period."""
         for island in self._cut_off(self.lines.values()):
             first = next(iter(self.load_share))
             raise FieldError(f"are not connected: no path from {first!r} to {island!r}", "lines")

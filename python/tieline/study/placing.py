@@ -9,8 +9,9 @@ import numpy as np
 from tieline.common.arrays import Bools, Ints
 from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.study.area_file import AreaFile, Outage, RenewableGenerator
-from tieline.study.errors import InputError
+from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import Model
+from tieline.study.network import Line, Network
 from tieline.study.series import at_periods
 from tieline.study.store import Store
 from tieline.study.timeline import Timeline, since_midnight_ms
@@ -39,15 +40,19 @@ def place(
     source = f"areas/{name}.json"
     periods = _periods(source, file, brief)
     _check_outages_known(source, file, brief)
-    outages = {}
-    for unit in filter(file.outages_of, file.equipment()):
+    outages, equipment = {}, file.equipment()
+    for unit in filter(file.outages_of, equipment):
         # Within a day, a unit that still runs has yet to begin an outage without an end.
         began_earlier = rolled and not (is_later_in_the_day and unit in running)
         dated = _dated(file.outages_of(unit), file, brief, began_earlier=began_earlier)
         outages[unit] = [_by_period(source, unit, outage, file, brief) for outage in dated]
     placed = {"start": start_of(brief), "outages": outages, "recorded_outages": {}}
     file = at_periods(file, periods).model_copy(update=placed | {"time_periods": len(periods)})
-    return _taken_out(file)
+    file = _taken_out(file)
+    if network := file.network:
+        out = {name: file.out(name) for name in outages if isinstance(equipment[name], Line)}
+        file = file.model_copy(update={"network": _opened(source, network, out, brief)})
+    return file
 
 
 def _periods(source: str, file: AreaFile, brief: border_pb2.Brief) -> Ints:
@@ -143,6 +148,26 @@ def _taken_out(file: AreaFile) -> AreaFile:
         elif isinstance(item, Store):
             stores[name] = _zeroed(item, file.out(name), "charge_mw", "discharge_mw")
     return file.model_copy(update={"renewable_generators": farms, "storage": stores})
+
+
+def _opened(
+    source: str, network: Network, out: dict[str, Bools], brief: border_pb2.Brief
+) -> Network:
+    """Take lines out of service, in the periods that the run may change."""
+    if not out:
+        return network
+    lines, is_open = dict(network.lines), np.arange(brief.periods) >= brief.from_period
+    for name, closed in zip(network.lines, network.in_service(), strict=True):
+        if name in out:
+            in_service = 1.0 * (closed & ~(out[name] & is_open))
+            lines[name] = lines[name].model_copy(update={"in_service": in_service})
+    network = network.model_copy(update={"lines": lines})
+    try:
+        network.check_connected()
+    except FieldError as error:
+        reason = f"split the network: `in_service` of line {error.path[1]} {error}"
+        raise InputError(source, "outages", reason) from None
+    return network
 
 
 def _zeroed(item: Item, out: Bools, *fields: str) -> Item:

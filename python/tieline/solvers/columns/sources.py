@@ -112,6 +112,7 @@ class Sources:
         """Return the curves of the variables."""
         low, high = self._components.limits
         may_burn = terms.directions is None or terms.directions[self._lossy] == 0
+        may_burn &= not np.any(terms.pin_price)  # A search for a plan must not count on it.
         return Curves.stack(
             self._lane_curves(terms),
             Curves.linear(0 * self._most_burnt_mw, self._most_burnt_mw * may_burn),
