@@ -2,6 +2,7 @@
 
 import logging
 from copy import copy
+from dataclasses import replace
 from functools import cached_property
 from typing import Self
 
@@ -11,6 +12,7 @@ from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.columns.hybrid import HybridRelaxation
+from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
@@ -76,7 +78,7 @@ class BackedRelaxation:
 
 
 class BackedDispatcher:
-    """The same for the solver of dives and plans, behind which stands the one that prices."""
+    """The same for the solver of dives and plans, behind which stands column generation."""
 
     def __init__(self, problem: AreaProblem, origin: Coupling | None = None) -> None:
         self._problem, self._fast = problem, Dispatcher(problem, origin)
@@ -95,7 +97,7 @@ class BackedDispatcher:
         except Exception:
             log.exception("the dispatch failed, and the column solver takes this call")
             self._fast, self._terms = Dispatcher(self._problem), None
-            return BackedRelaxation(self._problem).solve(terms, fixings)
+            return ColumnRelaxation(self._problem).solve(replace(terms, exact_prices=True), fixings)
         self._fast, self._terms, self._ends = solver, terms, [(fixings.copy(), solver), *ends]
         return solution
 

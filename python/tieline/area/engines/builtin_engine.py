@@ -221,6 +221,8 @@ class BuiltinEngine:
         """Finish the solve that made a plan, and leave the solver's warm state as it is."""
         if self._problem.market_flows:  # The prices at its buses include what those are worth.
             return None
+        if isinstance(self._searcher, BackedDispatcher):
+            return solution.marginal_cost
         solver = self._searcher.twin() if isinstance(self._searcher, HasTwins) else self._searcher
         exact = solver.solve(replace(terms, exact_prices=True), solution.on.round().astype(np.int8))
         is_near = np.abs(exact.exports_mw - solution.exports_mw).max(initial=0) <= REACH_MW
@@ -240,7 +242,7 @@ def _hopeless(diver: Diver, node: Node, converged: Floats) -> Bools:
 def _search(diver: Diver, node: Node, missed: Bools, task: ConfirmTask) -> Node:
     released, thorough = to_release(missed, task.margin_periods), task.thorough or not diver.large
     node = recommit(diver, node, released, thorough=thorough)
-    if diver.left_s and (node.has_shortfall or (task.exact and thorough)):
+    if diver.left_s and (node.has_shortfall or (task.exact and not diver.large)):
         on = recommit_exactly(diver, node.solution, released, task.seed)
         node = diver.solve(on.astype(np.int8))
     return node

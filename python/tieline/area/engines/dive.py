@@ -25,6 +25,9 @@ from tieline.solvers.relaxation import (
     Terms,
 )
 
+_MOST_DOUBLINGS = 7
+_WORK_OF_A_CELL = 3  # a unit or a bus in one period, for a solver that does not count its work
+
 
 @dataclass(frozen=True, order=True)
 class Node:
@@ -69,7 +72,10 @@ class Diver:
         self._priorities = self.sizes_mw * self.luck
         self.has_large_network = len(problem.load_share) >= settings.large_network_buses
         self.large = len(problem.units) >= settings.large_fleet_units or self.has_large_network
-        self.solves = 0
+        self.solves, self._work = 0, 0.0  # counted, not timed, so that results repeat
+        self._patience = settings.patient_work * problem.periods
+        self._patience *= settings.work_of_later_tries if seed else 1
+        self._patience *= 1 if self.large else settings.work_of_smaller_areas
         self._until_s = time.monotonic() + search_s
 
     @property
@@ -78,16 +84,14 @@ class Diver:
         return max(self._until_s - time.monotonic(), 0)
 
     @property
-    def work(self) -> int:
-        """Counted, not timed, so that results repeat."""
-        problem = self.problem
-        return self.solves * problem.periods * (len(problem.units) + len(problem.load_share))
+    def may_search(self) -> bool:
+        return self.left_s > 0 and self._work < self.settings.last_search_at * self._patience
 
     @property
     def _impatience(self) -> float:
-        """The factor by which a long dive in a large area accepts dearer roundings."""
-        excess = max(self.work - self.settings.patient_work, 0) if self.large else 0
-        return float(2 ** min(excess / self.settings.doubling_work, 7))
+        """The factor by which a long dive accepts dearer roundings."""
+        excess = max(self._work / self._patience - 1, 0)
+        return float(2 ** min(excess / self.settings.doubling_work_share, _MOST_DOUBLINGS))
 
     def negligible(self, node: Node) -> float:
         """A change in the objective that is not worth a solve."""
@@ -96,6 +100,8 @@ class Diver:
     def solve(self, fixings: Fixings) -> Node:
         self.solves += 1
         solution = self._solver.solve(self.terms, fixings)
+        size = self.problem.periods * (len(self.problem.units) + len(self.problem.load_share))
+        self._work += solution.work or self.large * _WORK_OF_A_CELL * size
         return Node(solution.objective, fixings, solution)
 
     def fix(self, fixings: Fixings, choices: Iterable[tuple[Stretch, int]]) -> Node | None:
@@ -127,6 +133,7 @@ class Diver:
         found, share = self.advance(node, least_mw), self.settings.backtrack_share
         if node.is_near(found, share) or self.has_large_network or not self.left_s:
             return found
+        self._patience = max(self._patience, self._work) + self._patience  # as much again
         root = self.solve(np.full_like(node.fixings, FREE))
         cutoff = found.objective - node.share(share / 2)
         better = self.search(root, cutoff, self.settings.backtrack_solves, least_mw)
@@ -158,7 +165,7 @@ class Diver:
                     break
             else:
                 best, cutoff = node, node.objective - node.share(self.settings.search_gap_share)
-            if self.solves >= limit or not self.left_s:
+            if self.solves >= limit or not self.may_search:
                 break
         return best
 
@@ -173,7 +180,7 @@ class Diver:
         root, spare, batch, refusals, wait = node, None, 1, 0, 0
         while fractional(node.solution.on[units]).any():
             sibling, share = None, self.settings.class_share
-            if wait == 0 and (found := self._round_class(node, units)):
+            if wait == 0 and (found := self._round_class(node, units, not refusals)):
                 spare = min(spare or found, found)
             haste = self._impatience if root.is_near(spare, WIDEST_GAP) else 1
             if spare and node.is_near(spare, share * haste):
@@ -185,7 +192,7 @@ class Diver:
                 spare = spare if self.large else None
             yield node, sibling
 
-    def _round_class(self, node: Node, units: Bools) -> Node | None:
+    def _round_class(self, node: Node, units: Bools, at_once: bool) -> Node | None:
         """Fix the largest fractional unit and all of at least half its size, in every period.
 
         The integral ones must be fixed too, or they would take over the fractions: in a fleet of
@@ -193,7 +200,10 @@ class Diver:
         """
         on, settings = node.solution.on, self.settings
         is_open = fractional(on).any(axis=1)
-        units = units & (self.sizes_mw >= self.sizes_mw[is_open].max() / 2)
+        doubt_mw = self.sizes_mw[is_open] @ np.minimum(on[is_open], 1 - on[is_open]).sum(axis=1)
+        trifling_mw = settings.trifling_share * np.abs(self.problem.demand_mw).sum()
+        if not (at_once and self.large and doubt_mw < trifling_mw * self._impatience**0.5):
+            units = units & (self.sizes_mw >= self.sizes_mw[is_open].max() / 2)
         doubtful, best, tried = np.flatnonzero(units & is_open), None, np.empty((0, 0), bool)
         for threshold in (0.5, settings.least_rounded_up):
             states = rounded([self.problem.units[u] for u in doubtful], on[doubtful], threshold)
@@ -201,7 +211,7 @@ class Diver:
             fixings[doubtful] = states
             if not np.array_equal(states, tried) and (found := self.fix(fixings, [])):
                 best = min(best or found, found)
-            if node.is_near(best, settings.class_share):
+            if node.is_near(best, settings.class_share * min(self._impatience, 2)):
                 break
             tried = states
         return best

@@ -20,7 +20,7 @@ def polish(diver: Diver, best: Node) -> Node:
     free = diver.solve(np.full_like(best.fixings, FREE))
     change = np.where(best.fixings == FREE, 0, free.solution.on - best.solution.on)
     for regret in _regrets(diver, change):
-        if diver.solves - started >= _worthwhile_solves(diver, best, free) or not diver.left_s:
+        if diver.solves - started >= _worthwhile_solves(diver, best, free) or not diver.may_search:
             break
         wanted = _wanted(regret)
         if (best.solution.on[regret.unit, regret.periods].round() == wanted).all():
@@ -38,10 +38,9 @@ def follow_prices(diver: Diver, best: Node, periods: Bools, steps: int) -> Node:
     want to change in the given periods, but their minimum times may reach far beyond those.
     """
     settings, tried = diver.settings, np.zeros(len(best.fixings), bool)
-    most_work = diver.work + settings.patient_work
     for _ in range(steps):
         on = best.solution.on > 0.5
-        if not (best.solution.best_responses and diver.left_s and diver.work < most_work):
+        if not (best.solution.best_responses and diver.may_search):
             break
         wanted, gains = best.solution.best_responses()
         changes = _reaching(wanted != on, periods)
@@ -151,7 +150,7 @@ def relieve(diver: Diver, lenient: Diver, best: Node, margin_periods: int) -> No
 
 
 def _search_window(diver: Diver, best: Node, window: slice) -> Node:
-    if not diver.left_s:
+    if not diver.may_search:
         return best
     fixings = fixed_except(best.solution.on > 0.5, window)
     cutoff = best.objective - diver.negligible(best)

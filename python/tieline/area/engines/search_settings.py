@@ -50,10 +50,16 @@ class SearchSettings:
     hopeless_factor: float = 3
     # From so many buses it does not polish.
     unpolished_buses: int = 600
-    # A solve's work is its periods times the units and buses. Once a call in a large area has done
-    # the first amount, the two shares above double with every so much more.
-    patient_work: float = 600_000
-    doubling_work: float = 150_000
+    # The work that a large area's call may do for each period, as its solver counts it: about 7 ms.
+    # Beyond that, the two shares for a rounding double with each such share of it, and at that
+    # multiple no search begins. A later try has more, and so has an area that is not large.
+    patient_work: float = 80_000
+    doubling_work_share: float = 0.2
+    last_search_at: float = 2
+    work_of_later_tries: float = 3
+    work_of_smaller_areas: float = 8
+    # Fractions that add up to less than this share of the demand are all rounded at once.
+    trifling_share: float = 2e-4
     # In a large area the first try at confirming searches only where it misses by this share of
     # demand.
     large_area_miss_share: float = 0.01

@@ -134,11 +134,12 @@ class Dispatcher:
         return gain > ROUNDING_PRICE * self._money
 
     def _optimise(self) -> None:
-        """Moves tie the periods together, so a pivot costs more the more of them are in use."""
+        """Moves and ramps tie the periods together, so each of them makes a pivot dearer."""
         units, sections = self._units, self._units.sections(self._prices())
         step = optimise(self._coupling, units.supply_mw(), sections, self._money)
         units.move_to(*step.ends)
         moved = units.moves.holds[units.moves.basic].sum() * (2 + self._coupling.watched_lines())
+        moved += min(moved, len(sections[0].rhs))
         self._work += (
             _WORK_OF_A_PASS + units.outputs.on.size + step.entries + step.exchanges * moved
         )

@@ -20,6 +20,7 @@ from tieline.solvers.columns.sparse import Block
 from tieline.solvers.problem import AreaProblem
 
 _ROUNDING_MW = 1e-6
+_KEPT_SHARE = 0.3  # a ramp of which so much is used stays watched in the next solve
 _METRIC = 1e-3  # the dual of a ramp moves the price of one unit alone
 _MW, _COST, _SLOPE = 0, 1, 2  # of a knot of a unit's curve
 
@@ -77,14 +78,14 @@ class Outputs:
         return self._ranges.changed_by(self._fleet, units, on)
 
     def forget(self) -> None:
-        """Keep only what the basis needs, and the ramps that are at their limits."""
+        """Keep only what the basis needs, and the ramps that are in use."""
         self._parts.chosen[:], self._ramps.watched[:] = self._parts.basic, self._ramps.binds
-        _watch_ramps(self._fleet, self._ranges, self._parts.mw, self._ramps.watched, -_ROUNDING_MW)
+        _watch_ramps(self._fleet, self._ranges, self._parts.mw, self._ramps.watched, _KEPT_SHARE)
 
     def watch_broken_ramps(self) -> bool:
         """Return whether there were any."""
         watched = self._ramps.watched
-        return _watch_ramps(self._fleet, self._ranges, self._parts.mw, watched, _ROUNDING_MW)
+        return _watch_ramps(self._fleet, self._ranges, self._parts.mw, watched, 1.0)
 
     def choose(self, prices: Prices, near: float) -> float:
         """Add the parts whose price is this near their cost, or past it, or on a watched ramp.
@@ -176,8 +177,8 @@ def _place(
 
 
 @compiled
-def _watch_ramps(fleet: Fleet, ranges: Ranges, mw: Floats, watched: Bools, by_mw: float) -> bool:
-    """Watch each ramp that is exceeded by so much, and those over which the change would spread."""
+def _watch_ramps(fleet: Fleet, ranges: Ranges, mw: Floats, watched: Bools, share: float) -> bool:
+    """Watch each ramp of which more than this share is used, and those that it may spread to."""
     periods, any_new = mw.shape[1], False
     for u in range(len(mw)):
         on, edges = ranges.on[u], ranges.edges_mw[u]
@@ -186,9 +187,9 @@ def _watch_ramps(fleet: Fleet, ranges: Ranges, mw: Floats, watched: Bools, by_mw
         for t in range(1, periods):
             rise = _output(mw, ranges, u, t) - _output(mw, ranges, u, t - 1)
             limit = fleet.ramp_up_mw[u] if rise > 0 else fleet.ramp_down_mw[u]
-            if abs(rise) <= limit + by_mw or not _can_bind(fleet, u, on, edges, t):
+            if abs(rise) <= share * limit + _ROUNDING_MW or not _can_bind(fleet, u, on, edges, t):
                 continue
-            reach = int(min(abs(rise) / (limit + _ROUNDING_MW), periods)) if by_mw > 0 else 0
+            reach = int(min(abs(rise) / (limit + _ROUNDING_MW), periods)) + 1
             for near in range(max(t - reach, 1), min(t + reach + 1, periods)):
                 if not watched[u, near] and _can_bind(fleet, u, on, edges, near):
                     watched[u, near] = any_new = True
