@@ -13,19 +13,18 @@ import numpy as np
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.columns.balancing import balance
 from tieline.solvers.columns.coupling import Coupling
-from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.columns.fleet import Fleet, Masks
 from tieline.solvers.columns.flows import Flows
 from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.predictor import clear, first_prices
 from tieline.solvers.columns.start_cost import last_stop_decides
 from tieline.solvers.columns.stiffness import Stiffness
-from tieline.solvers.columns.unit_dp import cheapest_schedules
+from tieline.solvers.columns.unit_dp import any_schedules, cheapest_schedules
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
-    FREE,
+    OFF,
+    ON,
     Fixings,
-    ImpossibleFixingsError,
     Solution,
     Tangent,
     Terms,
@@ -47,15 +46,14 @@ _ROUNDING = 1e-6
 
 
 class Equilibrium:
-    """The convex hull, in which a fractional solution may miss its rows a little. Bounds hold
-    regardless, since they rest on the duals and the units' exact answers alone."""
+    """The convex hull. A solution may miss its rows a little, so even an integral one is no plan.
+    Bounds hold regardless, since they rest on the duals and the units' exact answers alone."""
 
     def __init__(self, problem: AreaProblem, typical_price: float) -> None:
         self._network, self._price = Network(problem), typical_price
-        self._whole_problem = problem
         self._problem = problem = self._network.on_sites(problem)
         self._fleet = Fleet.of(problem.units, problem.periods)
-        self._masks = Masks.of(problem.units, problem.periods)
+        self._masks = self._own_masks = Masks.of(problem.units, problem.periods)
         self._size_mw = max(
             np.abs(problem.demand_mw).mean(), *(u.maximum_mw for u in problem.units)
         )
@@ -63,6 +61,7 @@ class Equilibrium:
         self.last_coupling: Coupling | None = None  # cleared against the units' last supply
         self._coupling: Coupling  # where the descent goes on
         self._flows: Flows
+        self._terms: Terms
         self._shares_flows = False  # with a twin
 
     def twin(self) -> Self:
@@ -71,17 +70,10 @@ class Equilibrium:
         return copy(self)
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
-        """Minimise cost plus terms. Whatever may become a plan is left to an exact solver."""
-        if (fixings == FREE).all():
-            solution = self._relaxed(terms)
-            if (solution.on != solution.on.round()).any():
-                return solution
-            fixings = solution.on.astype(np.int8)
-        return Dispatcher(self._whole_problem, self.last_coupling).solve(terms, fixings)
-
-    def _relaxed(self, terms: Terms) -> Solution:
-        """What the rows still lack is charged at their duals."""
-        coupling, _ = self._converge(terms)
+        """Minimise cost plus terms. What the rows still lack is charged at their duals."""
+        own = self._own_masks
+        masks = Masks(own.may_be_on & (fixings != OFF), own.may_be_off & (fixings != ON))
+        coupling, _ = self._converge(terms, masks)
         lack_mw = self._lack_mw(coupling)
         on, output_mw, reserve_mw, costs = self._flows.mixture
         cost = float(costs.sum() + lack_mw @ coupling.vertex.duals)
@@ -105,7 +97,8 @@ class Equilibrium:
         """Return the Lagrangian bound. Without weights the ties go far from where the next solve
         will want them, so a twin finds it."""
         solver = self.twin() if self.last_coupling else self
-        coupling, bound = solver._converge(prices_only(multipliers, shortfall_price))
+        terms = prices_only(multipliers, shortfall_price)
+        coupling, bound = solver._converge(terms, self._own_masks)
         return (
             bound if self._is_charged_exactly else solver._proven(coupling, coupling.vertex.duals)
         )
@@ -114,36 +107,37 @@ class Equilibrium:
         """Return what the duals of the last solve prove."""
         coupling = copy(self.last_coupling or self._coupling)
         multipliers = -coupling.marginal_cost(coupling.vertex.duals)
-        coupling.set_terms(prices_only(multipliers, self._shortfall_price))
+        coupling.set_terms(prices_only(multipliers, self._terms.shortfall_price))
         duals = coupling.without_tie_duals(coupling.vertex.duals)
         return Tangent(multipliers, self._proven(coupling, duals))
 
     def _proven(self, coupling: Coupling, duals: Floats) -> float:
         fleet, prices = self._fleet.optimistic(), coupling.prices(duals)
         known = self._flows.mixture.values(fleet.bus, prices)
-        _, values = cheapest_schedules(fleet, prices, self._masks, known)
+        _, values = cheapest_schedules(fleet, prices, self._own_masks, known)
         return coupling.least_value(duals) + float(values.sum())
 
-    def _begin(self, terms: Terms) -> None:
-        self._shortfall_price = terms.shortfall_price
+    def _begin(self, terms: Terms, masks: Masks) -> None:
+        """Give each unit a flow that obeys the masks. If that is impossible, nothing changes."""
         if self.last_coupling:
-            self._flows = self._flows.copy() if self._shares_flows else self._flows
-            self._coupling = copy(self._coupling)
-            self._coupling.set_terms(terms)
-            self._coupling.forget_slack_lines()
+            coupling, breaks = copy(self._coupling), self._flows.mixture.breaks(masks)
+            if terms is not self._terms:
+                coupling.set_terms(terms)
+                coupling.forget_slack_lines()
+            flows = self._flows.copy() if self._shares_flows else self._flows
         else:
             guess = first_prices(self._problem, terms, self._price)
-            coupling = self._coupling = Coupling(self._problem, self._network, terms, guess)
-            prices, cutoffs = coupling.prices(coupling.vertex.duals), self._fleet.range_mw + np.inf
-            found, values = cheapest_schedules(self._fleet, prices, self._masks, cutoffs)
-            if (values == np.inf).any():
-                raise ImpossibleFixingsError
-            self._flows = Flows.of(self._fleet, found)
-        self._shares_flows = False
+            coupling = Coupling(self._problem, self._network, terms, guess)
+            flows, breaks = Flows.sized(*masks.may_be_on.shape), np.ones(len(self._fleet.bus), bool)
+        if breaks.any():
+            prices = coupling.prices(coupling.vertex.duals)
+            flows.replace(self._fleet, any_schedules(self._fleet, prices, masks, breaks))
+        self._coupling, self._flows, self._shares_flows = coupling, flows, False
+        self._terms, self._masks = terms, masks
 
-    def _converge(self, terms: Terms) -> tuple[Coupling, float]:
+    def _converge(self, terms: Terms, masks: Masks) -> tuple[Coupling, float]:
         """Return the cleared coupling, and the best bound on the objective."""
-        self._begin(terms)
+        self._begin(terms, masks)
         coupling, flows, supply_mw = self._coupling, self._flows, self._supply_mw()
         stiffness = Stiffness(coupling, self._price, self._size_mw)
         clear(coupling, supply_mw, 1 / stiffness.by_row(), self._price, _STEPS)
@@ -177,7 +171,12 @@ class Equilibrium:
         seen = self._coupling.cost()
         if not self._coupling.watch_overloads(supply_mw, _LINES_AT_ONCE):
             return 0
-        return _UNSEEN_PRICE * self._price * (self._coupling.cost() - seen) / self._shortfall_price
+        return (
+            _UNSEEN_PRICE
+            * self._price
+            * (self._coupling.cost() - seen)
+            / self._terms.shortfall_price
+        )
 
     def _offer_schedules(self, coupling: Coupling, asked: Bools) -> tuple[Floats, Floats]:
         """Return each unit's value at the coupling's duals, and what its best schedule gains."""

@@ -28,13 +28,19 @@ class Flows(NamedTuple):
     mixture: Mixture  # as of the last `follow`
 
     @classmethod
-    def of(cls, fleet: Fleet, schedules: Schedules) -> Self:
-        """Start with one schedule for each unit."""
-        shape, first = schedules.on.shape, cut_into_arcs(fleet, schedules)
-        arcs, first.flow[:] = _room(*shape), 1
+    def sized(cls, units: int, periods: int) -> Self:
+        """Every unit has yet to be given a schedule."""
+        counts, tables = np.zeros((units, periods), np.int8), np.empty((4, units, periods))
+        return cls(_room(units, periods), counts, Mixture._make(tables))
+
+    def replace(self, fleet: Fleet, schedules: Schedules) -> None:
+        """Send all of some units' flow along these schedules."""
+        given, units = cut_into_arcs(fleet, schedules), schedules.unit
+        given.flow[:] = self.counts[units] = 1
         for name in _ARC.names or ():
-            arcs[name][:, 0] = getattr(first, name).reshape(shape)
-        return cls(arcs, np.ones(shape, np.int8), Mixture.of(first, shape[1]))
+            self.arcs[name][units, 0] = table = getattr(given, name).reshape(schedules.on.shape)
+            if name in Mixture._fields:
+                getattr(self.mixture, name)[units] = table
 
     def copy(self) -> "Flows":
         arcs = _room(*self.counts.shape)

@@ -1,6 +1,7 @@
 """The simplex where it is fast or a plan is wanted, and a first-order method elsewhere."""
 
 from copy import copy
+from functools import cached_property
 from typing import Self
 
 import numpy as np
@@ -28,9 +29,11 @@ class HybridRelaxation:
         is_large = len(problem.units) * problem.periods >= _LARGE_UNIT_PERIODS
         suits = is_large and len(problem.load_share) < _LARGE_NETWORK_BUSES
         price = typical_price(problem.units) if suits else None
-        self._exact = Equilibrium(problem, price) if price else ColumnRelaxation(problem)
+        self.rough = Equilibrium(problem, price) if price else None
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
+        if self.rough and (fixings == FREE).all():
+            return self.rough.solve(terms, fixings)
         self._choose(terms)
         if self._rough and (fixings == FREE).any(axis=1).sum() > _FEW_UNITS:
             solution = self._rough.solve(terms, fixings)
@@ -41,23 +44,32 @@ class HybridRelaxation:
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         self._choose(prices_only(multipliers, shortfall_price))
-        return (self._rough or self._exact).bound(multipliers, shortfall_price)
+        return (self.rough or self._rough or self._exact).bound(multipliers, shortfall_price)
 
     def tangent(self) -> Tangent:
-        return (self._rough or self._exact).tangent()
+        return (self.rough or self._rough or self._exact).tangent()
 
     @property
     def last_coupling(self) -> Coupling | None:
-        return self._exact.last_coupling
+        return (self.rough or self._rough or self._exact).last_coupling
 
     def twin(self) -> Self:
         twin = copy(self)
-        twin._exact, twin._rough = self._exact.twin(), self._rough and self._rough.twin()
+        twin.rough, twin._rough = (
+            self.rough and self.rough.twin(),
+            self._rough and self._rough.twin(),
+        )
+        if "_exact" in vars(self):
+            twin._exact = self._exact.twin()
         return twin
+
+    @cached_property
+    def _exact(self) -> ColumnRelaxation:
+        return ColumnRelaxation(self._problem)
 
     def _choose(self, terms: Terms) -> None:
         """The first terms decide for good."""
-        if isinstance(self._exact, Equilibrium):
+        if self.rough:
             return
         may_suit = len(self._problem.units) > _FEW_UNITS and _is_uniform(self._problem)
         if not self._has_chosen and may_suit and self._exact.is_congested(terms):

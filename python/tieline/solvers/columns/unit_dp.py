@@ -20,6 +20,7 @@ import numpy as np
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
+from tieline.solvers.relaxation import ImpossibleFixingsError
 
 MW, VALUE, SLOPE = 0, 1, 2
 ROUNDING_MW = 1e-6  # by which a limit may be missed, so that data exactly on one is feasible
@@ -49,6 +50,14 @@ def cheapest_schedules(
         fleet.bus[better], np.zeros(len(better)), output_mw, reserve_mw
     )
     return Schedules(better, on[better], output_mw, reserve_mw, cost), values
+
+
+def any_schedules(fleet: Fleet, prices: Prices, masks: Masks, wanted: Bools) -> Schedules:
+    """Return the best schedules of the wanted units, however dear."""
+    found, values = cheapest_schedules(fleet, prices, masks, np.where(wanted, np.inf, -np.inf))
+    if (values == np.inf).any():
+        raise ImpossibleFixingsError(f"no schedule of unit {np.argmax(values)} obeys its fixings")
+    return found
 
 
 class _Unit(NamedTuple):
