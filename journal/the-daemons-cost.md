@@ -58,3 +58,20 @@ The operator's list of answered runs must not understate what a coordinator has 
 would, after a crash. So a write counts 32 calls in advance, and the unused ones are given back.
 
 `frozen.go` stays. Callers' deadlines do not keep its promise for a caller that sets none.
+
+## Where it stands
+
+Twelve areas with pglib fleets and 48 periods. On three cores a run is slow, so most of its cost is that of the seconds it lasts.
+
+| | Wall s | Gateways | Coordinator | Both, above idling |
+|---|---|---|---|---|
+| Idle before, cores | | 1.20 | 0.23 | |
+| Idle now, cores | | 0.37 | 0.07 | |
+| A cold run of 349 solves, core-seconds | 15.9 | 10.4 | 3.2 | 6.6 |
+| A what-if of 255 solves, core-seconds | 19.4 | 9.2 | 2.3 | 2.9 |
+
+The last column includes the closer probing while a run is open. The aims of 2 core-seconds for a run and 1 for a what-if
+have not been shown. Nothing was measured with 60 areas.
+
+`make faults-held-bids`'s 62 faults and 16 of `make faults-partitions`'s kind broke no promise. A coordinator's leader
+handed over 4.3 s after it became lossy, and 3.9 s after it became slow. Those were not timed before the change.
