@@ -42,6 +42,7 @@ _UNSEEN_PRICE = 0.01  # in typical prices: the error counted for a MW on a line 
 _STEPS = 1e-5 * 3.5 ** np.arange(14)  # of the virtual supply, in typical prices
 _LEAST_GAIN_MW = 1e-6  # valued at the typical price: what a new schedule must save
 _PRICE_NOISE = 1e-3  # in typical prices
+_WORK_A_PASS, _WORK_A_ROW = 10_000, 100  # and 1 for each arc
 _ROUNDING = 1e-6
 
 
@@ -90,6 +91,7 @@ class Equilibrium:
             relief_mw=coupling.relief_mw(),
             quantities=coupling.quantities(),
             burnt_mw=coupling.burnt_mw(),
+            work=self._work,
             price_noise=_PRICE_NOISE * self._price,
         )
 
@@ -133,7 +135,7 @@ class Equilibrium:
             prices = coupling.prices(coupling.vertex.duals)
             flows.replace(self._fleet, any_schedules(self._fleet, prices, masks, breaks))
         self._coupling, self._flows, self._shares_flows = coupling, flows, False
-        self._terms, self._masks = terms, masks
+        self._terms, self._masks, self._work = terms, masks, 0
 
     def _converge(self, terms: Terms, masks: Masks) -> tuple[Coupling, float]:
         """Return the cleared coupling, and the best bound on the objective."""
@@ -148,6 +150,7 @@ class Equilibrium:
                 self._move_sources(supply_mw, by_row)
             lack_mw, turnover_mw = balance(coupling, flows, self._fleet.bus, supply_mw, by_row)
             stiffness.adapt(lack_mw, turnover_mw)
+            self._work += _WORK_A_PASS + int(flows.counts.sum()) + _WORK_A_ROW * len(by_row)
             flows.follow()
             supply_mw, cost = self._supply_mw(), flows.mixture.cost.sum()
             objective = cost + coupling.cost() + lack_mw @ coupling.vertex.duals

@@ -16,6 +16,7 @@ from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import FREE, Fixings, Solution, Tangent, Terms, prices_only
 
 _LARGE_UNIT_PERIODS, _LARGE_NETWORK_BUSES = 9600, 150
+_BUSES_A_UNIT = 4  # with more, nearly every unit may be held at the margin by a full line
 _FEW_UNITS = 12  # with no more that are free, the simplex is fast in any network
 
 
@@ -27,7 +28,8 @@ class HybridRelaxation:
         self._rough: FirstOrderRelaxation | None = None
         self._has_chosen = False
         is_large = len(problem.units) * problem.periods >= _LARGE_UNIT_PERIODS
-        suits = is_large and len(problem.load_share) < _LARGE_NETWORK_BUSES
+        most_buses = max(_LARGE_NETWORK_BUSES, _BUSES_A_UNIT * len(problem.units))
+        suits = is_large and len(problem.load_share) < most_buses
         price = typical_price(problem.units) if suits else None
         self.rough = Equilibrium(problem, price) if price else None
 
