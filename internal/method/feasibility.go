@@ -69,9 +69,13 @@ func (c *confirming) triesAProof(b *branch) bool {
 
 // unbalancedZones guesses the direction in which the multipliers would run away, from the periods that the pump could
 // not close. It is the same on every tie of the areas that could still have passed the mismatch among themselves.
+// Where a shared limit stops them, its toll brings the direction down to zero at the far end.
 func (p *pump) unbalancedZones(b *branch) table.Table {
 	m := b.Market
 	direction, mismatchesMW := table.Zeros(len(m.coupling.Ties), m.coupling.Periods), m.mismatchesMW()
+	free, tolls := m.coupling.FreeTies(m.FlowsMW, exactMW/10), table.Zeros(len(direction), m.coupling.Periods)
+	excessesMW := m.coupling.ExcessesMW(m.FlowsMW)
+	blocked := m.coupling.Tolls(excessesMW.Map(func(l, t int) float64 { return max(excessesMW[l][t]+toleratedMW, 0) }))
 	for t, misses := range p.Misses {
 		closed := m.every(confirmed) && !slices.ContainsFunc(mismatchesMW, func(row []float64) bool { return math.Abs(row[t]) > exactMW })
 		if closed || 2*misses < slices.Max(p.Misses) {
@@ -81,7 +85,9 @@ func (p *pump) unbalancedZones(b *branch) table.Table {
 		for _, a := range m.Areas {
 			if a.shortIn(t) {
 				sign, zone = -1, append(zone, a)
-			} else if slices.ContainsFunc(a.Ends, func(end coupling.End) bool { return p.Pushes[end.Tie][t] != 0 && m.isFree(end.Tie, t) }) {
+			} else if slices.ContainsFunc(a.Ends, func(end coupling.End) bool {
+				return p.Pushes[end.Tie][t] != 0 && m.isFree(end.Tie, t) && (free[t][end.Tie] || sign*end.Sign*blocked[end.Tie][t] > 0)
+			}) {
 				zone = append(zone, a)
 			}
 		}
@@ -93,13 +99,17 @@ func (p *pump) unbalancedZones(b *branch) table.Table {
 		for n := 0; n < len(zone); n++ {
 			for i, end := range zone[n].Ends[:zone[n].Ties] {
 				direction[end.Tie][t] = sign
-				if other, _ := m.neighbour(zone[n], i); m.isFree(end.Tie, t) && !slices.Contains(zone, other) {
+				if m.isFree(end.Tie, t) {
+					tolls[end.Tie][t] += end.Sign * sign
+				}
+				if other, _ := m.neighbour(zone[n], i); free[t][end.Tie] && !slices.Contains(zone, other) {
 					zone = append(zone, other)
 				}
 			}
 		}
 	}
-	return direction
+	middles := direction.Map(func(k, t int) float64 { return direction[k][t] * (1 - math.Abs(tolls[k][t])/2) })
+	return append(middles, m.coupling.ShadowPrices(m.FlowsMW, tolls)...)
 }
 
 func (*feasibilityCheck) name() stageName { return feasibilityStage }

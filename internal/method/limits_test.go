@@ -53,11 +53,18 @@ func TestALimitTakesTheSameTollFromQuickAndSlowAreas(t *testing.T) {
 }
 
 func TestAProofNamesTheLimitAtFault(t *testing.T) {
-	m := newTrial(t, 1)
-	m.traders["east"].relaxedMW, m.traders["west"].relaxedMW = 150, 100
-	m.limitImports(-1, -300)
-	if _, failure := m.play(); failure == nil || !strings.Contains(failure.Reason, "limit imports in periods 0-1") {
-		t.Errorf("the failure is %v", failure)
+	for _, takes := range []time.Duration{2 * time.Second, 40 * time.Second} {
+		for _, leastMW := range []float64{251, 300} {
+			m := newTrial(t, 1)
+			for name, mw := range map[string]float64{"east": 150, "west": 100} {
+				m.traders[name].relaxedMW, m.traders[name].committedMW = mw, mw
+			}
+			m.traders["east"].takes = each(takes)
+			m.limitImports(-1, -leastMW)
+			if _, failure := m.playUntilDeadline(); failure == nil || !strings.Contains(failure.Reason, "limit imports in periods 0-1") {
+				t.Errorf("with calls of %v and %g MW the failure is %v", takes, leastMW, failure)
+			}
+		}
 	}
 }
 
