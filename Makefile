@@ -15,7 +15,7 @@ SHELL := bash
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
-.PHONY: install wheel demo docs test simulate fuzz chains faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
+.PHONY: install wheel demo docs test simulate fuzz chains differential faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-slow \
 	faults-hold faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
@@ -51,6 +51,10 @@ fuzz: install ## Fuzz the border's messages and the study files, for FUZZ_SECOND
 chains: install ## Judge 200 random chains of rolls, outages and restores; pass options in ARGS
 	rm -rf build/chains
 	OPENBLAS_NUM_THREADS=1 python -m tests.chains build/chains $(ARGS)
+
+differential: install ## Judge 1,000 tiny random studies against a central solve; pass options in ARGS
+	rm -rf build/differential
+	OPENBLAS_NUM_THREADS=1 python -m tests.differential build/differential $(ARGS)
 
 faults: install ## Check the promises through 500 faults on real processes; pass options in ARGS
 	rm -rf build/faults

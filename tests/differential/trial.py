@@ -1,0 +1,92 @@
+"""One seed: a cold run and an intraday one, each judged against a central solve."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+
+from tieline.area.model.build import build_problem
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
+from tieline.reference.audit import audit, starting_flows
+from tieline.reference.central.solve import joint_limits
+from tieline.reference.prices import wrong_prices
+from tieline.solvers.plain.joint import JointModel
+from tieline.solvers.plain.search import Effort
+from tieline.solvers.problem import InfeasibleAreaError
+from tieline.solvers.program import InfeasibleError
+from tieline.study import Result, Study, load_study, write_result
+
+from bench.main_job import objections
+from bench.rehearsal import Rehearsal, Setting, rehearse
+from tests.differential.shadow_prices import wrong_shadow_prices
+from tests.differential.studies import Draw
+
+# Agreement is not promised where units are whole, so "unfinished" and "unproved" are no faults.
+FAULTS = {"invalid result", "wrong price", "false bound", "false proof", "failure"}
+
+Finding = tuple[str, str]  # its kind, and what was seen
+
+
+def trial(
+    seed: int, folder: Path, negotiator: Path, checker: str | None = None
+) -> Iterator[Finding]:
+    """Every call takes one simulated second, so a seed repeats up to the processor limit."""
+    draw = Draw(seed)
+    setting = Setting(negotiator, floor=lambda *_: 1, floors_only=True, processor_limit_s=10)
+    setting = replace(setting, improve_for_s=draw.pick(0, 0, 0, 15))
+    for place in folder / "cold", folder / "intraday":
+        draw.write(place / "study")
+        study = load_study(place / "study")
+        run = rehearse(study, setting)
+        yield from _judge(study, setting, run)
+        if not run.result:
+            return
+        write_result(place / "result", run.result)
+        # Priced overloads are no part of what other checkers know.
+        if not any("overload_price" in area.get("network", ()) for area in draw.areas.values()):
+            for text in objections(checker, place / "study", place / "result"):
+                yield "invalid result", text
+        setting = replace(setting, base=run, from_period=draw.pick(*range(draw.periods)))
+        draw.revise(setting.from_period)
+
+
+def _judge(study: Study, setting: Setting, run: Rehearsal) -> Iterator[Finding]:
+    first, base = setting.from_period, setting.base.result if setting.base else None
+    least = _central_cost(study, first, base)
+    if not run.result:
+        reason = run.reason or ""
+        if "no agreement exists" in reason or "no schedule" in reason:
+            yield "proved" if least is None else "false proof", reason
+        elif "fail" in reason or "unusable" in reason:
+            yield "failure", reason
+        else:
+            yield "unproved" if least is None else "unfinished", f"{reason}, in round {run.rounds}"
+        return
+    yield "published", ""
+    verdict = audit(study, run.result, first, base, also=wrong_prices)
+    for violation in verdict.violations:
+        yield "wrong price" if violation.rule == "price" else "invalid result", str(violation)
+    for text in wrong_shadow_prices(study.grid, run.result, first):
+        yield "wrong price", text
+    if verdict.cost is not None and least is not None and run.gap_bound is not None:
+        excess = verdict.cost - least
+        if excess > run.gap_bound + 1e-6 * abs(least) + 0.01:
+            yield "false bound", f"{run.gap_bound:.6g}, but {least:.8g} is {excess:.6g} cheaper"
+
+
+def _central_cost(study: Study, first: int, base: Result | None) -> float | None:
+    """The least cost of the open periods, or None if there is no schedule."""
+
+    def inputs(area: str) -> AreaInputs:
+        if not base:
+            return AreaInputs.from_study(study, area)
+        plan = Plan.from_json(area, study.grid.periods, base.plan_json[area])
+        starting = starting_flows(study, area, first, base)
+        return AreaInputs.from_study(study, area, first, plan, starting)
+
+    try:
+        problems = {area: build_problem(inputs(area)) for area in study.areas}
+        model = JointModel(problems, joint_limits(study, first))
+        return model.dispatch(model.commit(model.nothing_fixed(), Effort(60, 1e-7, 1))).cost
+    except (InfeasibleAreaError, InfeasibleError):
+        return None
