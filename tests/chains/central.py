@@ -85,6 +85,9 @@ def cheapest(
             if held_area in tie.tie.ends:
                 mw = held[t].flow_mw(name)
                 program.require([(1, flows[name][t])], low=mw - slack_mw, high=mw + slack_mw)
+        if most_mw := problem.system.position_mw:
+            exports = [(each.tie.outward("north"), flows[n][t]) for n, each in problem.ties.items()]
+            program.require(exports, low=-most_mw, high=most_mw)
         for name, area in problem.system.areas.items():
             mw = area.demand_mw[period]
             shed = program.variable(0, area.prices_shortage * mw, SHEDDING_PRICE)

@@ -111,9 +111,10 @@ class Chain:
     def _expect_rejection(self, request: Request, reason: str) -> None:
         self.counts["runs"] += 1
         self.counts["beyond the ties' limits"] += 1
-        done = self.cluster.command(
-            "run", "--deadline", "1m", *self._options(request), statuses=(2,)
-        )
+        options = self._options(request)
+        if request.scenario:  # Or the run would load it, and so change something before it failed.
+            self.cluster.command("load")
+        done = self.cluster.command("run", "--deadline", "1m", *options, statuses=(2,))
         shutil.rmtree(self.cluster.study / "scenarios", ignore_errors=True)
         assert reason in done.stderr, f"the run was rejected for another reason: {done.stderr}"
 

@@ -13,7 +13,7 @@ from tests.chains.system import (
     UnitState,
 )
 
-AGREEMENT_MW = 0.25
+AGREEMENT_MW, SHARED_LIMIT_MW = 0.25, 0.5
 
 Excesses = dict[str, float]  # by how much each rule is broken; a rule without a size gives 1 or 0
 
@@ -142,7 +142,10 @@ def _of_area(problem: Problem, name: str, t: int, period: Period) -> Excesses:
     )
     shed_mw, short_mw = period.shed_mw.get(name, 0), period.reserve_short_mw.get(name, 0)
     demand_mw = area.demand_mw[problem.periods[t]]
+    net_mw = sum(each.tie.outward(name) * period.flow_mw(n) for n, each in problem.ties.items())
+    most_mw = name == "north" and problem.system.position_mw
     return {
+        "net position": abs(net_mw) - most_mw - SHARED_LIMIT_MW if most_mw else 0,
         "balance": abs(sum(mw for mw, _ in running) + shed_mw - demand_mw - export_mw),
         "reserve": area.reserve_mw - short_mw - sum(reserve_mw for _, reserve_mw in running),
         "shed load": max(-shed_mw, shed_mw - area.prices_shortage * demand_mw),

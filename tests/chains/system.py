@@ -117,6 +117,10 @@ class Tie:
     def sign(self) -> int:
         return -1 if self.swapped else 1
 
+    def outward(self, area: str) -> float:
+        """What turns the flow into an area's export."""
+        return (area == self.ends[0]) - (area == self.ends[1])
+
     def within(self, lowest_mw: float, highest_mw: float) -> "Tie":
         initial_mw = min(max(self.initial_mw, lowest_mw), highest_mw)
         return replace(self, lowest_mw=lowest_mw, highest_mw=highest_mw, initial_mw=initial_mw)
@@ -158,6 +162,7 @@ class System:
     ties: dict[str, Tie]
     limits_until: int | None = None  # the period at which the ties' limits run out
     stores: dict[str, Store] = field(default_factory=dict)
+    position_mw: float | None = None  # a shared limit on the north's net export, either way
 
     def with_store(self, name: str, store: Store) -> "System":
         return replace(self, stores=self.stores | {name: store})
@@ -180,6 +185,11 @@ class System:
         start = {"start": self.when(0)} if self.timed else {}
         ties = {n: tie.entry(self.limits_until) for n, tie in self.ties.items() if not tie.removed}
         grid = {"periods": PERIODS, "period_minutes": 60 * PERIOD_HOURS, "areas": list(self.areas)}
+        grid["limits"] = {
+            name: {"net_exports": {"north": sign}, "limit_mw": self.position_mw}
+            for name, sign in (("exports", 1), ("imports", -1))
+            if self.position_mw
+        }
         return {"grid.json": grid | {"ties": ties} | start} | {
             f"areas/{name}.json": self._area_file(name) | ({} if area.daily else start)
             for name, area in self.areas.items()
@@ -230,7 +240,9 @@ def random_system(rng: Random) -> System:
     ties = {f"tie-{number}": _ramped_tie(rng, ends) for number, ends in enumerate(pairs)}
     if rng.random() < 0.5:
         areas["south"] = replace(areas["south"], daily=True).with_demand(areas["south"].demand_mw)
-    return System(timed, areas, units, ties)
+    start_mw = abs(sum(tie.outward("north") * tie.initial_mw for tie in ties.values()))
+    position_mw = 80 if start_mw < 45 else None  # in about two chains of five
+    return System(timed, areas, units, ties, position_mw=position_mw)
 
 
 def with_real_features(system: System, rng: Random) -> System:

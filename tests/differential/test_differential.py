@@ -1,6 +1,12 @@
+import json
+
 import pytest
+from tieline.study import Result
+from tieline.study.documents import Source
+from tieline.study.grid_file import parse_grid
 
 from bench.rehearsal import build_negotiator
+from tests.differential.shadow_prices import wrong_shadow_prices
 from tests.differential.trial import FAULTS, trial
 
 
@@ -14,3 +20,20 @@ def test_a_tiny_study_with_every_feature_agrees_with_a_central_solve(seed, tmp_p
     findings = dict(trial(seed, tmp_path, negotiator))
     assert findings
     assert FAULTS.isdisjoint(findings), findings
+
+
+@pytest.mark.parametrize(
+    ("flow_mw", "price", "is_right"),
+    [(10, 6, True), (10, 5.9, False), (10, 6.1, False), (2, 0, True), (2, 6, False)],
+)
+def test_the_judge_knows_a_wrong_shadow_price(flow_mw, price, is_right):
+    document = {
+        "periods": 1,
+        "areas": ["a", "b"],
+        "ties": {"t": {"from": "a", "to": "b", "limit_mw": 50}},
+        "limits": {"half": {"ties": {"t": 0.5}, "limit_mw": 5}},
+    }
+    grid = parse_grid(Source("grid.json", json.dumps(document).encode()))
+    ends = {"t": {"from": [20.0], "to": [23.0]}}
+    result = Result(1, {"t": [flow_mw]}, {}, end_prices=ends, shadow_prices={"half": [price]})
+    assert any(wrong_shadow_prices(grid, result, 0)) != is_right
