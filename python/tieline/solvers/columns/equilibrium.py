@@ -33,7 +33,8 @@ from tieline.solvers.relaxation import (
 
 # The error allowed, as a share of the money at stake plus a share of what the weights charge. The
 # latter is large only while the targets are far off, when the next round will change them anyway.
-_TOLERANCE, _PENALTY_TOLERANCE = 4e-5, 0.02
+_TOLERANCE, _PENALTY_TOLERANCE = 2e-5, 0.01
+_LENIENCY = 3  # where the answer is wanted and not the bound, by so much may the proof fall short
 _MOST_PASSES = 60
 _PASSES_A_SURVEY = 3  # in between, only the units that last gained are asked
 _PASSES_A_CLEARING = 4  # coordinate descent moves a store's energy by only a period in each sweep
@@ -142,7 +143,9 @@ class Equilibrium:
         self._begin(terms, masks)
         coupling, flows, supply_mw = self._coupling, self._flows, self._supply_mw()
         stiffness = Stiffness(coupling, self._price, self._size_mw)
-        clear(coupling, supply_mw, 1 / stiffness.by_row(), self._price, _STEPS)
+        has_weights = bool(terms.tie_weights.any())
+        if not (has_weights and self.last_coupling):  # the ties have far to go
+            clear(coupling, supply_mw, 1 / stiffness.by_row(), self._price, _STEPS)
         gains, bound = np.zeros(len(self._fleet.bus)), -np.inf
         for passes in range(1, _MOST_PASSES + 1):
             by_row = stiffness.by_row()
@@ -164,7 +167,7 @@ class Equilibrium:
             known, gains = self._offer_schedules(cleared, np.ones(len(gains), np.bool_))
             latest = cleared.least_value(cleared.vertex.duals) + float((known - gains).sum())
             bound = max(bound, latest)
-            if max(objective - latest, gains.sum()) <= slack:
+            if max(objective - latest, gains.sum()) <= slack * (_LENIENCY if has_weights else 1):
                 break
         self.last_coupling = cleared
         return cleared, bound
