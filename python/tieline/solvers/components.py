@@ -7,11 +7,12 @@ import numpy as np
 from tieline.common.arrays import Ints
 from tieline.solvers.builder import Builder
 from tieline.solvers.problem import Component, Quantity
+from tieline.solvers.program import InfeasibleError, Program
 
 
-def quantities(components: Sequence[Component]) -> list[tuple[int, Quantity]]:
-    """Return each with its bus, in the order of every table over quantities."""
-    return [(each.bus, quantity) for each in components for quantity in each.quantities.values()]
+def quantities(components: Sequence[Component]) -> list[Quantity]:
+    """Return them in the order of every table over quantities."""
+    return [quantity for each in components for quantity in each.quantities.values()]
 
 
 def add_components(builder: Builder, components: Sequence[Component], periods: int) -> Ints:
@@ -27,6 +28,20 @@ def add_components(builder: Builder, components: Sequence[Component], periods: i
             for name, weight in rule.now.items():
                 builder.add(rows, variables[name], weight)
             for name, weight in rule.before.items():
-                builder.add(rows[1:], variables[name][:-1], weight)
+                builder.add(rows[1:], variables[name][:-1], np.broadcast_to(weight, periods)[1:])
         added += variables.values()
     return np.array(added, np.int64).reshape(-1, periods)
+
+
+def can_keep_rules(components: Sequence[Component], periods: int) -> bool:
+    """Solvers take this for granted."""
+    if any((each.minimum > each.maximum).any() for each in quantities(components)):
+        return False
+    if any(each.rules for each in components):
+        add_components(builder := Builder(), components, periods)
+        builder.add(builder.rows(0), builder.variables(0))  # The rules may all be empty.
+        try:
+            Program(builder, money_unit=np.inf, presolve=True).solve()  # Costs do not matter.
+        except InfeasibleError:
+            return False
+    return True

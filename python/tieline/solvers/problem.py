@@ -65,6 +65,8 @@ class Unit:
     # `must_be_off` covers the periods in which less is available.
     available_mw: Floats | None = None
     cost_factor: Floats | None = None  # [period]: multiplies `curve_cost`, and is not negative
+    # If not, its initial output may be anything in its range, and `initial_mw` is its maximum.
+    is_initial_mw_known: bool = True
 
 
 @dataclass(frozen=True)
@@ -105,9 +107,10 @@ class Quantity:
 
     minimum: Floats
     maximum: Floats
-    price: float = 0.0  # of one for a period
-    supply_mw: float = 0.0  # what one adds to the balance at the component's bus
+    price: Floats | float = 0.0  # of one for a period
+    supply_mw: float = 0.0  # what one adds to the balance at its bus
     reserve_mw: float = 0.0  # and to the area's reserve
+    bus: int = 0
 
 
 @dataclass(frozen=True)
@@ -118,20 +121,19 @@ class Rule:
     """
 
     now: Mapping[str, Floats | float]
-    before: Mapping[str, float] = field(default_factory=dict)
+    before: Mapping[str, Floats | float] = field(default_factory=dict)
     minimum: Floats | float = -np.inf
     maximum: Floats | float = np.inf
 
 
 @dataclass(frozen=True)
 class Component:
-    """Anything linear at a bus, such as a store. It can keep its rules whatever the rest does.
+    """Anything linear, such as a store. It can keep its rules whatever the rest does.
 
     Solvers know only this form, so a new kind of component needs no change to them.
     """
 
     name: str
-    bus: int
     quantities: Mapping[str, Quantity]
     rules: tuple[Rule, ...]
 

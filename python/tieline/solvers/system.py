@@ -36,10 +36,8 @@ class System:
         self.exports = self._add_injections(builder, problem.ties, sign=-1)
         self.losses = LossyEnds(builder, problem.ties, self.exports, self.balances)
         self.quantities = add_components(builder, problem.components, problem.periods)
-        for variables, (bus, each) in zip(
-            self.quantities, quantities(problem.components), strict=True
-        ):
-            builder.add(self.balances[bus], variables, each.supply_mw)
+        for variables, each in zip(self.quantities, quantities(problem.components), strict=True):
+            builder.add(self.balances[each.bus], variables, each.supply_mw)
             builder.add(self.reserves, variables, each.reserve_mw)
         self._reliefs = [self._add_relief(builder, relief) for relief in problem.reliefs]
         for exports, tie in zip(self.exports, problem.ties, strict=True):

@@ -8,6 +8,7 @@ import numpy as np
 
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.common.arrays import Floats
+from tieline.solvers.components import quantities
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import AreaProblem, TieEnd, Unit
 from tieline.solvers.relaxation import Terms
@@ -42,7 +43,8 @@ class TermsReader:
 
     @classmethod
     def of(cls, problem: AreaProblem, settings: SearchSettings = DEFAULT_SETTINGS) -> Self:
-        dearest_price = max(map(_dearest_price, problem.units), default=0.0)
+        of_components = (float(np.abs(each.price).max()) for each in quantities(problem.components))
+        dearest_price = max([0.0, *map(_dearest_price, problem.units), *of_components])
         own_price = typical_price(problem.units)
         least_price = least_shortfall_price(problem, settings)
         flows = len(problem.market_flows.by_bus) if problem.market_flows else 0

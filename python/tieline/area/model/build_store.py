@@ -34,11 +34,11 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
             )
 
     quantities = {
-        DISCHARGE: Quantity(zeros, most_out, h * store.cost_per_mwh, supply_mw=1),
+        DISCHARGE: Quantity(zeros, most_out, h * store.cost_per_mwh, supply_mw=1, bus=bus),
         LEVEL: Quantity(least_mwh, store.capacity_mwh),
     }
     if most_in.any():
-        quantities[CHARGE] = Quantity(zeros, most_in, supply_mw=-1)
+        quantities[CHARGE] = Quantity(zeros, most_in, supply_mw=-1, bus=bus)
 
     def present(weights: dict[str, float]) -> dict[str, float]:
         return {key: weight for key, weight in weights.items() if key in quantities}
@@ -55,7 +55,7 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
         quantities[RESERVE] = Quantity(zeros, most_in + most_out, reserve_mw=1)
         rules.append(Rule(present({RESERVE: 1, DISCHARGE: 1, CHARGE: -1}), maximum=most_out))
         rules.append(Rule({LEVEL: 1 / drain, RESERVE: -1}, minimum=store.minimum_mwh / drain))
-    return Component(name, bus, quantities, tuple(rules))
+    return Component(name, quantities, tuple(rules))
 
 
 def join_stores(

@@ -28,6 +28,7 @@ class Fleet(NamedTuple):
     trips_at: Ints  # 0 if it does not
     initially_on: Bools
     initial_mw: Floats  # above the minimum
+    initial_low_mw: Floats  # the same, unless it is only known to lie between these two
     curve: Floats  # [unit, knot, (MW, cost, slope to the right)], padded with knots at infinity
     startup_cost: Floats  # [unit, category], padded with categories that never open
     min_lag: Ints
@@ -70,6 +71,7 @@ class Fleet(NamedTuple):
             trips_at=np.array([unit.trips_at or 0 for unit in units], np.int64),
             initially_on=floats("initially_on").astype(np.bool_),
             initial_mw=floats("initial_mw") - minimum_mw,
+            initial_low_mw=(floats("initial_mw") - minimum_mw) * floats("is_initial_mw_known"),
             curve=_pack_curves(units),
             startup_cost=np.full(categories, np.inf),
             min_lag=np.zeros(categories, np.int64),

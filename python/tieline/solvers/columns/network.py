@@ -12,7 +12,8 @@ import numpy as np
 
 from tieline.common.arrays import Floats, Ints
 from tieline.solvers.line_limits import LineLimits, LineRows
-from tieline.solvers.problem import AreaProblem, Need
+from tieline.solvers.components import quantities
+from tieline.solvers.problem import AreaProblem, Component, Need
 
 _ROUNDING_FACTOR = 1e-10
 
@@ -22,7 +23,7 @@ class Network:
 
     def __init__(self, problem: AreaProblem) -> None:
         buses = [unit.bus for unit in problem.units] + [farm.bus for farm in problem.renewables]
-        buses += [each.bus for each in problem.components]
+        buses += [each.bus for each in quantities(problem.components) if each.supply_mw]
         self.sites = np.unique(buses + [tie.bus for tie in problem.ties] or [0])  # their buses
         self.periods, self.overload_price = problem.periods, problem.overload_price
         self.limits = LineLimits(problem) if problem.lines else None
@@ -45,7 +46,7 @@ class Network:
             units=tuple(replace(each, bus=site[each.bus]) for each in problem.units),
             renewables=tuple(replace(each, bus=site[each.bus]) for each in problem.renewables),
             ties=tuple(replace(each, bus=site[each.bus]) for each in problem.ties),
-            components=tuple(replace(each, bus=site[each.bus]) for each in problem.components),
+            components=tuple(_moved(each, site) for each in problem.components),
             market_flows=flows and replace(flows, by_bus=flows.by_bus[:, self.sites]),
         )
 
@@ -78,3 +79,9 @@ class Network:
         return np.asarray(
             by_site - by_loads[np.arange(len(keys)), periods % by_loads.shape[1], None]
         )
+
+
+def _moved(component: Component, site: dict[int, int]) -> Component:
+    """A quantity that supplies nothing may be anywhere."""
+    moved = {name: replace(q, bus=site.get(q.bus, 0)) for name, q in component.quantities.items()}
+    return replace(component, quantities=moved)

@@ -48,7 +48,7 @@ class Sources:
             *((tie.bus, -1 + tie.loss_share) for tie in problem.ties if tie.loss_share),
             *((tie.bus, -1) for tie in problem.ties if tie.loss_share),
             *((bus, 1) for bus in sites),
-            *((bus, each.supply_mw) for bus, each in placed),
+            *((each.bus, each.supply_mw) for each in placed),
         ]
         bus, sign = np.array(entries, float).reshape(-1, 2).T
         # Where each variable but the reliefs enters a flat [bus, period], and with what factor.
@@ -65,7 +65,7 @@ class Sources:
         self._relief_prices = np.repeat([float(each.price) for each in reliefs], periods)
         needs = np.array([each.need for each in reliefs], np.int64)
         rows = _cells(needs, periods)
-        reserve_mw = np.repeat([float(each.reserve_mw) for _, each in placed], periods)
+        reserve_mw = np.repeat([float(each.reserve_mw) for each in placed], periods)
         holds = np.flatnonzero(reserve_mw)
         self._largest_factors = np.abs([self.sign[self._first_quantity :], reserve_mw]).max(axis=0)
         self.need_rows = (  # what enters the balance or the reserve, but no bus

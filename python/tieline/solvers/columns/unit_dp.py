@@ -211,9 +211,12 @@ def _search(
     idle_value, idle_since = 0.0, BEFORE
     if fleet.initially_on[u]:
         idle_value = np.inf
-        if -unit.ramp_up_mw <= unit.initial_mw <= unit.ramp_down_mw + ROUNDING_MW:
+        if -unit.ramp_up_mw <= fleet.initial_low_mw[u] <= unit.ramp_down_mw + ROUNDING_MW:
             stop_value[0] = 0.0
-        live = _begin_spell(scratch, live, BEFORE, unit.initial_mw, 0.0)
+        live = _begin_spell(scratch, live, BEFORE, fleet.initial_low_mw[u], 0.0)
+        if fleet.initial_low_mw[u] < unit.initial_mw:
+            _set_knot(scratch.functions[scratch.slots[0]], 1, unit.initial_mw, 0.0, 0.0)
+            scratch.knots[scratch.slots[0]] = 2
 
     earliest_stop = 0
     for t in range(periods):

@@ -18,7 +18,7 @@ def add_ramps(builder: Builder, unit: Unit, status: Status, output: Output) -> N
         _add_ramp_up(builder, unit, status, output)
     if unit.ramp_down_mw < full_mw:
         _add_ramp_down(builder, unit, status, output)
-    if unit.initially_on:
+    if unit.initially_on and unit.is_initial_mw_known:
         _add_initial_ramps(builder, unit, status, output)
 
 
