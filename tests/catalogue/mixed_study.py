@@ -104,7 +104,9 @@ class MixedStudy:
         shares = grid.load_share if grid else {"bus": 1}
         buses = [tag + bus for bus in shares]
         network.add("Bus", buses)
-        network.add("Load", buses, bus=buses, p_set=np.outer(file.demand, [*shares.values()]))
+        network.add(
+            "Load", buses, bus=buses, p_set=np.transpose([s * file.demand for s in shares.values()])
+        )
         for name, line in grid.lines.items() if grid else ():
             ends = {"bus0": tag + line.from_bus, "bus1": tag + line.to_bus}
             network.add(

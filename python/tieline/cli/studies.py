@@ -165,30 +165,42 @@ def validate(
             f"\nAC ties without a reactance: {len(exchanges)}. "
             "They are scheduled exchanges, whose physical flows will differ."
         )
-    if timed := _with_time_limits(loaded):
+    timed, untranslated = _slow_solvers(loaded)
+    for file, reason in untranslated.items():
+        text += f"\n{file} is solved by PyPSA's own model, which is much slower, because {reason}."
+    if timed:
         text += (
             f"\nSolvers that can run out of time: {', '.join(timed)}. A plan that one returns at "
             "its limit is used only within 2% of the optimum. `tieline conform` shows their gaps."
         )
     facts = {"areas": areas, "ties": ties, "periods": periods, "scenarios": scenarios}
-    facts |= {"solvers_with_time_limits": timed}
+    facts |= {"solvers_with_time_limits": timed, "not_translated": untranslated}
     facts |= {"ac_ties_without_reactance": exchanges}
     facts |= {"notes": outlook.notes(), "series_ends": outlook.series_ends()}
     tell("\n".join([text, *outlook.notes()]), {"valid": True, **facts}, as_json=as_json)
 
 
-def _with_time_limits(study: "Study") -> list[str]:
-    """The files of the areas whose own solver is anything but a linear programme."""
+def _slow_solvers(study: "Study") -> tuple[list[str], dict[str, str]]:
+    """The files of the areas whose own solver is anything but a linear programme, and why the
+    built-in solver cannot stand in for some that it otherwise would."""
+    from tieline.area.model.translation import Translates, UntranslatableError, check_may_fall_back
     from tieline.common.solver_interface import Solver
     from tieline.study import OwnFile
 
-    files = []
+    files, reasons = [], {}
     for name, file in study.areas.items():
         if isinstance(file, OwnFile):
             engine = file.check(study.brief(name))
+            if isinstance(engine, Translates):
+                try:
+                    engine.translation()
+                    continue
+                except UntranslatableError as error:
+                    check_may_fall_back(name, study.brief(name), error)
+                    reasons[f"areas/{name}.json"] = str(error)
             if not (isinstance(engine, Solver) and engine.can_relax and not engine.decisions):
                 files.append(f"areas/{name}.json")
-    return files
+    return files, reasons
 
 
 def check(

@@ -43,7 +43,7 @@ def wrong_prices(inputs: AreaInputs, plan: Plan, result: Result) -> Iterator[Vio
         return
     exports_mw = np.array([plan.flows_mw[tie][first:] for tie in ends])
     exports_mw *= [[1 if end == "from" else -1] for end in ends.values()]
-    trade = _trade_by_own_solver if inputs.own else _trade_by_plain_model
+    trade = _trade_at_own_buses if inputs.own else _trade_by_plain_model
     moved_mw = trade(inputs, plan, exports_mw, per_mwh * brief.period_ms / 3_600_000) - exports_mw
     for row, period in np.argwhere(np.abs(moved_mw) > REACH_MW + _NOISE_MW).tolist():
         side = "above" if moved_mw[row, period] > 0 else "below"
@@ -79,8 +79,21 @@ def _trade_by_plain_model(
     return solver.solve(terms, on.astype(np.int8).reshape(-1, problem.periods)).exports_mw
 
 
-def _trade_by_own_solver(
+def _trade_at_own_buses(
     inputs: AreaInputs, plan: Plan, exports_mw: Floats, prices: Floats
+) -> Floats:
+    """An own solver knows only what its buses give. An idle lossy tie's price does not show theirs,
+    so that tie stays as it is."""
+    shares = np.array([[tie.loss_factor / 2] for tie in inputs.brief.ties])
+    draws = 1 + shares * np.sign(exports_mw)
+    is_idle = (shares > 0) & (np.abs(exports_mw) < REACH_MW + _BEYOND_MW)
+    reaches = np.where(is_idle, 0, draws)
+    drawn_mw = _trade_by_own_solver(inputs, plan, draws * exports_mw, prices / draws, reaches)
+    return np.asarray(drawn_mw / draws)
+
+
+def _trade_by_own_solver(
+    inputs: AreaInputs, plan: Plan, exports_mw: Floats, prices: Floats, reaches: Floats
 ) -> Floats:
     model = OwnModel(inputs)
     terms = prices_only(np.zeros(model.terms.shape), 0)
@@ -94,6 +107,7 @@ def _trade_by_own_solver(
             (0, _BEYOND_MW, loss - price),
             (-_BEYOND_MW, 0, -loss - price),
         ]
+        blocks = [(reaches.flat[n] * low, reaches.flat[n] * high, p) for low, high, p in blocks]
         charges[n] = charges[n]._replace(target_mw=mw, blocks=[*blocks, *charges[n].blocks[3:]])
     on = np.array([plan.series[name][-model.periods :] for name in model.solver.decisions])
     answer = model.solve(terms, on.astype(np.int8).reshape(-1, model.periods), curves=charges)

@@ -38,10 +38,12 @@ def can_keep_rules(components: Sequence[Component], periods: int) -> bool:
     if any((each.minimum > each.maximum).any() for each in quantities(components)):
         return False
     if any(each.rules for each in components):
-        add_components(builder := Builder(), components, periods)
+        variables = add_components(builder := Builder(), components, periods)
         builder.add(builder.rows(0), builder.variables(0))  # The rules may all be empty.
+        program = Program(builder, money_unit=1, presolve=True)
+        program.set_costs(variables, 0)
         try:
-            Program(builder, money_unit=np.inf, presolve=True).solve()  # Costs do not matter.
+            program.solve()
         except InfeasibleError:
             return False
     return True

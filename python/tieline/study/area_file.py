@@ -276,7 +276,7 @@ def parse_area_sources(
             own = OwnFile(document)
             if only_solver is not None:
                 own.check_solver(only_solver)
-            if not stored:
+            if not stored and own.solver != "pypsa":  # The built-in solver may stand in for that.
                 check_no_losses(brief)
             if own_network(own.check(brief), brief) is None:
                 check_single_bus(brief, document)

@@ -24,6 +24,8 @@ _IDLE = frozenset({
     "e_nom_min", "fom_cost", "g", "length", "lifetime", "location", "num_parallel",
     "overnight_cost", "p_nom_max", "p_nom_min", "q_set", "r", "s_nom_max", "s_nom_min",
     "terrain_factor", "type", "unit", "v_mag_pu_max", "v_mag_pu_min", "v_mag_pu_set", "weight",
+    "cyclic_state_of_charge_per_period", "e_cyclic_per_period", "e_initial_per_period",
+    "state_of_charge_initial_per_period",
 })  # fmt: skip
 _ALSO_IDLE = {"buses": {"x", "y"}, "generators": {"efficiency"}}
 _ON_EXPANSION = (
@@ -48,7 +50,9 @@ def write_area(
     `keys` are further keys of the file, such as `share_market_flows`.
     It raises InputError, and writes nothing, if the network uses what the adapter cannot check.
     """
-    network = network.copy()
+    is_solved, network = network.is_solved, _copy(network)
+    if is_solved:
+        network.optimize.fix_optimal_capacities()
     network.calculate_dependent_values()  # a standard type gives a line its reactance
     constraints = network.global_constraints
     network.remove("GlobalConstraint", constraints.index[constraints.type.isin(_ON_EXPANSION)])
@@ -66,6 +70,14 @@ def write_area(
         "snapshot_weightings that differ": len(hours) > 1,
         "lines and transformers at buses whose carrier is not AC": any(
             buses.isin(list(not_ac)).any(axis=None) for buses in ends
+        ),
+        "extendable capacities that have not been optimised": any(
+            c.static.filter(like="_nom_extendable").any(axis=None) for c in network.components
+        ),
+        "quadratic costs": any(
+            np.any(table.get("marginal_cost_quadratic", 0))
+            for c in network.components
+            for table in (c.static, c.dynamic)
         ),
         "piecewise curves": any(
             not curves.empty for c in network.components for curves in c.piecewise.values()
@@ -85,6 +97,16 @@ def write_area(
     periods = len(network.snapshots)
     parse(lambda file: NetworkFile.read(Area(file, [*tie_bus], periods, 0, hours[0], {})), source)
     write_whole(Path(path), source.content)
+
+
+def _copy(network: "pypsa.Network") -> "pypsa.Network":
+    """PyPSA cannot copy the solver that an optimised network holds, so this leaves that out."""
+    model = vars(network).pop("_model", None)
+    vars(network)["_model"] = None
+    try:
+        return network.copy()
+    finally:
+        vars(network)["_model"] = model
 
 
 def _start(snapshots: Iterable[Any], period: timedelta, file: str) -> datetime | None:

@@ -87,6 +87,7 @@ class Generator(Component):
     p_min_pu: Values = _default(0)
     p_max_pu: Values = _default(1)
     p_init: Number | None = None
+    p_set: ValuesOrGaps = _default(None)
     marginal_cost: Values = _default(0)
     ramp_limit_up: ValuesOrGaps = _default(None)
     ramp_limit_down: ValuesOrGaps = _default(None)
@@ -111,6 +112,14 @@ class Generator(Component):
             raise FieldError(f"lets a committable unit pass {LARGEST_M:,.0f} MW, {reason}", "p_nom")
         return self
 
+    def ramps_pu(self) -> tuple[Floats, Floats]:
+        """Up and down, while it runs. PyPSA takes a missing one for 1 if the switch has a limit."""
+        up, down = self.ramp_limit_up, self.ramp_limit_down
+        return (
+            up if self.ramp_limit_start_up is None else np.nan_to_num(up, nan=1),
+            down if self.ramp_limit_shut_down is None else np.nan_to_num(down, nan=1),
+        )
+
 
 class StorageUnit(Component):
     bus: str
@@ -119,7 +128,7 @@ class StorageUnit(Component):
     p_min_pu: Values = _default(-1)
     p_max_pu: Values = _default(1)
     max_hours: Amount = 1
-    efficiency_store: Efficiencies = _default(1)
+    efficiency_store: Amounts = _default(1)
     efficiency_dispatch: Efficiencies = _default(1)
     standing_loss: Amounts = _default(0)
     inflow: Amounts = _default(0)
@@ -128,6 +137,12 @@ class StorageUnit(Component):
     marginal_cost: Values = _default(0)
     marginal_cost_storage: Values = _default(0)
     spill_cost: Values = _default(0)
+    p_set: ValuesOrGaps = _default(None)
+    cyclic_state_of_charge: Flag = False
+
+    @property
+    def is_cyclic(self) -> bool:
+        return self.cyclic_state_of_charge
 
 
 class Store(Component):
@@ -141,16 +156,40 @@ class Store(Component):
     standing_loss: Amounts = _default(0)
     marginal_cost: Values = _default(0)
     marginal_cost_storage: Values = _default(0)
+    p_set: ValuesOrGaps = _default(None)
+    e_cyclic: Flag = False
+
+    @property
+    def is_cyclic(self) -> bool:
+        return self.e_cyclic
 
 
 class Line(Component):
-    """A line, with `x` in ohms, or a transformer, with `x` per unit of its `s_nom`."""
+    """`x` is in ohms. A negative one is a series capacitor."""
 
     bus0: str
     bus1: str
-    x: Positive
+    x: Number
     s_nom: Positive
     s_max_pu: Amounts = _default(1)
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        if self.x == 0:
+            raise FieldError("must not be zero", "x")
+        return self
+
+    def shift_radians(self) -> Floats:
+        return np.zeros_like(self.s_max_pu)
+
+
+class Transformer(Line):
+    """`x` is per unit of its `s_nom`."""
+
+    phase_shift: Values = _default(0)
+
+    def shift_radians(self) -> Floats:
+        return np.radians(self.phase_shift)
 
 
 class Link(Component):
@@ -161,6 +200,13 @@ class Link(Component):
     p_max_pu: Values = _default(1)
     efficiency: Values = _default(1)
     marginal_cost: Values = _default(0)
+    p_init: Number | None = None
+    p_set: ValuesOrGaps = _default(None)
+    ramp_limit_up: ValuesOrGaps = _default(None)
+    ramp_limit_down: ValuesOrGaps = _default(None)
+
+    def ramps_pu(self) -> tuple[Floats, Floats]:
+        return self.ramp_limit_up, self.ramp_limit_down
 
 
 class GlobalConstraint(Component):
@@ -183,6 +229,15 @@ COMPONENTS = {
     "transformers": "Transformer",
     "links": "Link",
     "global_constraints": "GlobalConstraint",
+}
+# PyPSA's variables that make up the plan.
+PLANNED_SERIES = {
+    "generators": ("p", "status"),
+    "storage_units": ("p_dispatch", "p_store", "state_of_charge", "spill"),
+    "stores": ("p", "e"),
+    "lines": ("s",),
+    "transformers": ("s",),
+    "links": ("p",),
 }
 _COUNTED_SERIES = {"generators": "p", "storage_units": "state_of_charge", "stores": "e"}
 
@@ -212,7 +267,7 @@ class NetworkFile(Model):
     storage_units: dict[Name, StorageUnit] = Field(default_factory=dict)
     stores: dict[Name, Store] = Field(default_factory=dict)
     lines: dict[Name, Line] = Field(default_factory=dict)
-    transformers: dict[Name, Line] = Field(default_factory=dict)
+    transformers: dict[Name, Transformer] = Field(default_factory=dict)
     links: dict[Name, Link] = Field(default_factory=dict)
     # For each carrier, the attributes that global constraints name, such as co2_emissions.
     carriers: dict[Name, dict[Name, Number]] = Field(default_factory=dict)

@@ -11,13 +11,22 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from tieline.adapter import Area
-from tieline.adapter.pypsa.file import Component, Generator, GlobalConstraint, NetworkFile, Store
+from tieline.adapter.pypsa.file import (
+    Component,
+    Generator,
+    GlobalConstraint,
+    Link,
+    NetworkFile,
+    StorageUnit,
+    Store,
+)
 from tieline.area.model.assemble import DECIMALS
 from tieline.common.arrays import Bools, Floats
 from tieline.study.errors import FieldError
 
 PLANNED = "history/periods/planned"  # Plans of earlier builds have no counters, and so not this.
 _LEVELS = {"storage_units": "state_of_charge", "stores": "e"}
+_CYCLIC = {"storage_units": "cyclic_state_of_charge", "stores": "e_cyclic"}
 _FOR_EVER = 1_000_000  # periods
 
 
@@ -33,12 +42,36 @@ class History:
             for name in getattr(file, kind):
                 if self._existed(series := f"{kind}/{name}/{attribute}")[-1:].any():
                     self.latest[series] = float(self._values(series)[-1])
+        for series in (f"links/{name}/p" for name in file.links):
+            if len(area.past.get(series, ())):
+                self.latest[series] = self._last(series)
         self._planned = self._last(PLANNED) or self._length
         # How much of each budget the file's periods before the open ones have used.
         self.spent = {name: self._spent(name) for name in file.global_constraints}
 
     def level_before(self, series: str, store: Component) -> float:
         return self.latest.get(series, _stated_level(store))
+
+    def output_before(self, series: str, item: Generator | Link) -> float:
+        """Of one that is not committable. NaN if it is unknown."""
+        return self.latest.get(series, np.nan if item.p_init is None else item.p_init)
+
+    def with_cycles_closed(self) -> NetworkFile:
+        """A cyclic store that has a past starts from there, and ends where its cycle began."""
+        changes = {}
+        for kind, attribute in _LEVELS.items():
+            changes[kind] = stores = dict(getattr(self._file, kind))
+            for name, store in stores.items():
+                level, counter = f"{kind}/{name}/{attribute}", _counter("cycle", f"{kind}/{name}")
+                if store.is_cyclic and level in self.latest:
+                    is_known = counter in self._area.past
+                    began_mwh = self._last(counter) if is_known else self.latest[level]
+                    set_mwh = getattr(store, f"{attribute}_set").copy()
+                    if np.isnan(set_mwh[-1]):
+                        set_mwh[-1] = np.clip(began_mwh, *_final_range_mwh(store))
+                    closed = {_CYCLIC[kind]: False, f"{attribute}_set": set_mwh}
+                    stores[name] = store.model_copy(update=closed)
+        return self._file.model_copy(update=changes)
 
     def periods_on(self, name: str, generator: Generator) -> int:
         """For how long it has been on before the first open period, or off if that is negative."""
@@ -62,9 +95,12 @@ class History:
             before = self.periods_on(name, generator)
             counters[_counter("periods_on", f"generators/{name}")] = _counted_on(before, status)
         for kind, attribute in _LEVELS.items():
-            for item in (f"{kind}/{name}" for name in getattr(file, kind)):
-                counters[_counter("exists", item)] = ones
-                counters[_counter("level", item)] = np.asarray(plan[f"{item}/{attribute}"], float)
+            for name, store in getattr(file, kind).items():
+                item = f"{kind}/{name}"
+                levels = np.asarray(plan[f"{item}/{attribute}"], float)
+                counters |= {_counter("exists", item): ones, _counter("level", item): levels}
+                if store.is_cyclic:
+                    counters[_counter("cycle", item)] = ones * levels[-1]
         for name, constraint in file.global_constraints.items():
             use = np.zeros(area.periods)
             for series, component, weight in file.counted(constraint):
@@ -86,7 +122,7 @@ class History:
             kind, last = series.rpartition("/")[0], self._last(series)
             if kind == "history/periods_on" and last:
                 yield series, _counted_on(int(last), zeros)
-            elif kind in ("history/exists", "history/level"):
+            elif kind in ("history/exists", "history/level", "history/cycle"):
                 yield series, zeros + last
             elif kind.startswith("history/") and self._past(series).any():
                 yield series, zeros  # A series that a plan lacks loses its past.
@@ -155,6 +191,12 @@ def _counter(kind: str, item: str) -> str:
 
 def _stated_level(store: Component) -> float:
     return store.e_initial if isinstance(store, Store) else dict(store)["state_of_charge_initial"]
+
+
+def _final_range_mwh(store: Store | StorageUnit) -> tuple[float, float]:
+    if isinstance(store, Store):
+        return store.e_nom * store.e_min_pu[-1], store.e_nom * store.e_max_pu[-1]
+    return 0, store.p_nom * store.max_hours
 
 
 def _counted_on(before: int, status: ArrayLike) -> Floats:

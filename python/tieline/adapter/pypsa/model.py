@@ -5,19 +5,10 @@ from scipy import sparse
 
 from tieline.adapter import Area
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea
-from tieline.adapter.pypsa.file import COMPONENTS, NetworkFile
+from tieline.adapter.pypsa.file import COMPONENTS, PLANNED_SERIES, NetworkFile
 from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.network import build_network
 
-# PyPSA's variables that make up the plan.
-PLANNED = {
-    "generators": ("p", "status"),
-    "storage_units": ("p_dispatch", "p_store", "state_of_charge", "spill"),
-    "stores": ("p", "e"),
-    "lines": ("s",),
-    "transformers": ("s",),
-    "links": ("p",),
-}
 _UNLIMITED_MW = 1e7  # the charges hold the ties' limits
 
 
@@ -35,7 +26,7 @@ def matrix_area(
     matrices, series = model.matrices, {}
     by_label = np.full(matrices.vlabels.max() + 2, ABSENT)
     by_label[matrices.vlabels] = np.arange(len(matrices.c))
-    for kind, attributes in PLANNED.items():
+    for kind, attributes in PLANNED_SERIES.items():
         for attribute in attributes:
             if (variable := f"{COMPONENTS[kind]}-{attribute}") in model.variables:
                 for name, labels in model.variables[variable].labels.to_pandas().items():

@@ -11,6 +11,7 @@ from tieline.adapter.pypsa.file import (
     COMPONENTS,
     Component,
     Generator,
+    Link,
     NetworkFile,
     StorageUnit,
     Store,
@@ -80,6 +81,8 @@ def _carried_over(
             on = history.periods_on(name, component)
             times = {"up_time_before": max(on, 0), "down_time_before": max(-on, 0)}
             return {"p_init": latest[f"{item}/p"]} | times
+        case Link() if f"{item}/p" in latest:
+            return {"p_init": latest[f"{item}/p"]}
         case StorageUnit() if f"{item}/state_of_charge" in latest:
             attribute, level_mwh = "state_of_charge_initial", latest[f"{item}/state_of_charge"]
         case Store() if f"{item}/e" in latest:

@@ -13,6 +13,7 @@ from tieline.adapter.pypsa.file import (
     COMPONENTS,
     Generator,
     GlobalConstraint,
+    Link,
     NetworkFile,
     StorageUnit,
     Store,
@@ -76,7 +77,7 @@ class Rules:
         for name, store in self._file.stores.items():
             yield from self._store(f"stores/{name}", store)
         for name, link in self._file.links.items():
-            yield from self._within(f"links/{name}/p", link.p_min_pu, link.p_max_pu, link.p_nom)
+            yield from self._link(f"links/{name}", link)
         yield from self._balances()
         yield from self._power_flow()
         if PLANNED in self._plan:  # Later runs rely on the counters, so none may be out of date.
@@ -104,6 +105,7 @@ class Rules:
         on, was_on = status[-periods:], status[-periods - 1 : -1]
         limits = on * generator.p_min_pu, on * generator.p_max_pu
         yield from self._within(f"{item}/p", *limits, generator.p_nom)
+        yield f"{item} misses its p_set", np.abs(self._plan[f"{item}/p"] - generator.p_set)
 
         first_mw = np.nan if generator.p_init is None else generator.p_init
         rise_mw = self._plan[f"{item}/p"] - self._previous(
@@ -130,6 +132,14 @@ class Rules:
         before = [float(periods < 0)] + [float(periods > 0)] * held
         return np.concatenate([before, self._plan[f"generators/{name}/status"]])
 
+    def _link(self, item: str, link: Link) -> Excesses:
+        mw, first_mw = self._plan[f"{item}/p"], np.nan if link.p_init is None else link.p_init
+        yield from self._within(f"{item}/p", link.p_min_pu, link.p_max_pu, link.p_nom)
+        yield f"{item} misses its p_set", np.abs(mw - link.p_set)
+        rise_mw = mw - self._previous(f"{item}/p", first_mw)
+        yield f"{item} exceeds its ramp up", rise_mw - link.ramp_limit_up * link.p_nom
+        yield f"{item} exceeds its ramp down", -rise_mw - link.ramp_limit_down * link.p_nom
+
     def _storage_unit(self, item: str, unit: StorageUnit) -> Excesses:
         level = f"{item}/state_of_charge"
         yield from self._within(f"{item}/p_dispatch", 0, unit.p_max_pu, unit.p_nom)
@@ -142,18 +152,25 @@ class Rules:
             - self._plan[f"{item}/p_dispatch"] / unit.efficiency_dispatch
             + (unit.inflow - spill_mw)
         )
-        yield from self._energy(level, unit.state_of_charge_initial, unit.standing_loss, gain_mw)
+        yield from self._energy(level, unit, unit.state_of_charge_initial, gain_mw)
+        net_mw = self._plan[f"{item}/p_dispatch"] - self._plan[f"{item}/p_store"]
+        yield f"{item} misses its p_set", np.abs(net_mw - unit.p_set)
         yield f"{level} misses its set point", np.abs(self._plan[level] - unit.state_of_charge_set)
 
     def _store(self, item: str, store: Store) -> Excesses:
         level, gain_mw = f"{item}/e", -self._plan[f"{item}/p"]
         yield from self._within(level, store.e_min_pu, store.e_max_pu, store.e_nom)
-        yield from self._energy(level, store.e_initial, store.standing_loss, gain_mw)
+        yield from self._energy(level, store, store.e_initial, gain_mw)
+        yield f"{item} misses its p_set", np.abs(gain_mw + store.p_set)
         yield f"{level} misses its set point", np.abs(self._plan[level] - store.e_set)
 
-    def _energy(self, level: str, initial_mwh: float, loss: Floats, gain_mw: Floats) -> Excesses:
-        kept = (1 - loss) ** self._hours
-        if level not in self._history.latest:
+    def _energy(
+        self, level: str, store: Store | StorageUnit, initial_mwh: float, gain_mw: Floats
+    ) -> Excesses:
+        kept = (1 - store.standing_loss) ** self._hours
+        if store.is_cyclic:
+            initial_mwh = self._plan[level][-1]
+        elif level not in self._history.latest:
             kept[0] = 1  # PyPSA takes an initial level to have had its loss already
         kept_mwh = self._previous(level, initial_mwh) * kept
         error_mwh = self._plan[level] - kept_mwh - gain_mw * self._hours
@@ -191,7 +208,9 @@ class Rules:
             row[column[line.bus0]] += 1 / reactance
             row[column[line.bus1]] -= 1 / reactance
             yield from self._within(item, -line.s_max_pu, line.s_max_pu, line.s_nom)
-        flows_mw = np.array([self._plan[item] for item in branches])
+        flows_mw = np.array(
+            [self._plan[item] + line.shift_radians() / x for item, (line, x) in branches.items()]
+        )
         angles = np.linalg.lstsq(per_angle, flows_mw)[0]
         for item, error_mw in zip(branches, per_angle @ angles - flows_mw, strict=True):
             yield f"{item} breaks Kirchhoff's voltage law", np.abs(error_mw)

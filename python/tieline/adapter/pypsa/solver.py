@@ -12,6 +12,7 @@ from tieline.adapter import Area, Dispatch, Line, Network, Request, Solution, So
 from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.history import History
 from tieline.adapter.pypsa.rules import Rules
+from tieline.adapter.pypsa.translation import PypsaTranslation
 from tieline.study.errors import FieldError
 
 if TYPE_CHECKING:
@@ -19,15 +20,18 @@ if TYPE_CHECKING:
 
 
 class PypsaSolver(Solver):
-    """PyPSA writes the model, HiGHS solves it, and `Rules` checks the result."""
+    """Where the built-in solver cannot stand in, PyPSA writes the model and HiGHS solves it.
+
+    `Rules` checks the plans of both.
+    """
 
     can_ignore_costs = True
 
     def __init__(self, area: Area) -> None:
         if not find_spec("pypsa"):
             raise FieldError("needs PyPSA: install tieline[pypsa]", "solver")
-        self._area, self._file = area, NetworkFile.read(area)
-        self._history = History(self._file, area)
+        self._history = History(NetworkFile.read(area), area)
+        self._area, self._file = area, self._history.with_cycles_closed()
         self.has_network = len(self._file.buses) > 1
         self.search_limit_s = self._file.time_limit_s
         self.time_limit_s = max(self.time_limit_s, self.search_limit_s)
@@ -51,8 +55,15 @@ class PypsaSolver(Solver):
             return None
         return replace(solution, plan={**solution.plan, **self._history.counters(solution.plan)})
 
+    def translation(self) -> PypsaTranslation:
+        return PypsaTranslation(self._area, self._file, self._history)
+
     def network(self) -> Network:
         file, area = self._file, self._area
+        for name, transformer in file.transformers.items():
+            if transformer.phase_shift.any():
+                reason = "must be 0 in an area that has ties with a reactance"
+                raise FieldError(reason, "transformers", name, "phase_shift")
         buses = {tie: file.tie_bus[tie] for tie in area.ties}
         voltages = {file.buses[buses[tie]].v_nom for tie in buses.keys() - {*area.closed_ties}}
         if file.tie_v_nom is None and len(voltages) > 1:

@@ -28,9 +28,10 @@ from tieline.area.engines.terms import TermsReader
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.backed import BackedDispatcher, BackedRelaxation
-from tieline.solvers.problem import without_costs
+from tieline.solvers.problem import AreaProblem, without_costs
 from tieline.solvers.relaxation import (
     FREE,
     OFF,
@@ -61,11 +62,12 @@ class BuiltinEngine:
 
     def __init__(self, inputs: AreaInputs, solver: str, settings: SearchSettings) -> None:
         self._inputs, self._solver_name, self._settings = inputs, solver, settings
-        self._problem = build_problem(inputs)
+        self._problem = self._build()
         self.terms = TermsReader.of(self._problem, settings)
         self.decisions = len(self._problem.units)
         self.can_ignore_costs = True
-        self.makes_offers = inputs.file.share_offers and makes_offers(self._problem, settings)
+        consents = not inputs.own and inputs.file.share_offers
+        self.makes_offers = consents and makes_offers(self._problem, settings)
 
     def twin(self) -> Self:
         """An engine that shares this one's model, and has a solver of its own."""
@@ -202,6 +204,12 @@ class BuiltinEngine:
             on[row] = (on[row] | unit.must_be_on) & ~unit.must_be_off
         return on
 
+    def _build(self) -> AreaProblem:
+        return build_problem(self._inputs)
+
+    def _plan(self, solution: Solution) -> Plan:
+        return assemble_plan(self._inputs, self._problem, solution)
+
     def _diver(self, terms: Terms, seed: int, search_s: float) -> Diver:
         return Diver(self._searcher, self._problem, terms, seed, search_s, self._settings)
 
@@ -212,7 +220,7 @@ class BuiltinEngine:
             on=solution.on,
             cost=solution.cost + terms.shortfall_price * float(solution.shortfall_mw.sum()),
             shortfall=solution.shortfall_mw > NOISE_MW,
-            plan=lambda: assemble_plan(self._inputs, self._problem, solution),
+            plan=lambda: self._plan(solution),
             price_noise=solution.price_noise,
             end_prices=lambda: self._own_prices(terms, solution),
         )

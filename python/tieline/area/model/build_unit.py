@@ -97,13 +97,14 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         varying = factor[from_period:] / mean if np.ptp(factor[from_period:]) else None
         unit = replace(unit, curve_cost=mean * curve_cost, cost_factor=varying)
     if generator.available_mw is not None:
-        unit = _derated(unit, generator.available_mw[from_period:], from_period)
+        unit = derated(unit, generator.available_mw[from_period:], from_period)
     return unit
 
 
-def _derated(unit: Unit, available_mw: Floats, from_period: int) -> Unit:
+def derated(unit: Unit, available_mw: Floats, from_period: int) -> Unit:
     """Follow the unit's quickest way down, and raise if even that passes what is available."""
-    low, lowest_mw = unit.minimum_mw, unit.initial_mw
+    low = unit.minimum_mw
+    lowest_mw = unit.initial_mw if unit.is_initial_mw_known else low
     most_mw = available_mw.clip(low, unit.maximum_mw)
     stops_from_mw = min(unit.shutdown_limit_mw, low + unit.ramp_down_mw)
     for period in range((unit.trips_at or len(most_mw)) * unit.initially_on):

@@ -8,11 +8,11 @@ from typing import Self
 from tieline.area.engines.builtin_engine import BuiltinEngine
 from tieline.area.engines.builtin_planner import BranchingPlanner, DivingPlanner
 from tieline.area.engines.engine import Engine
-from tieline.area.engines.own.engine import OwnEngine
 from tieline.area.engines.own.planner import planner_for
 from tieline.area.engines.planner import Planner
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
+from tieline.area.engines.translated_engine import engine_for_own_file
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import Tasks
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice
@@ -108,10 +108,9 @@ class Responder:
             published = inputs.as_published()
             prover = self._planner(published) if published else None
             return PlansOnlyTasks(inputs, planner, base_plan_json, self._settings, prover)
-        if inputs.own:
-            return Tasks(inputs, OwnEngine(inputs), base_plan_json, self._prover())
-        self._builtin = BuiltinEngine(inputs, self._solver_name, self._settings)
-        return Tasks(inputs, self._builtin, base_plan_json, self._prover())
+        engine = self._engine(inputs)
+        self._builtin = engine if isinstance(engine, BuiltinEngine) else None
+        return Tasks(inputs, engine, base_plan_json, self._prover())
 
     def _planner(self, inputs: AreaInputs) -> Planner | None:
         planner = planner_for(inputs)
@@ -120,10 +119,12 @@ class Responder:
         return planner
 
     def _prover(self) -> Engine | None:
-        if (inputs := self._inputs.as_published()) is None:
-            return None
+        inputs = self._inputs.as_published()
+        return self._engine(inputs) if inputs else None
+
+    def _engine(self, inputs: AreaInputs) -> Engine:
         if inputs.own:
-            return OwnEngine(inputs)
+            return engine_for_own_file(inputs, self._settings)
         return BuiltinEngine(inputs, self._solver_name, self._settings)
 
 

@@ -24,6 +24,7 @@ def check_own(findings: Findings, inputs: AreaInputs, plan: Plan) -> float | Non
     for tie in inputs.brief.ties:
         flow_mw = plan.flows_mw[tie.name]
         exports_mw[tie.name] = flow_mw[start:] * (1 if tie.from_area == inputs.name else -1)
+        exports_mw[tie.name] += tie.loss_factor * np.abs(flow_mw[start:]) / 2
     dispatch = Dispatch(exports_mw, {name: row[start:] for name, row in plan.series.items()})
     try:
         for name in solver.decisions:

@@ -11,8 +11,8 @@ from operator import itemgetter
 import numpy as np
 
 from tieline.common.arrays import Floats, Ints
-from tieline.solvers.line_limits import LineLimits, LineRows
 from tieline.solvers.components import quantities
+from tieline.solvers.line_limits import LineLimits, LineRows
 from tieline.solvers.problem import AreaProblem, Component, Need
 
 _ROUNDING_FACTOR = 1e-10
