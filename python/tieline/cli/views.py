@@ -80,8 +80,12 @@ def export(
     folder: options.Dir,
     which: Which = None,
     form: Annotated[
-        Literal["csv", "iec"],
-        Option("--format", help="CSV, or an IEC 62325-451-2 Schedule_MarketDocument."),
+        Literal["csv", "iec", "limits"],
+        Option(
+            "--format",
+            help="CSV, an IEC 62325-451-2 Schedule_MarketDocument, or the shared limits' "
+            "shadow prices as CSV.",
+        ),
     ] = "csv",
     area: Annotated[
         str | None, Option(metavar="NAME", help="Only this area's ties. An IEC document needs it.")
@@ -111,6 +115,8 @@ def export(
         area = client.access.own_area()
     if form == "csv":
         text = (schedule.of_area(area) if area else schedule).to_csv()
+    elif form == "limits":
+        text = schedule.limits_to_csv()
     else:
         text = schedule.to_market_document(area or "", codes)
         if not codes:
