@@ -4,11 +4,14 @@ The gateway stores it, so that any worker can take the next call. It never leave
 """
 
 import io
+import math
 import zlib
 from dataclasses import dataclass, fields
-from typing import Self
+from functools import lru_cache
+from typing import Any, Self
 
 import numpy as np
+from numpy.lib import format as npy
 from numpy.typing import NDArray
 
 from tieline.area.model.overhead import overhead
@@ -57,15 +60,14 @@ class State:
     @overhead
     def from_bytes(cls, data: bytes) -> Self:
         buffer = io.BytesIO(zlib.decompress(data))
-        return cls(*(np.load(buffer)[()] for _ in fields(cls)))
+        return cls(*(_read_npy(buffer)[()] for _ in fields(cls)))
 
     @overhead
     def to_bytes(self) -> bytes:
         """One .npy after another. A zip archive of them takes three times as long."""
-        buffer = io.BytesIO()
-        for field in fields(self):
-            np.save(buffer, getattr(self, field.name))
-        return zlib.compress(buffer.getvalue(), level=1)
+        arrays = [np.asarray(getattr(self, field.name)) for field in fields(self)]
+        parts = (_header(array.dtype, array.shape) + array.tobytes() for array in arrays)
+        return zlib.compress(b"".join(parts), level=1)
 
     def value(self) -> float:
         """The latest answer's cost, less what its exports earn at the bound's multipliers."""
@@ -74,3 +76,24 @@ class State:
     def residual(self) -> float:
         """How far the latest answer is from the area's best one at the bound's multipliers."""
         return self.value() - self.bound
+
+
+def _read_npy(buffer: io.BytesIO) -> NDArray[Any]:
+    """Like np.load, which spends nearly all its time on headers that are the same in every call."""
+    npy.read_magic(buffer)
+    length = buffer.read(2)
+    shape, is_fortran, dtype = _layout(length + buffer.read(int.from_bytes(length, "little")))
+    flat = np.frombuffer(buffer.read(math.prod(shape) * dtype.itemsize), dtype)
+    return flat.reshape(shape, order="F" if is_fortran else "C").copy()
+
+
+@lru_cache
+def _layout(header: bytes) -> tuple[tuple[int, ...], bool, np.dtype[Any]]:
+    return npy.read_array_header_1_0(io.BytesIO(header))
+
+
+@lru_cache
+def _header(dtype: np.dtype[Any], shape: tuple[int, ...]) -> bytes:
+    buffer = io.BytesIO()
+    npy.write_array_header_1_0(buffer, {"descr": dtype.str, "fortran_order": False, "shape": shape})
+    return buffer.getvalue()
