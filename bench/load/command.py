@@ -7,7 +7,7 @@ import shutil
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
@@ -100,7 +100,8 @@ class Bench:
 
     def _batch(self, traffic: Traffic) -> Figures:
         arguments, began = self.arguments, time.time()
-        with traffic.busy(replacing=False) as figures:
+        meter = nullcontext(dict[str, float]()) if arguments.dir else main_job.metered(self._cluster)
+        with meter as used_s, traffic.busy(replacing=False) as figures:
             traffic.wait_for_first_what_ifs()
             seconds = time.time() - began
         worker_s: dict[str, float] = {}  # by kind of call, and for all that is not solving
@@ -115,6 +116,9 @@ class Bench:
         per_hour = 3600 * figures["what_ifs"] / seconds
         figures |= {"seconds": round(seconds, 1), "runs_an_hour": round(per_hour), "cores": cores}
         per_core = cores and round(per_hour / cores, 1)
+        each_s = {role: round(spent_s / figures["what_ifs"], 2) for role, spent_s in used_s.items()}
+        if each_s:
+            figures["core_seconds_each"] = each_s | {"all": round(sum(each_s.values()), 2)}
         return figures | {"runs_an_hour_per_core": per_core, "worker_s": worker_s}
 
     def _jobs(self, since: float) -> list[Job]:

@@ -1,10 +1,11 @@
 """Uneven traffic for a running service, with every answer checked.
 
-Scenarios, areas and readers are all drawn by Zipf's law: the second is half as busy as the first.
+Changed areas and readers are drawn by Zipf's law: the second is half as busy as the first.
 """
 
 import argparse
 import hashlib
+import json
 import os
 import random
 import shutil
@@ -14,7 +15,8 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from datetime import timedelta
-from functools import partial
+from functools import cache, partial
+from itertools import cycle
 from multiprocessing import get_context
 from pathlib import Path
 from statistics import median, quantiles
@@ -30,8 +32,7 @@ from tieline.v1.coordinator_pb2 import Run, Schedule
 from bench.main_job import Checks, objections
 
 WEATHERS = ("wind-forecast", "cold-snap")
-OUTAGES = ("unit-loss", "tie-outage")
-LOCAL_WEATHERS = tuple(f"local-weather-{number}" for number in range(8))
+LOCAL_WEATHERS = tuple(f"local-weather-{number}" for number in range(200))
 READERS = 12
 
 T = TypeVar("T")
@@ -57,15 +58,29 @@ def add_traffic_options(parser: argparse.ArgumentParser) -> None:
 def copy_with_scenarios(source: Path, folder: Path) -> Path:
     """Copies a generated study, and adds scenarios in which the weather turns in a few areas only.
 
-    They have schedules, since a generated study's weathers all have one with the same flows.
+    No two are alike: each area's weather turns a random part of the way to one of the study's.
     """
     study, chance = Path(shutil.copytree(source, folder / "study")), random.Random(1)
     areas = sorted(path.name for path in study.glob("areas/*.json"))
+    read = cache(lambda path: json.loads(path.read_bytes()))
     for name in LOCAL_WEATHERS:
         (patches := study / "scenarios" / name / "areas").mkdir(parents=True, exist_ok=True)
         for area in [draw(chance, areas) for _ in range(3)]:
-            shutil.copy(study / "scenarios" / chance.choice(WEATHERS) / "areas" / area, patches)
+            weather = read(study / "scenarios" / chance.choice(WEATHERS) / "areas" / area)
+            patch = _between(read(study / "areas" / area), weather, chance.uniform(0.2, 1))
+            (patches / area).write_text(json.dumps(patch))
     return study
+
+
+def _between(base: Any, patch: Any, share: float) -> Any:
+    """The patch, with its series only this share of the way from the file's."""
+    if isinstance(patch, dict) and isinstance(base, dict):
+        return {key: _between(base.get(key), value, share) for key, value in patch.items()}
+    if isinstance(patch, list) and isinstance(base, list) and len(patch) == len(base):
+        return [_between(old, new, share) for old, new in zip(base, patch, strict=True)]
+    if isinstance(patch, float) and isinstance(base, int | float):
+        return round(base + share * (patch - base), 3)
+    return patch
 
 
 class Traffic:
@@ -75,7 +90,7 @@ class Traffic:
         self.access, self._folder, self._checks = Access.open(folder), folder, checks
         self._options, self._chance = options, random.Random(1)
         present = scenario_names(checks.study)
-        self._scenarios = [s for s in (*WEATHERS, *OUTAGES, *LOCAL_WEATHERS) if s in present]
+        self._scenarios = cycle([name for name in LOCAL_WEATHERS if name in present])
         self._runs: list[Run] = []
         self._digests: dict[tuple[int, str], bytes] = {}
         self._first_ends = threading.Semaphore(0)
@@ -115,13 +130,13 @@ class Traffic:
         stop, read_s, before = threading.Event(), list[float](), len(self._runs)
         figures: dict[str, Any] = {}
 
-        def ask_what_ifs(chance: random.Random) -> None:
+        def ask_what_ifs(_: random.Random) -> None:
             try:
-                self.run(coordinator, draw(chance, self._scenarios), what_if=True)
+                self.run(coordinator, next(self._scenarios), what_if=True)
             finally:
                 self._first_ends.release()
             while replacing and not stop.is_set():
-                self.run(coordinator, draw(chance, self._scenarios), what_if=True, stop=stop)
+                self.run(coordinator, next(self._scenarios), what_if=True, stop=stop)
 
         def read(per_s: float, chance: random.Random) -> None:
             latest = 0
