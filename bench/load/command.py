@@ -60,11 +60,13 @@ class Bench:
             if self.arguments.dir:
                 self._publish(traffic)  # so that both series start from the same kind of version
             alone = self._publish(traffic)
+            has_what_ifs = self.arguments.figure == "what-ifs"
+            batch = {"by_themselves": self._batch(traffic)} if has_what_ifs else {}
         with self._service() as traffic, self._load(traffic) as load:
             time.sleep(self.arguments.warm_up)
             beside = self._publish(traffic)
         ratio = round(sum(beside["seconds"]) / sum(alone["seconds"]), 3)
-        return {"alone": alone, "beside": beside, "ratio": ratio, "load": load}
+        return {"alone": alone, "beside": beside, "ratio": ratio, "load": load} | batch
 
     def throughput(self) -> Figures:
         """On a fresh service, the first batch also pays for starting the background solvers."""
@@ -100,7 +102,9 @@ class Bench:
 
     def _batch(self, traffic: Traffic) -> Figures:
         arguments, began = self.arguments, time.time()
-        meter = nullcontext(dict[str, float]()) if arguments.dir else main_job.metered(self._cluster)
+        meter = (
+            nullcontext(dict[str, float]()) if arguments.dir else main_job.metered(self._cluster)
+        )
         with meter as used_s, traffic.busy(replacing=False) as figures:
             traffic.wait_for_first_what_ifs()
             seconds = time.time() - began
