@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
+from functools import lru_cache
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -32,6 +33,25 @@ class UnitPlan:
     @classmethod
     def off(cls, periods: int) -> Self:
         return cls(np.zeros(periods, dtype=bool), np.zeros(periods), np.zeros(periods))
+
+    def to_json(self) -> bytes:
+        return _unit_json(np.array([self.on, self.output_mw, self.reserve_mw], float).tobytes())
+
+
+@lru_cache(maxsize=1024)  # Most units are off, or do just as in the run's last plan.
+def _unit_json(rows: bytes) -> bytes:
+    on, mw, reserve_mw = np.frombuffer(rows).reshape(3, -1)
+    return to_json(
+        {"on": on.astype(int).tolist(), "mw": mw.tolist(), "reserve_mw": reserve_mw.tolist()}
+    )
+
+
+def _json_object(members: Mapping[str, object]) -> bytes:
+    """A value that is bytes is JSON already."""
+    return b"{%b}" % b",".join(
+        to_json(key) + b":" + (value if isinstance(value, bytes) else to_json(value))
+        for key, value in members.items()
+    )
 
 
 class StorePlan(NamedTuple):
@@ -105,17 +125,10 @@ class Plan:
     @overhead
     def to_json(self) -> bytes:
         """The dispatch document, less its version. Every number survives the round trip."""
-        document = {
+        document: dict[str, object] = {
             "area": self.area,
             "flows": {name: mw.tolist() for name, mw in self.flows_mw.items()},
-            "thermal": {
-                name: {
-                    "on": unit.on.astype(int).tolist(),
-                    "mw": unit.output_mw.tolist(),
-                    "reserve_mw": unit.reserve_mw.tolist(),
-                }
-                for name, unit in self.thermal.items()
-            },
+            "thermal": _json_object({name: unit.to_json() for name, unit in self.thermal.items()}),
             "renewable": {name: mw.tolist() for name, mw in self.renewable_mw.items()},
             **{name: mw.tolist() for name, mw in self.shortage_mw.items()},
         }
@@ -133,7 +146,7 @@ class Plan:
             if initial.pop("aligned_to_day"):
                 initial[_ALIGNED] = True
             document["initial"] = initial
-        return to_json(document)
+        return _json_object(document)
 
     @staticmethod
     def from_json(area: str, periods: int, plan_json: bytes) -> "Plan":

@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterator
 from functools import lru_cache
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,13 +17,7 @@ from tieline.study.area_file import ThermalGenerator
 
 def plan_cost(inputs: AreaInputs, plan: Plan) -> float:
     """Production, start-ups, stores and priced shortages, from `from_period` on."""
-    start = inputs.brief.from_period
-    others = shortage_cost(inputs, plan) + storage_cost(inputs, plan)
-    return others + math.fsum(
-        _production(generator, plan.thermal[name], start)
-        + sum(_starts(generator, plan.thermal[name], start, inputs.rolled))
-        for name, generator in inputs.file.thermal_generators.items()
-    )
+    return shortage_cost(inputs, plan) + storage_cost(inputs, plan) + _thermal_cost(inputs, plan)
 
 
 def shortage_cost(inputs: AreaInputs, plan: Plan) -> float:
@@ -35,32 +30,57 @@ def shortage_cost(inputs: AreaInputs, plan: Plan) -> float:
     )
 
 
-def _production(generator: ThermalGenerator, plan: UnitPlan, start: int) -> float:
-    outputs = plan.output_mw[start:][plan.on[start:]]
-    if outputs.size == 0:
+def _thermal_cost(inputs: AreaInputs, plan: Plan) -> float:
+    start, generators = inputs.brief.from_period, list(inputs.file.thermal_generators.values())
+    plans = [plan.thermal[name] for name in inputs.file.thermal_generators]
+    on = np.array([unit.on for unit in plans], bool).reshape(-1, inputs.brief.periods)
+    was_on = np.column_stack([[g.unit_on_t0 for g in generators], on[:, :-1]]).astype(bool)
+    running = np.flatnonzero(on[:, start:].any(axis=1)).tolist()
+    starting = np.flatnonzero((on & ~was_on)[:, start:].any(axis=1)).tolist()
+    if not running:
         return 0.0
-    points = tuple((point.mw, point.cost) for point in generator.piecewise_production)
-    corners, costs, last_slope = _envelope(points)
+    output_mw = np.array([plans[row].output_mw for row in running])
+    costs = _production([generators[row] for row in running], output_mw)
+    return float(costs[:, start:][on[running, start:]].sum()) + math.fsum(
+        sum(_starts(generators[row], plans[row], start, inputs.rolled)) for row in starting
+    )
+
+
+def _production(generators: list[ThermalGenerator], output_mw: Floats) -> Floats:
+    """What each unit would pay in each period if it ran."""
+    curves = [_envelope(tuple((p.mw, p.cost) for p in g.piecewise_production)) for g in generators]
+    segments = np.zeros((max(len(curve.segments) for curve in curves), 3, len(curves), 1))
+    for row, curve in enumerate(curves):
+        segments[: len(curve.segments), :, row, 0] = curve.segments
     # A first point above the minimum, by rounding or in an unavailable unit, stands for it.
-    along = outputs + max(corners[0] - generator.power_output_minimum, 0)
-    beyond = np.maximum(along - corners[-1], 0)  # a curve that ends short gives no free energy
-    factor = 1 if generator.cost_factor is None else generator.cost_factor[start:][plan.on[start:]]
-    return float((factor * (np.interp(along, corners, costs) + last_slope * beyond)).sum())
+    first_mw = np.array([curve.first_mw for curve in curves])
+    along = output_mw + (first_mw - [g.power_output_minimum for g in generators]).clip(0)[:, None]
+    costs = np.zeros_like(along) + np.array([curve.first_cost for curve in curves])[:, None]
+    for from_mw, width_mw, slope in segments:
+        costs += slope * np.minimum(np.maximum(along - from_mw, 0), width_mw)
+    for row, generator in enumerate(generators):
+        if generator.cost_factor is not None:
+            costs[row] *= generator.cost_factor
+    return costs
+
+
+class _Curve(NamedTuple):
+    first_mw: float
+    first_cost: float
+    segments: Floats  # rows of where each begins, its width and its slope
 
 
 @lru_cache(maxsize=4096)  # Every plan of an area has the same units.
-def _envelope(points: tuple[tuple[float, float], ...]) -> tuple[Floats, Floats, float]:
-    """(21)-(23) let a unit mix its points, so it pays their lower envelope: gift-wrap it.
-
-    Return its corners in MW, their costs, and its last slope.
-    """
+def _envelope(points: tuple[tuple[float, float], ...]) -> _Curve:
+    """(21)-(23) let a unit mix its points, so it pays their lower envelope: gift-wrap it."""
     envelope = [min(points)]
     while ahead := [point for point in points if point[0] > envelope[-1][0]]:
         mw, cost = envelope[-1]
         envelope.append(min(((c - cost) / (x - mw), (x, c)) for x, c in ahead)[1])
-    corners, costs = np.array(envelope).T.copy()
-    last_slope = (costs[-1] - costs[-2]) / (corners[-1] - corners[-2]) if len(costs) > 1 else 0.0
-    return corners, costs, last_slope
+    corners, costs = np.array(envelope, float).T
+    segments = np.column_stack([corners[:-1], np.diff(corners), np.diff(costs) / np.diff(corners)])
+    segments[-1:, 1] = np.inf  # A curve that ends short gives no free energy.
+    return _Curve(*envelope[0], segments)
 
 
 def _starts(
@@ -68,8 +88,6 @@ def _starts(
 ) -> Iterator[float]:
     stops: list[int] = []
     states = [generator.unit_on_t0, *plan.on.tolist()]
-    if len(set(states)) == 1:  # Most units never switch.
-        return
     for period, (was_on, on) in enumerate(pairwise(states)):
         if was_on and not on:
             stops.append(period)

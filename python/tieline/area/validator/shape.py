@@ -36,7 +36,7 @@ def check_shape(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
 
 
 def _are_series(rows: Sequence[Floats | Bools], periods: int) -> bool:
-    return all(row.shape == (periods,) for row in rows) and bool(np.isfinite(rows).all())
+    return {row.shape for row in rows} <= {(periods,)} and bool(np.isfinite(rows).all())
 
 
 def check_past(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
@@ -63,7 +63,8 @@ def check_past(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
 
 
 def _past(rows: Rows, start: int) -> list[object]:
-    return [row[:start].tolist() for row in rows]
+    """Quick to compare. Rows that differ in this may still have equal numbers."""
+    return [(row.dtype, row[:start].tobytes()) for row in rows]
 
 
 def _current_items(inputs: AreaInputs, plan: Plan) -> set[str]:

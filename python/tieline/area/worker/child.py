@@ -30,6 +30,7 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     _die_with_parent()
     yield_to_replicas()
     worker = Connection(descriptor)
+    gc.disable()  # Loading makes next to no garbage.
     # Imported here because they are slow, and because the worker imports this module too.
     from tieline.area.engines.solver_choice import load_solver
     from tieline.area.model.overhead import overhead
@@ -42,6 +43,7 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
     # Or each full collection would spend a tenth of a second on what has been imported.
     gc.freeze()
     gc.set_threshold(_OBJECTS_BETWEEN_COLLECTIONS)
+    gc.enable()
     warm: dict[str, Responder] = {}
     models = RecentModels(solver)
     if priority == Priority.BACKGROUND:  # Only now, or loading could take minutes.
