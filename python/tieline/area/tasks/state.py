@@ -60,7 +60,7 @@ class State:
     @overhead
     def from_bytes(cls, data: bytes) -> Self:
         buffer = io.BytesIO(zlib.decompress(data))
-        return cls(*(_read_npy(buffer)[()] for _ in fields(cls)))
+        return cls(*(_read_npy(buffer) for _ in fields(cls)))
 
     @overhead
     def to_bytes(self) -> bytes:
@@ -78,13 +78,13 @@ class State:
         return self.value() - self.bound
 
 
-def _read_npy(buffer: io.BytesIO) -> NDArray[Any]:
+def _read_npy(buffer: io.BytesIO) -> Any:
     """Like np.load, which spends nearly all its time on headers that are the same in every call."""
     npy.read_magic(buffer)
     length = buffer.read(2)
     shape, is_fortran, dtype = _layout(length + buffer.read(int.from_bytes(length, "little")))
     flat = np.frombuffer(buffer.read(math.prod(shape) * dtype.itemsize), dtype)
-    return flat.reshape(shape, order="F" if is_fortran else "C").copy()
+    return flat.reshape(shape, order="F" if is_fortran else "C").copy()[()]
 
 
 @lru_cache

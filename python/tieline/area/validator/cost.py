@@ -55,7 +55,8 @@ def _production(generators: list[ThermalGenerator], output_mw: Floats) -> Floats
     # A first point above the minimum, by rounding or in an unavailable unit, stands for it.
     first_mw = np.array([curve.first_mw for curve in curves])
     along = output_mw + (first_mw - [g.power_output_minimum for g in generators]).clip(0)[:, None]
-    costs = np.zeros_like(along) + np.array([curve.first_cost for curve in curves])[:, None]
+    costs: Floats = np.zeros_like(along)
+    costs += np.array([curve.first_cost for curve in curves])[:, None]
     for from_mw, width_mw, slope in segments:
         costs += slope * np.minimum(np.maximum(along - from_mw, 0), width_mw)
     for row, generator in enumerate(generators):

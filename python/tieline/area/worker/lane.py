@@ -68,10 +68,18 @@ class Lane(ABC):
 
     def _take(self, request: pb.TakeJobRequest) -> pb.TakeJobResponse:
         request.seats = self._config.warm_runs
+        # A wait for a job may be hedged, and a plan is too large to send to every replica.
+        if self._finished and self._finished.plan_json:
+            self._hand_in()
         if self._finished:
             request.finished.CopyFrom(self._finished)
             self._finished = None
         return self._gateway.call(lambda stub: stub.TakeJob, request, PATIENCE_S, IDLE_HEDGE_S)
+
+    def _hand_in(self) -> None:
+        result, self._finished = self._finished, None
+        if result:
+            self._gateway.call(lambda stub: stub.FinishJob, result, PATIENCE_S)
 
     def _do(self, taken: pb.TakeJobResponse, solver: Solver) -> None:
         """Returns once the job is solved, or the gateway recalls us from it."""
@@ -161,9 +169,7 @@ class PublishingLane(Lane):
                     self.owner.abandon()
 
     def _make_ready(self) -> None:
-        result, self._finished = self._finished, None
-        if result:
-            self._gateway.call(lambda stub: stub.FinishJob, result, PATIENCE_S)
+        self._hand_in()
         try:
             self.owner.make_ready()
         except CrashedError:
