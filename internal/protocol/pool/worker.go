@@ -196,11 +196,6 @@ func (w *worker) record(took time.Duration) {
 	w.took = append(w.took[max(0, len(w.took)+1-callsRemembered):], took)
 }
 
-// hasLongCalls reports whether its median call would outlast the grace.
-func (w *worker) hasLongCalls() bool {
-	return 2*len(where(w.took, func(took time.Duration) bool { return took < grace })) <= len(w.took)
-}
-
 func (w *worker) hasPaused(r *Branch) bool { return r.job != nil && r.job.Id == w.pausedJob }
 
 // response answers a worker's call for a job, so far without one.
