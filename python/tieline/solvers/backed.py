@@ -11,6 +11,7 @@ import numpy as np
 from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
+from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.hybrid import HybridRelaxation
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.plain import PlainRelaxation
@@ -27,6 +28,8 @@ from tieline.solvers.relaxation import (
 log = logging.getLogger(__name__)
 
 _REMEMBERED_SOLVES = 3
+_FEW_UNITS = 24  # with no more that are free, exact solves are quick
+_STRICTNESS = 20  # against pricing, whose errors the next round mends. A fixed unit stays fixed.
 
 
 class BackedRelaxation:
@@ -66,7 +69,7 @@ class BackedRelaxation:
 
     def searcher(self) -> "BackedDispatcher":
         """Return a solver for dives and plans, which starts at this one's prices."""
-        return BackedDispatcher(self._problem, self._fast.last_coupling)
+        return BackedDispatcher(self._problem, self._fast.last_coupling, self._fast.rough)
 
     @cached_property
     def _plain(self) -> PlainRelaxation:
@@ -80,36 +83,51 @@ class BackedRelaxation:
 class BackedDispatcher:
     """The same for the solver of dives and plans, behind which stands column generation."""
 
-    def __init__(self, problem: AreaProblem, origin: Coupling | None = None) -> None:
+    def __init__(
+        self, problem: AreaProblem, origin: Coupling | None = None, rough: Equilibrium | None = None
+    ) -> None:
         self._problem, self._fast = problem, Dispatcher(problem, origin)
-        self._terms: Terms | None = None
-        self._ends: list[tuple[Fixings, Dispatcher]] = []  # of the last solves under those
+        self._rough = rough and rough.twin()
+        self._terms: Terms | None = None  # of the last exact solve
+        self._ends: list[tuple[Fixings, Dispatcher]] = []  # of the last ones under those
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
-        """Start from the recent solve with the nearest fixings, so that undoing a probe is free."""
-        ends = self._ends if terms is self._terms else []
-        ends = sorted(ends, key=lambda end: _distance(end[0], fixings))[: _REMEMBERED_SOLVES - 1]
-        solver = ends[0][1].twin() if ends else self._fast
+        """Moves are slow to find the optimum of many free units from afar. But they do well near
+        a plan, as when it is to meet its targets."""
+        has_many = (fixings == FREE).any(axis=1).sum() > _FEW_UNITS
         try:
-            solution = solver.solve(terms, fixings)
+            if self._rough and has_many and not (terms.pin_prices.any() or terms.exact_prices):
+                solution = self._rough.solve(terms, fixings, _STRICTNESS)
+                self._fast.origin = self._rough.last_coupling
+                return solution
+            return self._exactly(terms, fixings)
         except ImpossibleFixingsError:
             raise
         except Exception:
             log.exception("the dispatch failed, and the column solver takes this call")
-            self._fast, self._terms = Dispatcher(self._problem), None
+            self._fast, self._rough, self._terms = Dispatcher(self._problem), None, None
             return ColumnRelaxation(self._problem).solve(replace(terms, exact_prices=True), fixings)
-        self._fast, self._terms, self._ends = solver, terms, [(fixings.copy(), solver), *ends]
-        return solution
 
     def twin(self) -> Self:
         twin = copy(self)
         twin._fast, twin._ends = self._fast.twin(), []
+        twin._rough = self._rough and self._rough.twin()
         return twin
 
     def with_ties(self, problem: AreaProblem) -> Self:
         twin = copy(self)
-        twin._problem, twin._fast, twin._ends = problem, self._fast.with_ties(problem), []
+        twin._problem, twin._fast = problem, self._fast.with_ties(problem)
+        twin._rough, twin._ends = None, []
         return twin
+
+    def _exactly(self, terms: Terms, fixings: Fixings) -> Solution:
+        """Start from the recent solve with the nearest fixings, so that undoing a probe is free."""
+        ends = self._ends if terms is self._terms else []
+        ends = sorted(ends, key=lambda end: _distance(end[0], fixings))[: _REMEMBERED_SOLVES - 1]
+        solver = ends[0][1].twin() if ends else self._fast
+        solution = solver.solve(terms, fixings)
+        self._fast, self._terms, self._ends = solver, terms, [(fixings.copy(), solver), *ends]
+        return solution
 
 
 def _distance(old: Fixings, new: Fixings) -> int:

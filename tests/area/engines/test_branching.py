@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from tieline.area.engines.branching import whole_unit_bound
 from tieline.area.engines.dive import Diver, Node
+from tieline.area.engines.recommit import advance_and_mend
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
 from tieline.generate import Networks, Settings, generate
@@ -48,7 +49,7 @@ def test_backtracking_mends_some_dives_and_spoils_none(divers: list[Diver]) -> N
     gains = []
     for diver in divers:
         root = root_of(diver)
-        plain, careful = diver.advance(root), diver.advance_or_backtrack(root, 0)
+        plain, careful = diver.advance(root), advance_and_mend(diver, root, 0, backtracks=True)
         assert careful.integral
         gains.append((plain.objective - careful.objective) / root.share(1))
     assert min(gains) > -1e-4

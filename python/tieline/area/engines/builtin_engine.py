@@ -13,6 +13,7 @@ from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.engine import NOISE_MW, Bounds, Offer, Optimum
 from tieline.area.engines.offers import commit_against_bids, makes_offers, net_exports_mw
 from tieline.area.engines.recommit import (
+    advance_and_mend,
     fixed_except,
     follow_prices,
     polish,
@@ -130,10 +131,9 @@ class BuiltinEngine:
         if task.rounding:
             state = ON if task.rounding == task.ROUNDING_UP else OFF
             node = diver.lean(node, task.least_unit_mw, state)
-        if task.share and diver.large and not (task.seed or task.rounding):
-            node = diver.advance_or_backtrack(node, task.least_unit_mw)
-        elif task.share:
-            node = diver.advance(node, task.least_unit_mw)
+        if task.share:
+            backtracks = diver.large and not (task.seed or task.rounding)
+            node = advance_and_mend(diver, node, task.least_unit_mw, backtracks=backtracks)
         polishes = task.polish and len(self._problem.load_share) < self._settings.unpolished_buses
         if diver.has_large_network and (polishes or (node.integral and node.has_shortfall)):
             node = follow_prices(

@@ -3,7 +3,9 @@
 import heapq
 import time
 from collections.abc import Iterable, Iterator
+from copy import copy
 from dataclasses import dataclass, field, replace
+from typing import Self
 
 import numpy as np
 
@@ -15,7 +17,6 @@ from tieline.area.model.stretch import Stretch, fractional, stretches
 from tieline.common.arrays import Bools
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
-    FREE,
     OFF,
     ON,
     Fixings,
@@ -40,6 +41,10 @@ class Node:
     @property
     def integral(self) -> bool:
         return not fractional(self.solution.on).any()
+
+    @property
+    def is_rough(self) -> bool:
+        return self.solution.is_rough
 
     @property
     def has_shortfall(self) -> bool:
@@ -73,7 +78,7 @@ class Diver:
         self.has_large_network = len(problem.load_share) >= settings.large_network_buses
         self.large = len(problem.units) >= settings.large_fleet_units or self.has_large_network
         self.solves, self._work = 0, 0.0  # counted, not timed, so that results repeat
-        self._patience = settings.patient_work * problem.periods
+        self._patience = settings.patient_work * problem.periods**0.5
         self._patience *= settings.work_of_later_tries if seed else 1
         self._patience *= 1 if self.large else settings.work_of_smaller_areas
         self._until_s = time.monotonic() + search_s
@@ -127,17 +132,13 @@ class Diver:
         on = node.solution.on > 0.5
         return replace(node, fixings=np.where(chosen[:, None], on, node.fixings).astype(np.int8))
 
-    def advance_or_backtrack(self, node: Node, least_mw: float) -> Node:
-        """A dear step is mostly the late cost of an earlier one, whose two sides looked alike. So
-        the area then decides its large units again, by branch and bound."""
-        found, share = self.advance(node, least_mw), self.settings.backtrack_share
-        if node.is_near(found, share) or self.has_large_network or not self.left_s:
-            return found
-        self._patience = max(self._patience, self._work) + self._patience  # as much again
-        root = self.solve(np.full_like(node.fixings, FREE))
-        cutoff = found.objective - node.share(share / 2)
-        better = self.search(root, cutoff, self.settings.backtrack_solves, least_mw)
-        return self.advance(better, least_mw) if better else found
+    def afresh(self, *, exact: bool = False) -> Self:
+        """A diver for a further search, which may do as much work again."""
+        other = copy(self)
+        other._work = 0
+        if exact:
+            other.terms = replace(self.terms, exact_prices=True)
+        return other
 
     def lean(self, node: Node, least_mw: float, state: int) -> Node:
         """Fix the fractional units of at least this size one way, as far as their rules allow."""
@@ -175,15 +176,14 @@ class Diver:
         Large units come first, so that smaller ones can make up the difference. A whole size class
         is rounded at once if that is cheap, as it mostly is in a large area. Each time that it is
         not, more single steps come before the next try. An impatient dive goes back to the best
-        such rounding, unless that would leave it as far off as a solver that gave up.
+        such rounding.
         """
         root, spare, batch, refusals, wait = node, None, 1, 0, 0
         while fractional(node.solution.on[units]).any():
-            sibling, share = None, self.settings.class_share
+            sibling = None
             if wait == 0 and (found := self._round_class(node, units, not refusals)):
                 spare = min(spare or found, found)
-            haste = self._impatience if root.is_near(spare, WIDEST_GAP) else 1
-            if spare and node.is_near(spare, share * haste):
+            if spare and self._will_do(spare, node, root):
                 node, spare, refusals, wait = spare, None, 0, 0
             else:
                 refusals += wait == 0
@@ -191,6 +191,22 @@ class Diver:
                 node, sibling, batch = self._step(node, units, batch)
                 spare = spare if self.large else None
             yield node, sibling
+        if node.is_rough and units.all():
+            yield self.solve(node.solution.on.round().astype(np.int8)), None
+
+    def _will_do(self, rounding: Node, node: Node, root: Node) -> bool:
+        """Impatience never leaves a plan as far off as that of a solver that gave up. But one that
+        is short, or off its targets, ends no run, and later rounds can mend it."""
+        if node.is_rough and rounding.integral and not rounding.is_rough:
+            return True  # Any leap in cost was mostly hidden in the node.
+        is_exhausted = self._impatience == 2**_MOST_DOUBLINGS
+        if is_exhausted and (rounding.has_shortfall or self._strays(rounding)):
+            return True
+        haste = self._impatience if root.is_near(rounding, WIDEST_GAP) else 1
+        return node.is_near(rounding, self.settings.class_share * haste)
+
+    def _strays(self, node: Node) -> bool:
+        return bool(self.terms.pin_prices.any() and self.misses(node).any())
 
     def _round_class(self, node: Node, units: Bools, at_once: bool) -> Node | None:
         """Fix the largest fractional unit and all of at least half its size, in every period.

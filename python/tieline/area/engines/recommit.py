@@ -14,6 +14,33 @@ from tieline.solvers.problem import AreaProblem, Renewable
 from tieline.solvers.relaxation import FREE, OFF, ON, Fixings, Solution
 
 
+def advance_and_mend(diver: Diver, node: Node, least_mw: float, *, backtracks: bool) -> Node:
+    """Dive, and have second thoughts if that was dear.
+
+    A rough dive can overlook that a period is tight, which the plan's own prices then show. A dear
+    step may also be the late cost of an earlier one, whose two sides looked alike. The area then
+    decides its large units again, by branch and bound.
+    """
+    settings, found = diver.settings, diver.advance(node, least_mw)
+    if node.is_rough and not least_mw and not node.is_near(found, settings.class_share):
+        surprise = np.abs(found.solution.marginal_cost - node.solution.marginal_cost)
+        surprise = surprise.max(axis=0, initial=0)
+        is_tight = surprise > np.quantile(surprise, 1 - settings.mended_share)
+        is_tight |= found.solution.shortfall_mw > NOISE_MW
+        released = to_release(is_tight, settings.mended_margin_periods)
+        found = diver.advance(recommit(diver.afresh(exact=True), found, released, thorough=False))
+    share = settings.backtrack_share
+    if not backtracks or node.is_near(found, share) or diver.has_large_network or not diver.left_s:
+        return found
+    diver = diver.afresh()
+    root, cutoff = (
+        diver.solve(np.full_like(node.fixings, FREE)),
+        found.objective - node.share(share / 2),
+    )
+    better = diver.search(root, cutoff, settings.backtrack_solves, least_mw)
+    return diver.advance(better, least_mw) if better else found
+
+
 def polish(diver: Diver, best: Node) -> Node:
     """Reverse the decisions that the prices now regret, and decide afresh around each."""
     started = diver.solves
@@ -160,8 +187,9 @@ def _search_window(diver: Diver, best: Node, window: slice) -> Node:
 def recommit_exactly(diver: Diver, plan: Solution, released: Bools, seed: int) -> Bools:
     """Leave the released periods to HiGHS, whose cuts solve puzzles that no dive will."""
     on = plan.on > 0.5
-    if diver.has_large_network:  # HiGHS can need many minutes for one dispatch of such a network
-        return on
+    size = diver.problem.periods * (diver.settings.exact_units + len(diver.problem.load_share))
+    if diver.has_large_network or (diver.large and size > diver.settings.exact_size):
+        return on  # HiGHS can need minutes for one dispatch, whatever its time limit.
     chosen = np.random.default_rng(seed).permutation(len(on)) < diver.settings.exact_units
     fixings = fixed_except(on[chosen], released)
     model = PlainRelaxation(_holding(diver.problem, plan, ~chosen))

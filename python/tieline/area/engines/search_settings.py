@@ -26,6 +26,10 @@ class SearchSettings:
     negligible_share: float = 1e-5
     # The most that it may cost to round all units of about one size at once.
     class_share: float = 3e-4
+    # A plan that is dearer than its rough dive foresaw is decided afresh in this share of the
+    # periods, where its prices differ most, and in so many around them.
+    mended_share: float = 0.05
+    mended_margin_periods: int = 4
     # A rung that costs more than this is searched again from the start, for about so many solves.
     backtrack_share: float = 1.5e-3
     backtrack_solves: int = 30
@@ -50,13 +54,13 @@ class SearchSettings:
     hopeless_factor: float = 3
     # From so many buses it does not polish.
     unpolished_buses: int = 600
-    # The work that a large area's call may do for each period, as its solver counts it: about 7 ms.
-    # Beyond that, the two shares for a rounding double with each such share of it, and at that
-    # multiple no search begins. A later try has more, and so has an area that is not large.
-    patient_work: float = 80_000
+    # A large area's call may do so much work, as its solver counts it, times the root of the
+    # periods: about 0.4 s for 48. Beyond that, the two shares for a rounding double with each such
+    # share of it, and at that multiple no search begins. Later tries and smaller areas have more.
+    patient_work: float = 600_000
     doubling_work_share: float = 0.2
     last_search_at: float = 2
-    work_of_later_tries: float = 3
+    work_of_later_tries: float = 2
     work_of_smaller_areas: float = 8
     # Fractions that add up to less than this share of the demand are all rounded at once.
     trifling_share: float = 2e-4
@@ -89,6 +93,8 @@ class SearchSettings:
     # HiGHS gets so long, and so many units. With 800 it has not begun to search when time is up.
     exact_search_s: float = 5
     exact_units: int = 150
+    # It gets no large area in which those units and the buses, times the periods, exceed this.
+    exact_size: int = 10_000
 
     # An area with so many units or buses makes no offers. An exact search would take too long, and
     # its supply curve is smooth enough for a penalty.

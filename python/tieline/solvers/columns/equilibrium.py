@@ -71,11 +71,11 @@ class Equilibrium:
         self._shares_flows = True
         return copy(self)
 
-    def solve(self, terms: Terms, fixings: Fixings) -> Solution:
+    def solve(self, terms: Terms, fixings: Fixings, strictness: float = 1) -> Solution:
         """Minimise cost plus terms. What the rows still lack is charged at their duals."""
         own = self._own_masks
         masks = Masks(own.may_be_on & (fixings != OFF), own.may_be_off & (fixings != ON))
-        coupling, _ = self._converge(terms, masks)
+        coupling, _ = self._converge(terms, masks, strictness)
         lack_mw = self._lack_mw(coupling)
         on, output_mw, reserve_mw, costs = self._flows.mixture
         cost = float(costs.sum() + lack_mw @ coupling.vertex.duals)
@@ -92,6 +92,7 @@ class Equilibrium:
             relief_mw=coupling.relief_mw(),
             quantities=coupling.quantities(),
             burnt_mw=coupling.burnt_mw(),
+            is_rough=True,
             work=self._work,
             price_noise=_PRICE_NOISE * self._price,
         )
@@ -138,7 +139,9 @@ class Equilibrium:
         self._coupling, self._flows, self._shares_flows = coupling, flows, False
         self._terms, self._masks, self._work = terms, masks, 0
 
-    def _converge(self, terms: Terms, masks: Masks) -> tuple[Coupling, float]:
+    def _converge(
+        self, terms: Terms, masks: Masks, strictness: float = 1
+    ) -> tuple[Coupling, float]:
         """Return the cleared coupling, and the best bound on the objective."""
         self._begin(terms, masks)
         coupling, flows, supply_mw = self._coupling, self._flows, self._supply_mw()
@@ -158,7 +161,7 @@ class Equilibrium:
             supply_mw, cost = self._supply_mw(), flows.mixture.cost.sum()
             objective = cost + coupling.cost() + lack_mw @ coupling.vertex.duals
             error = by_row @ lack_mw**2 + self._watch_overloads(supply_mw)
-            slack = self._allowed(terms, cost) - error
+            slack = self._allowed(terms, cost) / strictness - error
             if gains.sum() / 2 > slack and passes < _MOST_PASSES:  # a pass about halves the gains
                 asked = (gains > 0) | (passes % _PASSES_A_SURVEY == 1)
                 _, gains = self._offer_schedules(coupling, asked)

@@ -31,6 +31,7 @@ _LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieve
 _TOLERANCE, _MOST_PASSES = 2e-5, 30
 _STALLED_PASSES = 2
 _ROUNDING_MW = 1e-6
+_MOST_WORK = 100_000  # for each period, or four times as much to cure a shortfall
 _WORK_OF_A_PASS = 50_000  # whatever its size
 
 
@@ -45,7 +46,7 @@ class Dispatcher:
         self._fleet = Fleet.of(problem.units, problem.periods)
         self._own_masks = Masks.of(problem.units, problem.periods)
         self._own_price = typical_price(problem.units)
-        self._units, self._origin = Commitment(problem, self._fleet), origin
+        self._units, self.origin = Commitment(problem, self._fleet), origin
         self._has_begun = False
         self._coupling: Coupling
 
@@ -62,7 +63,7 @@ class Dispatcher:
         flows = problem.market_flows and own.market_flows
         twin._problem = replace(own, ties=tuple(ties), market_flows=flows)
         if self._has_begun:
-            twin._origin, twin._has_begun = self._coupling, False
+            twin.origin, twin._has_begun = self._coupling, False
         return twin
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
@@ -93,8 +94,8 @@ class Dispatcher:
         else:
             guess = np.full(self._problem.periods, self._own_price or 0.0)
             self._coupling = Coupling(self._problem, self._network, terms, guess)
-            if self._origin:
-                self._coupling.resume(self._origin)
+            if self.origin:
+                self._coupling.resume(self.origin)
         self._has_begun = True
         self._coupling.forget_slack_lines()
 
@@ -110,6 +111,8 @@ class Dispatcher:
             is_feasible = self._watch()
             units.adopt_whole_moves()
             if not is_short and abs(objectives[passes] - objectives[-1]) < enough * passes:
+                break
+            if self._work > _MOST_WORK * self._problem.periods * (1 + 3 * is_short):
                 break
             could_gain = self._choose()
             if could_gain and is_short:  # Such prices say nothing of the commitment.
