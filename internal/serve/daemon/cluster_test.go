@@ -199,15 +199,23 @@ func must[T any](value T, err error) func(testing.TB) T {
 }
 
 func work(ctx context.Context, gateway *group[api.WorkerServiceClient]) {
+	second := *gateway
+	go workInLane(ctx, &second, true)
+	workInLane(ctx, gateway, false)
+}
+
+func workInLane(ctx context.Context, gateway *group[api.WorkerServiceClient], whatIf bool) {
 	inputs := map[string]*pb.GetInputsResponse{}
 	for ctx.Err() == nil {
-		taken, _ := call(ctx, gateway, api.WorkerServiceClient.TakeJob, &pb.TakeJobRequest{})
+		taken, _ := call(ctx, gateway, api.WorkerServiceClient.TakeJob, &pb.TakeJobRequest{WhatIf: whatIf, KnowsOfWhatIfs: true})
 		job := taken.GetJob()
 		if job != nil && inputs[job.Inputs] == nil {
 			inputs[job.Inputs], _ = call(ctx, gateway, api.WorkerServiceClient.GetInputs, &pb.GetInputsRequest{Run: job.Run, Inputs: job.Inputs})
 		}
 		if known := inputs[job.GetInputs()]; known != nil {
-			_, _ = call(ctx, gateway, api.WorkerServiceClient.FinishJob, toy.Solve(known, job)) // Or else it is given out again.
+			result := toy.Solve(known, job)
+			result.WhatIf = whatIf
+			_, _ = call(ctx, gateway, api.WorkerServiceClient.FinishJob, result) // Or else it is given out again.
 		}
 	}
 }
