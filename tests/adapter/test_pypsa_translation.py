@@ -78,6 +78,19 @@ def test_both_have_the_same_optimum_from_any_period(tmp_path, seed):
     assert levels[-1] == pytest.approx(plan.series["stores/cells/e"][-1])
 
 
+@pytest.mark.parametrize(
+    "series",
+    ["generators/coal/p", "generators/oil/p", "storage_units/dam/p_dispatch", "links/ac/p"],
+)
+def test_an_outage_overrules_ramps_times_and_set_points(tmp_path, series):
+    folder, dear = study(tmp_path, translatable(1)), 100 + PRICES
+    plan = check_same_optimum(inputs_of(folder), dear)
+    outages = {series.split("/")[1]: {"from": 2}}
+    patch_file(folder / "areas/here.json", {"recorded_outages": outages})
+    later = AreaInputs.from_study(load_study(folder, only=["here"]), "here", 1, plan)
+    assert not check_same_optimum(later, dear[1:]).series[series][2:].any()
+
+
 def test_a_translated_network_supplies_its_losses(tmp_path):
     folder = study(tmp_path / "study", translatable(0))
     patch_file(folder / "grid.json", {"ties": {"tie": {"loss_factor": 0.1}}})

@@ -28,10 +28,16 @@ type outage map[string]any
 
 type outagesByUnit map[string][]outage
 
+// takesOutages reports whether the file is in a format that has a place for them.
+func (d document) takesOutages() bool {
+	var solver string
+	return d["solver"] == nil || json.Unmarshal(d["solver"], &solver) == nil && solver == "pypsa"
+}
+
 // outages reads those of one kind. A file may have a single outage without its list.
 func (d document) outages(key string) (outagesByUnit, error) {
 	var units map[string]json.RawMessage
-	if _, ownSolver := d["solver"]; ownSolver || d[key] == nil {
+	if !d.takesOutages() || d[key] == nil {
 		return outagesByUnit{}, nil
 	}
 	if json.Unmarshal(d[key], &units) != nil {
@@ -69,7 +75,7 @@ func (o outage) String() string {
 	return text
 }
 
-// setAsideKey has the recorded outages of the area's last pglib-uc file. An own solver's file has no place for
+// setAsideKey has the recorded outages of the area's last pglib-uc or PyPSA file. An own solver's file has no place for
 // them, so they wait here for the next file that has.
 const setAsideKey = "outages-set-aside"
 
@@ -81,11 +87,11 @@ func keepOutages(current, aside []byte, request *pb.LoadAreaRequest) (file, setA
 		return nil, nil, "", fmt.Errorf("is not a JSON object: %w", cmp.Or(err, errors.New("it is null")))
 	}
 	from, asked := old, request
-	if _, ownSolver := old["solver"]; ownSolver { // The caller has not seen what was set aside, and cannot mean to end it.
+	if !old.takesOutages() || len(aside) > 0 && old["solver"] != nil && request.OutageChanges == "" { // The caller has not seen what was set aside, and cannot mean to end it.
 		from, asked = nil, &pb.LoadAreaRequest{}
 		_ = json.Unmarshal(aside, &from)
 	}
-	if _, ownSolver := next["solver"]; ownSolver {
+	if !next.takesOutages() {
 		setAside, _ = json.Marshal(document{"start": from["start"], recorded: from[recorded]})
 	}
 	file = request.Json
@@ -117,10 +123,9 @@ func keepOutages(current, aside []byte, request *pb.LoadAreaRequest) (file, setA
 // carryOver adds the old file's outages of one kind to the next file's own, and reports whether there were any to add.
 // Only a caller who has read the file in force, and says that it changes the outages, can end a recorded one.
 func carryOver(old, next document, key string, own outagesByUnit, request *pb.LoadAreaRequest) (added bool) {
-	_, ownSolver := next["solver"]
 	_, states := next[key]
 	hasRead := request.Replaces != 0
-	if ownSolver || hasRead && request.OutageChanges != "" || states && (hasRead || key == stated) {
+	if !next.takesOutages() || hasRead && request.OutageChanges != "" || states && (hasRead || key == stated) {
 		return false
 	}
 	units := next.equipment()

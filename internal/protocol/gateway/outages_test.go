@@ -29,6 +29,7 @@ func TestANewFileEndsAnOutageOnlyIfItIsMeantToAndTheLogSaysSo(t *testing.T) {
 		"one that states its own":  {`{` + today + `,"outages":{}}`, "", 0, trip, "removed the outage of " + booked},
 		"one that lacks the units": {`{"start":"2030-01-01T00:00Z"}`, "", 0, trip, "removed the outage of " + booked},
 		"one where it is a store":  {`{"start":"2030-01-01T00:00Z","storage":{"gas":{}}}`, "", 0, booked + "; " + trip, second},
+		"a PyPSA network":          {`{"start":"2030-01-01T00:00Z","solver":"pypsa"}`, "", 0, trip, "removed the outage of " + booked},
 		"tomorrow's":               {`{"start":"2030-01-02T00:00Z",` + units + `}`, "", 0, booked + dated + "; " + trip + dated, second},
 		"an edit":                  {`{` + today + `,"recorded_outages":{}}`, "", 1, booked, "removed the outage of " + trip},
 		"an edit that lies":        {`{` + today + `}`, "added an outage", 1, "", "removed the outage of " + trip},

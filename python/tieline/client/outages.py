@@ -227,7 +227,7 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
         return bool(best_known().minutes and not best_known().start)
 
     def edit(file: Document) -> None:
-        if "solver" in file:
+        if not unit_outages.takes_outages(file):
             raise BadRequestError(
                 f"{unit}: the area has its own solver, so revise its file instead"
             )

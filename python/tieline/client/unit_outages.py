@@ -21,16 +21,21 @@ Document = dict[str, Any]
 Outage = dict[str, Any]
 
 
+def takes_outages(file: Document) -> bool:
+    return file.get("solver") in (None, "pypsa")
+
+
 def listed(file: Document, key: str) -> dict[str, list[Outage]]:
     """The outages under one key, by unit. A file may write a single one without its list."""
-    by_unit = {} if "solver" in file else file.get(key) or {}
+    by_unit = (takes_outages(file) and file.get(key)) or {}
     return {unit: [*own] if isinstance(own, list) else [own] for unit, own in by_unit.items()}
 
 
 def equipment(file: Document) -> list[str]:
     """The names of all that can have an outage."""
     if "solver" in file:
-        return []
+        kinds = ("generators", "storage_units", "links") if takes_outages(file) else ()
+        return [name for kind in kinds for name in file.get(kind) or ()]
     tables = (file.get(key) for key in ("thermal_generators", "renewable_generators", "storage"))
     return [name for table in (*tables, lines(file)) for name in table or ()]
 
@@ -62,14 +67,14 @@ def without_marks(by_name: dict[str, list[Outage]]) -> dict[str, list[Outage]]:
 def carried_over(old: Document, new: Document) -> Document:
     """Returns a new file with the old one's outages. Stated ones give way if it states its own."""
     kept = dict(new)
-    if "solver" not in new:
+    if takes_outages(new):
         earlier = old.get("start") if old.get("start") != new.get("start") else None
 
         def carried(key: str) -> dict[str, list[Outage]]:
             return {u: [_dated(o, earlier) for o in own] for u, own in listed(old, key).items()}
 
         store(kept, RECORDED, listed(new, RECORDED) | carried(RECORDED))
-        if STATED not in new:
+        if STATED not in new and "solver" not in new:
             units = equipment(new)
             store(
                 kept, STATED, {unit: own for unit, own in carried(STATED).items() if unit in units}
@@ -98,7 +103,7 @@ def with_dates(patched: Document, old: Document, patch: Document) -> Document:
 def warn_of_dropped(old: Document, new: Document) -> None:
     """A file or a patch may end an outage by stating others, so warn of each that it ends."""
     remaining = in_force(new)
-    waiting = listed(old, RECORDED) if "solver" in new else {}  # The gateway sets these aside.
+    waiting = {} if takes_outages(new) else listed(old, RECORDED)  # The gateway sets these aside.
     for unit, outages in in_force(old).items():
         ends = [(outage["from"], outage.get("until")) for outage in remaining.get(unit, [])]
         for outage in outages:

@@ -301,8 +301,9 @@ def parse_area_sources(
     check_same_start(source, patch)
     area = parse(validate, source, patch)
     check_removals(AreaFile if isinstance(area, AreaFile) else None, source, patch)
-    if not isinstance(area, AreaFile):
-        return area
+    if not isinstance(area, AreaFile):  # Here too, no scenario puts a unit back in service.
+        recorded = "recorded_outages" in patch.decode() and source.decode().get("recorded_outages")
+        return OwnFile(area.document | {"recorded_outages": recorded}) if recorded else area
     return _with_dates(_with_recorded_outages(area, source, patch), source, patch)
 
 

@@ -59,7 +59,7 @@ def as_unit(name: str, generator: Generator, bus: int, history: History, hours: 
         initially_on=held > 0,
         initial_mw=high if initial_mw is None else initial_mw,
         must_be_on=is_kept & (held > 0),
-        must_be_off=is_kept & (held < 0),
+        must_be_off=(is_kept & (held < 0)) | (generator.p_nom * generator.p_max_pu < low),
         cost_factor=factor,
         is_initial_mw_known=initial_mw is not None,
     )

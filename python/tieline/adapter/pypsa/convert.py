@@ -61,8 +61,11 @@ def write_area(
         network.snapshot_weightings[["objective", "stores", *["generators"] * has_budgets]]
     )
     # PyPSA divides flows by resistance on any other carrier, even on one called "electricity".
-    not_ac = network.buses.index[network.buses.carrier != "AC"]
-    ends = (branches[["bus0", "bus1"]] for branches in (network.lines, network.transformers))
+    carriers, lines = network.buses.carrier, network.lines
+    is_dc = (lines.bus0.map(carriers) == "DC") & (lines.bus1.map(carriers) == "DC")
+    lines.loc[is_dc, "x"] = lines.r[is_dc]
+    not_ac = carriers.index[carriers != "AC"]
+    ends = (branches[["bus0", "bus1"]] for branches in (lines[~is_dc], network.transformers))
     for field, used in {
         "investment_periods": network.has_periods,
         "scenarios": network.has_scenarios,

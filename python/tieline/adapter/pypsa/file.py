@@ -19,6 +19,7 @@ from pydantic import (
 from tieline.adapter import Area
 from tieline.adapter.big_m import LARGEST_M
 from tieline.common.arrays import Floats
+from tieline.study.area_file import Outages
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Count, Flag, Model, Name, Number, Positive, Series, Time
 
@@ -260,6 +261,8 @@ class NetworkFile(Model):
     # Each search for commitments ends at this proven relative gap, or after this time.
     mip_gap: Amount = 1e-4
     time_limit_s: Positive = 10
+
+    recorded_outages: dict[Name, Outages] = Field(default_factory=dict)  # by `tieline outage`
 
     buses: dict[Name, Bus] = Field(min_length=1)
     loads: dict[Name, Load] = Field(default_factory=dict)

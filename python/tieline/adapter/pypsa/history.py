@@ -45,6 +45,7 @@ class History:
         for series in (f"links/{name}/p" for name in file.links):
             if len(area.past.get(series, ())):
                 self.latest[series] = self._last(series)
+        self._tripped: set[str] = set()
         self._planned = self._last(PLANNED) or self._length
         # How much of each budget the file's periods before the open ones have used.
         self.spent = {name: self._spent(name) for name in file.global_constraints}
@@ -73,12 +74,19 @@ class History:
                     stores[name] = store.model_copy(update=closed)
         return self._file.model_copy(update=changes)
 
+    def trip(self, name: str) -> None:
+        """Have a unit begin as if it had just stopped."""
+        self._tripped.add(name)
+        self.latest[f"generators/{name}/p"] = 0
+
     def periods_on(self, name: str, generator: Generator) -> int:
         """For how long it has been on before the first open period, or off if that is negative."""
         item = f"generators/{name}"
         counted = int(self._last(_counter("periods_on", item)))
         if not generator.committable:
             return max(counted, 1)
+        if name in self._tripped:
+            return -1
         if counted:
             return counted
         stated = -generator.down_time_before or generator.up_time_before or -_FOR_EVER

@@ -11,6 +11,7 @@ import numpy as np
 from tieline.adapter import Area, Dispatch, Line, Network, Request, Solution, Solver
 from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.history import History
+from tieline.adapter.pypsa.outages import taken_out
 from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
 from tieline.study.errors import FieldError
@@ -31,7 +32,10 @@ class PypsaSolver(Solver):
         if not find_spec("pypsa"):
             raise FieldError("needs PyPSA: install tieline[pypsa]", "solver")
         self._history = History(NetworkFile.read(area), area)
-        self._area, self._file = area, self._history.with_cycles_closed()
+        self._area, self._file = (
+            area,
+            taken_out(self._history.with_cycles_closed(), area, self._history),
+        )
         self.has_network = len(self._file.buses) > 1
         self.search_limit_s = self._file.time_limit_s
         self.time_limit_s = max(self.time_limit_s, self.search_limit_s)
