@@ -13,9 +13,9 @@ import (
 // worker. It holds each call until the next probe is due.
 func (ls *leadership) Probe(ctx context.Context, request *pb.ProbeRequest) (*pb.ProbeResponse, error) {
 	worker := identity.FromContext(ctx).Name
+	ls.noteProbe(worker, true) // Also after a call that timed out, as all may on an overloaded machine.
 	if request.FollowsReply {
 		ls.workerLinks.Answered(worker, struct{}{})
-		ls.noteProbe(worker, true)
 		if ls.workerLinks.Rest(ctx, worker, placement.Links.WorkerPause); ctx.Err() != nil {
 			ls.noteProbe(worker, false)
 		}
