@@ -20,11 +20,6 @@ def stamped(channel: grpc.Channel) -> grpc.Channel:
     return grpc.intercept_channel(channel, _Stamp())
 
 
-def protocol_of(method: str) -> str:
-    """The header's value in a call of this method."""
-    return str(_NODE_OFFSET + PROTOCOL if method.startswith(_BETWEEN_NODES) else API)
-
-
 def mismatch(error: grpc.RpcError) -> str | None:
     """Who must upgrade, if that is why a replica turned a call away."""
     details = error.details() or ""
@@ -39,9 +34,8 @@ class _Details(NamedTuple):
 
 
 def _with_header(call: Any) -> _Details:
-    return _Details(
-        call.method, call.timeout, (*(call.metadata or ()), (HEADER, protocol_of(call.method)))
-    )
+    number = _NODE_OFFSET + PROTOCOL if call.method.startswith(_BETWEEN_NODES) else API
+    return _Details(call.method, call.timeout, (*(call.metadata or ()), (HEADER, str(number))))
 
 
 class _Stamp(grpc.UnaryUnaryClientInterceptor, grpc.StreamStreamClientInterceptor):

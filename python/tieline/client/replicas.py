@@ -80,9 +80,9 @@ class Replicas(Generic[Stub]):
         self._endpoint, self._keys, self.channels = endpoint, keys, endpoint.channels()
         self._stubs = {name: self._stub(channel) for name, channel in self.channels.items()}
 
-    @property
-    def endpoint(self) -> Endpoint:
-        return self._endpoint
+    def stubs(self) -> list[Stub]:
+        """One for each replica, for a call that must reach that very one."""
+        return list(self._stubs.values())
 
     def call(
         self,
