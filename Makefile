@@ -84,6 +84,10 @@ faults-events: install ## A day with outages, plain runs and deleted scenarios t
 	rm -rf build/faults-events
 	go run ./tests/faults run build/faults-events --events --faults 300 --versions 100 $(ARGS)
 
+faults-storage: install ## The same with stores and tie losses
+	rm -rf build/faults-storage
+	go run ./tests/faults run build/faults-storage --events --storage --faults 100 --versions 40 $(ARGS)
+
 faults-slow: install ## The first kind, with an area whose solver is much slower than the others
 	rm -rf build/faults-slow
 	go run ./tests/faults run build/faults-slow --slow-area 400ms --faults 200 --versions 30 $(ARGS)

@@ -106,17 +106,17 @@ def check_against_central(folder, seed, setting):
     write_study(folder, seed)
     study = load_study(folder)
     central = solve_central(study, gap=1e-7)
-    assert central.result
+    assert central.result, central.outcome
     assert central.cost is not None
     best = audit(study, central.result)
     assert best.valid, best.violations
-    assert best.cost == pytest.approx(central.cost, abs=0.01)
+    assert best.cost == pytest.approx(central.cost, abs=0.01), "the validator has another cost"
 
     run = rehearse(study, replace(setting, processor_limit_s=20))
     assert run.result, run.reason
     found = audit(study, run.result, also=wrong_prices)
     assert found.valid, found.violations
-    assert run.gap_bound is not None or setting.solver == "bids-only"
+    assert run.gap_bound is not None or setting.solver == "bids-only", "there is no bound"
     if run.gap_bound is not None:
         assert found.cost is not None
         assert found.cost - central.cost <= run.gap_bound + 0.5, "the bound is false"
