@@ -33,7 +33,7 @@ type agreement struct {
 // their mean does. It reports false if that schedule is not yet known to be deliverable, and may then have
 // opened a round.
 func (r *Run) consider(b *branch, m *market) bool {
-	found := &agreement{GapBound: m.gap(), Unavoidable: r.Equilibrium.unavoidable(), MismatchMW: m.mismatchMW(), Held: holding(b) && b.Attempt.Standing == nil}
+	found := &agreement{GapBound: m.gap(), Unavoidable: r.Equilibrium.unavoidable(), MismatchMW: m.mismatchMW(), Held: holding(b)}
 	mismatchCost := r.Settings.Improve.MismatchPrices * m.TypicalPrice * m.totalMismatchMW()
 	found.Score = m.refinedGap() + mismatchCost
 	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
@@ -43,7 +43,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 	for _, a := range m.Areas {
 		found.States, found.EndPrices = append(found.States, a.confirmedState()), append(found.EndPrices, m.endPrices(a))
 	}
-	if found.Held {
+	if holding(b) {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
 		found.Score = min(found.GapBound/roundingFactor, found.GapBound-r.worthwhileSaving()/2)
 		if b.Stage.name() != keepStage { // New plans that miss them must not beat ones that agree.

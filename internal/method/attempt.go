@@ -10,8 +10,6 @@ type attempt struct {
 	Called bool
 	// Holding says that this one only confirms the base version's flows: see keep.go.
 	Holding bool
-	// Standing is set if it lets those flows move after all. It marks the areas that keep their unit commitments.
-	Standing []bool
 	// FromBase has the areas that are yet to confirm from the base version's unit commitments.
 	FromBase map[int]bool
 	// FirstPremium, if set, is the number of usual prices at which confirming starts.

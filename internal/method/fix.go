@@ -144,11 +144,6 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 	task := &pb.FixTask{Terms: a.terms(), Seed: uint32(b.Attempt.Number)}
 	task.Release = move == nil && (f.Rung == 0 || deciding && f.RungBelow == 0 && f.Turns.Taken <= 1)
 	switch {
-	case b.Attempt.Standing != nil && b.Attempt.Standing[a.Index]:
-		task.Release = true
-		for t := range b.run.Coupling.Periods {
-			task.KeptPeriods = append(task.KeptPeriods, uint32(t))
-		}
 	case deciding && f.Rung == 0:
 		task.Release, task.KeptPeriods, task.Reverse = true, move.KeptPeriods, move.Reverser == a.Index
 	case f.Rung > len(s.RungsMW):

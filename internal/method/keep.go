@@ -111,7 +111,6 @@ func (k *keeping) giveUpPlans(b *branch) event {
 	r.Base.Fell = r.Base.Fell || !m.with(k.Plans).every(confirmed)
 	if !pricesHaveConverged(b) {
 		r.Equilibrium.Market = m.copy()
-		k.noteStanding(r)
 	}
 	// If a slow area's call has already been spent, another would make the run later than a negotiation would.
 	slowAreaWasAsked := r.Budget.anySlow() && !slices.Contains(k.Asked, false)
@@ -119,33 +118,6 @@ func (k *keeping) giveUpPlans(b *branch) event {
 		return needsPlans
 	}
 	return stuck
-}
-
-// noteStanding prepares for adjusting, if a few plans have fallen and the base version's gap was narrow.
-func (k *keeping) noteStanding(r *Run) {
-	stands, fallen := make([]bool, len(k.Plans)), 0
-	for i, plan := range k.Plans {
-		if stands[i] = plan.Confirmed; !stands[i] {
-			fallen++
-		}
-	}
-	if fallen > 0 && 4*fallen <= len(stands) && r.Base.AttainedGap <= r.goodEnoughGap() {
-		r.Base.Stands = stands
-	}
-}
-
-func mayAdjust(b *branch) bool {
-	r := b.run
-	return holding(b) && r.Base.Stands != nil && !pricesHaveConverged(b) && !r.Coupling.Meshed() && !r.Budget.anySlow() && b.Market.every(called)
-}
-
-// startAdjusting has only the areas whose plans have fallen decide their units again. The many others make up for them by
-// their dispatch. That hardly moves the prices, so the bounds that the areas have just proven may still show a narrow gap.
-func startAdjusting(b *branch) stage {
-	r := b.run
-	b.returnToEquilibrium()
-	b.Attempt, r.Base.Stands = attempt{Holding: true, Standing: r.Base.Stands}, nil
-	return &fixing{Stride: len(r.Settings.Fix.RungsMW) / 2}
 }
 
 func (k *keeping) ask(b *branch, chosen func(*area) bool) {
@@ -237,7 +209,7 @@ func holdingInVain(b *branch) bool {
 // negotiate goes on to look for new flows. Those that were held remain to be compared with them.
 func negotiate(b *branch) stage {
 	r := b.run
-	if b.Stage.name() == confirmStage && r.Best != nil && (!r.Best.Held && b.Attempt.Standing != nil || r.Best.GapBound > r.Settings.Warm.HopelessFactor*r.allowedGap()) {
+	if b.Stage.name() == confirmStage && r.Best != nil && r.Best.GapBound > r.Settings.Warm.HopelessFactor*r.allowedGap() {
 		r.Best = nil
 	}
 	if pricesHaveConverged(b) {

@@ -71,7 +71,6 @@ var transitions = []transition{
 	{keepStage, finished, keptCheaply, endRun},
 	{keepStage, finished, always, negotiate},
 	{keepStage, needsPlans, always, startHolding},
-	{keepStage, stuck, mayAdjust, startAdjusting},
 	{keepStage, stuck, always, negotiate},
 
 	{priceStage, misled, always, startCold},
@@ -96,7 +95,6 @@ var transitions = []transition{
 	{settleStage, finished, always, startConfirming},
 
 	{confirmStage, finished, keptCheaply, endRun},
-	{confirmStage, finished, mayAdjust, startAdjusting},
 	{confirmStage, finished, holding, negotiate},
 	{confirmStage, finished, worthRelieving, startRelieving},
 	{confirmStage, finished, worthSettlingAgain, startSettlingAgain},
@@ -104,7 +102,6 @@ var transitions = []transition{
 	{confirmStage, finished, worthAnotherAttempt, startMoreAttempts},
 	{confirmStage, finished, always, endBranch},
 	{confirmStage, unsettled, always, resumeSettling},
-	{confirmStage, stuck, mayAdjust, startAdjusting},
 	{confirmStage, stuck, holding, negotiate},
 	{confirmStage, stuck, mayRepairBase, startRepairing},
 	{confirmStage, stuck, feasibilityInDoubt, startFeasibilityCheck},

@@ -53,8 +53,6 @@ type inheritance struct {
 	// Fell says that one of its plans no longer stands. Held says that the areas have since tried new plans
 	// for those flows, and Repaired that they have gone back to them after an attempt.
 	Fell, Held, Repaired bool
-	// Stands marks the areas whose plans do stand, if the few others are yet to try adjusting.
-	Stands []bool
 }
 
 func (r *Run) warmStart() []byte {
