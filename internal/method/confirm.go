@@ -161,14 +161,19 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, b.tempered(a)
 	least := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index]))
 	if !c.Relieving || b.StageRounds > 0 { // Otherwise there is no mismatch yet, and the area is meant to make one.
-		least = max(least, s.NegligibleShare*r.Budget.haste()*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
+		least = max(least, s.NegligibleShare*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
 	}
 	most := mostPremium
 	if b.Market.steers(a) {
 		most = mostSteeringPremium
 	}
+	// A store or a ramp lets an area move a miss to another period, where the premium must not start afresh.
+	misses := 0
+	if b.StageRounds >= s.RoundsPerTry {
+		misses = slices.Max(c.Pump.Misses)
+	}
 	beyond := func(i, t int) float64 {
-		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), least)
+		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(max(c.Pump.Misses[t], misses))), least)
 		if i >= a.Ties { // A market flow need only be near its target, but must stay in a closed period or a slow area's second call.
 			if c.PinnedCalls[a.Index] == 0 && (!a.Confirmed || !a.meets(t)) {
 				premium = r.Settings.Kirchhoff.PremiumShare * min(math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), most)

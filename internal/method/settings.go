@@ -114,7 +114,7 @@ type FixSettings struct {
 
 // SettleSettings are those of the settle stage.
 type SettleSettings struct {
-	// The stage ends when the estimated gap is within this share of the value traded, when a round
+	// The stage ends when the estimated gap is within this share of the value traded times the square of its rounds, when a round
 	// leaves over the second share of the primal residual, or after MostRounds.
 	Tolerance, StalledShare float64
 	MostRounds              int
@@ -418,7 +418,7 @@ func DefaultSettings() *Settings {
 		},
 		Settle: SettleSettings{Tolerance: 1e-5, StalledShare: 0.8, MostRounds: 10},
 		Confirm: ConfirmSettings{
-			OwnPriceShare: 0.3, PremiumGrowth: 3, NegligibleShare: 1e-4, Tilt: 0.5,
+			OwnPriceShare: 0.3, PremiumGrowth: 3, NegligibleShare: 4e-4, Tilt: 0.5,
 			RoundsBeforeJumps: 9, RoundsPerTry: 3, MarginPeriods: []uint32{2, 2, 4, 8, 16, 32},
 			ThoroughRound: 12, RoundsPerExactSearch: 12, ExactRounds: 5, StrictRounds: 12, Patience: 24,
 		},
