@@ -4,8 +4,6 @@ package method
 type attempt struct {
 	// Number counts the run's earlier attempts.
 	Number int
-	// Began is the branch's round at its start.
-	Began uint32
 	// Called says that it has waited for some area's answer.
 	Called bool
 	// Holding says that this one only confirms the base version's flows: see keep.go.
@@ -30,7 +28,7 @@ type attempt struct {
 // startAttempt begins from the converged prices, with nothing fixed but the slow areas' plans.
 func startAttempt(b *branch) stage {
 	r := b.run
-	b.Attempt = attempt{Number: r.Attempts, Began: b.Round}
+	b.Attempt = attempt{Number: r.Attempts}
 	r.Attempts++
 	b.returnToEquilibrium()
 	if plansAgain(b) {

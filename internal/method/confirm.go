@@ -142,8 +142,8 @@ func (c *confirming) task(b *branch, a *area) *pb.Task {
 	try := b.StageRounds / s.RoundsPerTry
 	task := &pb.ConfirmTask{
 		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten(),
-		MarginPeriods: s.MarginPeriods[try%len(s.MarginPeriods)], Seed: uint32(try), Thorough: b.StageRounds >= s.ThoroughRound,
-		Exact: (b.StageRounds+1)%s.RoundsPerExactSearch == 0 && !b.run.Budget.hurried(),
+		MarginPeriods: s.MarginPeriods[try%len(s.MarginPeriods)], Seed: uint32(try), Thorough: b.StageRounds >= s.StrictRounds,
+		Exact: (b.StageRounds+1)%s.StrictRounds == 0 && !b.run.Budget.hurried(),
 	}
 	if b.Attempt.FromBase[a.Index] {
 		startFromBase(b, a, task)

@@ -26,7 +26,7 @@ func (m *market) firmWhereStuck(a *area, wasMW, movedMW table.Table) {
 			a.Straining = a.Straining || firmness > s.StrainingFirmness && math.Abs(nowMW) > s.StrainingMW
 			return min(firmness*s.StuckGrowth, s.MostFirmness)
 		case nowMW*beforeMW < 0:
-			return max(firmness/s.Easing, 1)
+			return max(firmness/s.StuckGrowth, 1)
 		}
 		return firmness
 	})

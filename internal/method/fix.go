@@ -124,7 +124,7 @@ func (f *fixing) climb(b *branch) {
 func (f *fixing) worthPolishing(b *branch) bool {
 	r, s := b.run, b.run.Settings.Fix
 	pays := f.Polished == 0 || f.Polished%2 == 1 || b.Market.optimalityResidual() < (1-r.Settings.Improve.WorthwhileGain)*f.Unpolished
-	return pays && b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(s.RoundsForPolishing) &&
+	return pays && b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(s.RoundsPerRepricing) &&
 		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
 }
 

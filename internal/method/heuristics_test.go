@@ -61,11 +61,8 @@ func TestHeuristicsThatMakeSchedulesCheaper(t *testing.T) {
 		{"repricing", ordinaryDay, 200, func(s *Settings) { s.Fix.CalmTolerance, s.Fix.ClashTolerance = math.Inf(1), math.Inf(1) }},
 		{"rung-stiffening", rivalsDay, 150, func(s *Settings) { s.Fix.RungStiffening = 1 }},
 		{"tempering", spikyDay, 12, func(s *Settings) { s.Fix.TemperedPrices = 1e6 }},
-		{"settling-again", lumpyDay, 20, func(s *Settings) { s.Improve.SettleAgain = false }},
-		{"transits", transitDay, 20, func(s *Settings) { s.SlowAreas.Transit = false }},
-		{"offers", tradingDay, 12, func(s *Settings) { s.Offers.SoloTurns, s.Offers.Share = false, 0 }},
+		{"offers", tradingDay, 12, func(s *Settings) { s.Offers.MostAreas = 0 }},
 		{"joint-turns", tradingDay, 12, func(s *Settings) { s.Offers.Share = 0 }},
-		{"soft-premium", fourEnginesDay, 8, func(s *Settings) { s.IntegerOnly.SoftPremium = s.IntegerOnly.MostPremium }},
 	})
 }
 

@@ -37,8 +37,10 @@ func worthAnotherAttempt(b *branch) bool {
 		return true
 	}
 	patience := min(s.Patience*r.Best.provenGap()/r.goodEnoughGap(), float64(s.MostFailures))
-	if traders := len(r.traders()); traders == len(r.Names) {
-		patience = min(patience, float64(traders*r.Settings.Offers.FailuresAnArea))
+	// Few areas have few schedules to try, and trading finds the good ones sooner than moves do.
+	areas := len(r.Names)
+	if patience = min(patience, float64(areas*areas*r.Settings.Offers.FailuresAnArea)); len(r.traders()) == areas {
+		patience = min(patience, float64(areas*r.Settings.Offers.FailuresAnArea))
 	}
 	return float64(r.Attempts-r.LastGainAt) < patience && r.Budget.mayImprove()
 }
@@ -66,13 +68,4 @@ func startSideAttempts(b *branch) {
 			side.Stage = startAttempt(side)
 		}
 	}
-}
-
-// draggingOn reports whether the first attempt has taken more rounds than an untroubled one does. Where rounds are
-// dear, it may then use up all the time for improving, so the others begin without waiting for its end. In a real network
-// even an untroubled attempt is long.
-func draggingOn(b *branch) bool {
-	r := b.run
-	return r.Attempts == 1 && b.Stage != nil && b.Attempt.Began != 0 && r.Budget.dear() && !r.Budget.ManyTies &&
-		int(b.Round-b.Attempt.Began) >= r.Settings.Improve.UntroubledRounds
 }

@@ -4,8 +4,6 @@ import (
 	"math"
 	"testing"
 	"time"
-
-	pb "tieline/internal/gen/tieline/v1"
 )
 
 func TestAUsersSettingsEndTheSearchForACheaperAgreement(t *testing.T) {
@@ -27,16 +25,3 @@ func TestAUsersSettingsEndTheSearchForACheaperAgreement(t *testing.T) {
 }
 
 // East finds the commitment that it needs only late in the pump.
-func TestWhereRoundsAreDearOtherAttemptsBeginBesideAFirstThatDragsOn(t *testing.T) {
-	for call, wanted := range map[time.Duration]bool{dearCall: true, brisk: false} {
-		m, beside := edgy(t), false
-		for _, area := range m.traders {
-			area.takes = each(call)
-		}
-		m.traders["east"].finds = func(task *pb.ConfirmTask) bool { return task.GetSeed() >= 7 }
-		m.watch = func() { beside = beside || len(m.run.Branches) > 1 && m.main().Attempt.Number == 0 }
-		if m.version(); beside != wanted {
-			t.Errorf("with calls of %v, side attempts beside the first: %v", call, beside)
-		}
-	}
-}

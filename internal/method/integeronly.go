@@ -61,7 +61,7 @@ func (m *market) temper(a *area, asked point) {
 func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 	s := m.settings.IntegerOnly
 	growth := 1 + s.Growth*max(1, float64(calls)/s.PatientCalls)
-	a.Curve = asked.toward(a.Latest, s.Step)
+	a.Curve = asked.toward(a.Latest, m.settings.Price.Step)
 	// Over-relaxation goes round in circles where a supply curve has a step, and bids that are coarse add to that.
 	if calls > s.OverRelaxedCalls || m.LeastWeights != nil {
 		plain, turned := asked.toward(a.Latest, admmStep), func(t int) bool { return !a.priceIsDrifting(t) }
@@ -74,7 +74,7 @@ func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 		net, split = growth*a.Penalty.Net[t], growth*a.Penalty.Split[t]
 		// Its bids hold the split between its ties stiffly. If that has a price, a softer curve would overshoot.
 		if m.splitHasAPrice(a, t) {
-			split = max(split, s.CongestedSplitShare*net)
+			split = max(split, net)
 		}
 		if !a.IntegerOnly {
 			return net, split
@@ -104,7 +104,7 @@ func (m *market) splitHasAPrice(a *area, t int) bool {
 func (c *confirming) enginePremium(b *branch, a *area) float64 {
 	s, calls := b.run.Settings, c.PinnedCalls[a.Index]
 	if calls == 0 {
-		return s.IntegerOnly.SoftPremium
+		return 1
 	}
 	harmless := s.IntegerOnly.FirmShare * b.run.Budget.haste() * b.run.Equilibrium.ValueTraded / (b.Market.TypicalPrice * max(c.MissedMW, toleratedMW))
 	return min(max(harmless, math.Pow(s.Confirm.PremiumGrowth, float64(calls))), s.IntegerOnly.MostPremium*math.Pow(s.Confirm.PremiumGrowth, float64(calls-1)))

@@ -101,7 +101,7 @@ func (m *market) tradedMW(a *area, t int) float64 {
 // Each time that settling has been resumed, they must come nearer.
 func (m *market) stillSteering(rounds, resumed int) bool {
 	s := m.settings.Kirchhoff
-	nearMW := s.SettledMW / math.Pow(4, float64(resumed))
+	nearMW := s.StuckMW / math.Pow(4, float64(resumed))
 	return rounds < s.SettleRounds && !m.every(func(a *area) bool { return a.StandIn || !m.steers(a) || a.within(nearMW) })
 }
 

@@ -60,15 +60,6 @@ func TestAStuckRowGrowsFirmerHoldsUpPricingAndEasesOnceItOvershoots(t *testing.T
 	}
 }
 
-func TestANetworksSmallMovesSayLittleOfItsCosts(t *testing.T) {
-	b, a := twoNetworks(t)
-	earlier, was := a.Latest, a.Penalty.Net[0]
-	a.Latest.ExportsMW = rows(1, 1, 0, 0)
-	if b.Market.followSecants(a, earlier, 0); a.Penalty.Net[0] < 0.8*was {
-		t.Errorf("2 MW at no change of price took the weight from %g to %g", was, a.Penalty.Net[0])
-	}
-}
-
 func TestTheHighPriceOfAFullLineIsBelievedWhileUnitsAreFixed(t *testing.T) {
 	b, a := twoNetworks(t)
 	a.Latest.Multipliers = rows(-300, -10, 0, 0)
@@ -98,7 +89,7 @@ func TestConfirmingThatIsSlowToCloseReturnsToTheCurvesOfSettling(t *testing.T) {
 	settled := a.Penalty.Net[0]
 	b.Market.stiffen(2)
 	clear(b.Calls)
-	b.StageRounds = b.run.Settings.Kirchhoff.RoundsBeforeResuming
+	b.StageRounds = b.run.Settings.Confirm.StrictRounds
 	if e := b.Stage.step(b); e != unsettled || next(b, e).name() != settleStage || b.Market.Areas[0].Penalty.Net[0] != settled {
 		t.Errorf("the event is %d", e)
 	}

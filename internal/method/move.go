@@ -71,7 +71,7 @@ func slowAreasTasks(b *branch) map[int]storedTask {
 	tasks := map[int]storedTask{}
 	for _, a := range b.Market.Areas {
 		alone := b.Market.every(func(other *area) bool { return other == a || called(other) })
-		if b.run.Settings.Improve.PlanAgain && b.isMain() && alone && a.Pinned && !a.IntegerOnly && !a.meshed() {
+		if b.isMain() && alone && a.Pinned && !a.IntegerOnly && !a.meshed() {
 			noPremiums := make([]float64, len(a.Ends)*b.run.Coupling.Periods)
 			plan := &pb.PlanTask{Terms: b.Market.planTerms(a), Premiums: noPremiums, SameBound: true}
 			tasks[a.Index] = storedTask{&pb.Task{Kind: &pb.Task_Plan{Plan: plan}}}

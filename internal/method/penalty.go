@@ -99,9 +99,6 @@ func (m *market) followSecants(a *area, earlier point, answers uint32) {
 		return
 	}
 	s, noiseMW := m.settings.Penalty, m.noiseMW(a)
-	if m.steers(a) {
-		noiseMW *= m.settings.Kirchhoff.Noise
-	}
 	moved := func(weight, squaredPrice, squaredMW float64) float64 {
 		ratio := (math.Sqrt(squaredPrice)/weight + noiseMW) / (math.Sqrt(squaredMW) + noiseMW)
 		ratio = table.Clamp(ratio, 1/s.StuckGrowth, s.StuckGrowth)

@@ -18,8 +18,9 @@ type pricing struct {
 	NextTest, NextCertificate int
 	FailedTests               int
 	// Stalls counts the rounds in a row that have hardly brought the flows together, and Residual is the last one's primal residual.
-	Stalls   int
-	Residual float64
+	// Setbacks counts all those that have taken the flows further apart.
+	Stalls, Setbacks int
+	Residual         float64
 	// Test or Certificate is set while the areas are answering for it.
 	Test        *stoppingTest
 	Certificate *certificate
@@ -79,12 +80,12 @@ func (p *pricing) step(b *branch) event {
 	// the prices are beyond any scarcity.
 	// An integer-only area answers without calling its engine.
 	cheap := m.every(func(a *area) bool { return called(a) || a.IntegerOnly })
-	// A proof costs as much as a cold solve, and a scarce hour has high prices too. But its flows keep coming together.
-	stalled := p.Stalls >= 2 || !m.every(called)
+	// A proof can cost as much as all of pricing, and a scarce hour has high prices too. But those stay bounded, and its flows come together.
+	stalled := !m.every(called) || p.Stalls >= 2 && (m.pricesExceed(stalledPrices) || p.Rounds >= stalledRounds/3)
 	suspect := testable && m.anywhere((*area).shortIn) || !testable && (cheap && stalled && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
 	switch {
 	case priced && suspect && p.Rounds >= p.NextCertificate:
-		p.Certificate, p.NextCertificate = askForCertificate(b), p.Rounds+s.CertificatePause+p.Rounds/s.CertificatePauseDivisor
+		p.Certificate, p.NextCertificate = askForCertificate(b), p.Rounds+max(s.TestPause, p.Rounds/2)
 		if !cheap && m.pricesExceed(b.run.hopelessPrices()) {
 			b.run.SlowCalls.Proofs++
 		}
@@ -113,6 +114,8 @@ func (p *pricing) noteProgress(m *market) {
 	was := p.Residual
 	if p.Stalls, p.Residual = p.Stalls+1, m.primalResidual(); was == 0 || p.Residual < stalledShare*was {
 		p.Stalls = 0
+	} else if p.Residual > was && p.Rounds > m.settings.Price.PatientRounds/2 { // Before that, scarce hours' prices are climbing.
+		p.Setbacks++
 	}
 }
 
@@ -141,9 +144,9 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 }
 
 // relaxation is the step of an area's curve. Over-relaxation is quicker, but can go round in circles where ramps
-// leave the prices of single periods undetermined. So pricing that keeps failing its test goes on as plain ADMM.
+// leave the prices of single periods undetermined. So pricing that keeps failing its test, or moving apart, goes on as plain ADMM.
 func (p *pricing) relaxation(s PriceSettings) float64 {
-	if p.FailedTests >= s.OverRelaxedTests {
+	if max(p.FailedTests, p.Setbacks) >= s.OverRelaxedTests {
 		return admmStep
 	}
 	return s.Step

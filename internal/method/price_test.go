@@ -79,12 +79,14 @@ func TestAShortfallIsProvedBesideASlowArea(t *testing.T) {
 }
 
 func TestScarcityIsNotMistakenForNoAgreement(t *testing.T) {
-	m := newTrial(t, 1)
-	m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -200, -200
-	m.traders["east"].slope = 20
-	m.agree(200, 200, 0.5)
-	if m.traders["east"].calls("certify") == 0 {
-		t.Error("the prices raised no suspicion, so nothing was tested")
+	for slope, suspect := range map[float64]bool{20: false, 2000: true} {
+		m := newTrial(t, 1)
+		m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -200, -200
+		m.traders["east"].slope = slope
+		m.agree(200, 200, 0.5)
+		if calls := m.traders["east"].calls("certify"); calls > 0 != suspect {
+			t.Errorf("at a slope of %g, a proof was tried %d times", slope, calls)
+		}
 	}
 }
 

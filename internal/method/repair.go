@@ -7,7 +7,7 @@ package method
 
 func mayRepairBase(b *branch) bool {
 	r := b.run
-	return r.Best == nil && b.isMain() && r.Base.FlowsMW != nil && !r.Base.Repaired && r.Settings.Warm.Repair
+	return r.Best == nil && b.isMain() && r.Base.FlowsMW != nil && !r.Base.Repaired
 }
 
 func startRepairing(b *branch) stage {

@@ -121,9 +121,7 @@ func (r *Run) advance() {
 		if r.mustEnd(b) {
 			b.stop()
 		}
-		if b.advance(); draggingOn(b) {
-			startSideAttempts(b)
-		}
+		b.advance()
 	}
 	if r.mustEnd(r.Branches[0]) { // One of those steps may have found an agreement.
 		endRun(r.Branches[0])

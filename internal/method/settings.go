@@ -82,8 +82,6 @@ type PriceSettings struct {
 	RunawayPrices, HopelessPrices float64
 	// A certificate of that leaves out the multipliers within so many typical prices, or this share of the largest.
 	OrdinaryPrices, OrdinaryShare float64
-	// After one that proved nothing, the next waits for so many rounds plus the rounds so far divided by the second number.
-	CertificatePause, CertificatePauseDivisor int
 	// The feasibility stage lasts at most so many rounds.
 	FeasibilityRounds int
 }
@@ -98,9 +96,8 @@ type FixSettings struct {
 	CalmTolerance, ClashTolerance float64
 	// Each of those rounds needs time for so many more. Rungs are taken together unless each has time for the second number.
 	RoundsPerRepricing, RoundsPerRung int
-	// Then, unless their residuals are small, the areas take turns to reconsider their decisions. That needs
-	// time for the second number of rounds.
-	PolishRounds, RoundsForPolishing int
+	// Then, unless their residuals are small, the areas take turns to reconsider their decisions.
+	PolishRounds int
 	// The stage starts from this multiple of pricing's penalties.
 	Stiffness float64
 	// As units are fixed the system responds less to prices, and an area that rounds should count on
@@ -137,10 +134,9 @@ type ConfirmSettings struct {
 	RoundsPerTry int
 	// An area may change its unit commitment within so many periods of a miss, by try.
 	MarginPeriods []uint32
-	// Large areas search thoroughly from this round on. Every so many rounds the search is exact.
-	ThoroughRound, RoundsPerExactSearch int
 	// After the first number of rounds the tolerated mismatch is accepted over all ties together, and
 	// after the second on each. A stage that would only better an agreement has no more than that.
+	// Any other has the areas search thoroughly from then on, and exactly once in so many rounds.
 	ExactRounds, StrictRounds int
 	// Otherwise it gives up after so many rounds, and a try more for each round that it took to get the
 	// open periods down to their fewest.
@@ -150,8 +146,7 @@ type ConfirmSettings struct {
 // ImproveSettings say when an agreement is good enough. The gaps are shares of the value traded.
 type ImproveSettings struct {
 	// A gap this narrow needs no polishing and no second settling.
-	NarrowGap   float64
-	SettleAgain bool
+	NarrowGap float64
 	// A gap within this share, or within this amount of money, is good enough.
 	// The amount is off, at 0, since no default would suit every currency. It ends a search that is not worth its
 	// time, but the gain was not measured. Give it with --good-enough-gap where little is traded, so that the share is
@@ -161,8 +156,6 @@ type ImproveSettings struct {
 	// multiple of that gap, or MostFailures, have not narrowed the best by WorthwhileGain of itself.
 	SideAttempts, MostFailures int
 	Patience, WorthwhileGain   float64
-	// Where rounds are dear, the side attempts begin once the first attempt has taken so many.
-	UntroubledRounds int
 	// A run that has an agreement publishes it once it has taken so long. If this is negative, it may take
 	// the UsualTime, or the UsualShare of its own if that is less. Where rounds are slow it gets UsualRounds
 	// after its first agreement, within MostShare of its time.
@@ -174,8 +167,6 @@ type ImproveSettings struct {
 	WholeShare, ShortestWindow, LongestWindow, Focus float64
 	// In this share of the moves an area reverses a decision.
 	ReverseShare float64
-	// In the main branch's moves a slow area plans again.
-	PlanAgain bool
 	// Outside the window the penalties are this many times stiffer, since no unit can respond there.
 	KeptStiffness float64
 	// A move may price again so often after each rung, and is given up at this multiple of the best gap.
@@ -192,9 +183,7 @@ type OfferSettings struct {
 	// and the lowest is LowestPrices typical prices below zero.
 	Levels                      int
 	HighestFactor, LowestPrices float64
-	// After each gain, every area takes a turn alone.
-	SoloTurns bool
-	// Of the other attempts, this share are turns of two to MostInTurn neighbours, if all the areas make offers.
+	// After each gain, every area takes a turn alone. Of the other attempts, this share are turns of two to MostInTurn neighbours.
 	// The run then stops once FailuresAnArea attempts for each of them have gained nothing.
 	Share                      float64
 	MostInTurn, FailuresAnArea int
@@ -217,8 +206,6 @@ type WarmSettings struct {
 	// An area looks for a better unit commitment wherever the flows cost it more than the first number of usual
 	// prices beyond the border's. It then meets them for a premium of the second.
 	TrialPremium, HoldingPremium float64
-	// A run whose first attempt finds no agreement then starts from the base version's plans.
-	Repair bool
 	// Inherited weights lie within this factor of the opening weight, so that a chain of runs cannot
 	// carry them off, and an hour that was scarce does not stay stiff.
 	WeightRange float64
@@ -291,8 +278,6 @@ type SlowAreaSettings struct {
 	Premium float64
 	// While confirming, the flows at its ties stay for so many rounds, while the others try to close.
 	HeldRounds int
-	// The others may pass power through it while they fix their units: see transit.go.
-	Transit bool
 	// If its plan leaves them an estimated gap of this share of the value traded, they price again before they fix any unit.
 	// If they then do not come to rest, it plans once more.
 	PinningTolerance float64
@@ -308,9 +293,8 @@ type IntegerOnlySettings struct {
 	TemperedPrices float64
 	// The other areas price for at least this share of the time that an engine's call takes.
 	RestShare float64
-	// Where several such areas plan at once, each curve moves by this Step, as in PriceSettings, and its weights
-	// grow by this share. In a congested period each tie has at least the last share of the weight on net export.
-	Step, Growth, CongestedSplitShare float64
+	// Where several such areas plan at once, their weights grow by this share in each call.
+	Growth float64
 	// The stopping test is as in SlowAreas.MostDistance for a lone area. The allowance for whole units is at most
 	// MostLumps of what is traded. Areas that plan by rounds have RoundsShare of both, since they move less in a call.
 	MostLumps, RoundsShare float64
@@ -325,9 +309,9 @@ type IntegerOnlySettings struct {
 	OverRelaxedCalls, SwingingCalls int
 	// After so many calls the weights grow faster, and after StrictCalls the tolerances begin to widen.
 	PatientCalls, StrictCalls float64
-	// An area confirms first under SoftPremium, in typical prices. The next makes the remaining mismatch worth
+	// An area confirms first under a premium of one typical price. The next makes the remaining mismatch worth
 	// FirmShare of the value traded, but is at most MostPremium, since an engine may lose its accuracy.
-	SoftPremium, FirmShare, MostPremium float64
+	FirmShare, MostPremium float64
 	// A further attempt begins with so many rounds, and successive ones with these multiples of the weights.
 	ReplanningRounds int
 	Stiffness        []float64
@@ -353,12 +337,11 @@ type SharingSettings struct {
 // KirchhoffSettings are for ties that have a reactance. See journal/loop-law.md.
 type KirchhoffSettings struct {
 	// The weight on an area's market flows opens at this multiple of that on its net export, and then follows
-	// the secants, within the other two multiples. In such an area a move counts as noise up to Noise times the
-	// usual size, since it is spread over many rows.
-	OpeningSteering, LeastSteering, MostSteering, Noise float64
+	// the secants, within the other two multiples.
+	OpeningSteering, LeastSteering, MostSteering float64
 	// A row that is stuck more than StuckMW off its target grows StuckGrowth times firmer, up to MostFirmness,
-	// and one that overshoots becomes Easing times softer again.
-	StuckMW, StuckGrowth, MostFirmness, Easing float64
+	// and one that overshoots becomes as much softer again.
+	StuckMW, StuckGrowth, MostFirmness float64
 	// Pricing goes on while a row of over StrainingFirmness is stuck more than StrainingMW off, up to StrainingRounds.
 	StrainingFirmness, StrainingMW float64
 	StrainingRounds                int
@@ -369,12 +352,12 @@ type KirchhoffSettings struct {
 	// an area that rounds would count on flows that the law does not allow. A full line can have a very high true
 	// price, so theirs are tempered less than in FixSettings.
 	FixStiffness, TemperedPrices float64
-	// Settling goes on for up to SettleRounds until such areas are within SettledMW of all their targets, and
+	// Settling goes on for up to SettleRounds until such areas are within StuckMW of all their targets, and
 	// the weights grow by SettleGrowth in each further round.
-	SettleRounds            int
-	SettledMW, SettleGrowth float64
-	// A run without an agreement resumes it so often, each time after so many rounds of confirming.
-	Resumptions, RoundsBeforeResuming int
+	SettleRounds int
+	SettleGrowth float64
+	// A run without an agreement resumes it so often, each time after the strict rounds of confirming.
+	Resumptions int
 	// While confirming, the premium on a market flow is this share of that on an export.
 	PremiumShare float64
 	// The pump leaves a period alone whose physical flows are so near to its schedule.
@@ -408,45 +391,45 @@ func DefaultSettings() *Settings {
 		Price: PriceSettings{
 			Step: 0.75, OverRelaxedTests: 2, TestsForABound: 4, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
 			PatientRounds: 20, Stiffening: 2, Softening: 0.5, MostLeniency: 4, SamePrice: 1e-6, ZoneSpreads: []float64{0.01, 0},
-			RunawayPrices: 20, HopelessPrices: 1e4, OrdinaryPrices: 5, OrdinaryShare: 0.05, CertificatePause: 2, CertificatePauseDivisor: 2, FeasibilityRounds: 40,
+			RunawayPrices: 20, HopelessPrices: 1e4, OrdinaryPrices: 5, OrdinaryShare: 0.05, FeasibilityRounds: 40,
 			TestPause: 3, TestPauseDivisor: 5, ValuationRange: 10, LeastTradedShare: 0.05, TangentLeeway: 1e-3,
 		},
 		Fix: FixSettings{
 			RungsMW: []float64{1000, 600, 400, 250, 150, 100, 50, 25}, MostRepricing: 6, CalmTolerance: 1e-4, ClashTolerance: 0.01,
-			RoundsPerRepricing: 20, RoundsPerRung: 4, PolishRounds: 8, RoundsForPolishing: 24,
+			RoundsPerRepricing: 20, RoundsPerRung: 4, PolishRounds: 8,
 			Stiffness: 0.6, RungStiffening: 3, TemperedPrices: 4,
 		},
 		Settle: SettleSettings{Tolerance: 1e-5, StalledShare: 0.8, MostRounds: 10},
 		Confirm: ConfirmSettings{
 			OwnPriceShare: 0.3, PremiumGrowth: 3, NegligibleShare: 4e-4, Tilt: 0.5,
 			RoundsBeforeJumps: 9, RoundsPerTry: 3, MarginPeriods: []uint32{2, 2, 4, 8, 16, 32},
-			ThoroughRound: 12, RoundsPerExactSearch: 12, ExactRounds: 5, StrictRounds: 12, Patience: 24,
+			ExactRounds: 5, StrictRounds: 12, Patience: 24,
 		},
 		Improve: ImproveSettings{
-			NarrowGap: 3e-3, SettleAgain: true, WideGap: 5e-3, SideAttempts: 5, UntroubledRounds: 18, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
+			NarrowGap: 3e-3, WideGap: 5e-3, SideAttempts: 5, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
 			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, UsualShare: 0.25, MostShare: 0.57,
-			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, PlanAgain: true, KeptStiffness: 10,
+			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, KeptStiffness: 10,
 			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
 		},
-		Offers: OfferSettings{Levels: 16, HighestFactor: 200, LowestPrices: 3, SoloTurns: true, Share: 0.85, MostInTurn: 4, FailuresAnArea: 25, MostAreas: 16, Sweeps: 4},
-		Warm:   WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, Repair: true, WeightRange: 10, MisleadingFactor: 4},
+		Offers: OfferSettings{Levels: 16, HighestFactor: 200, LowestPrices: 3, Share: 0.85, MostInTurn: 4, FailuresAnArea: 25, MostAreas: 16, Sweeps: 4},
+		Warm:   WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, WeightRange: 10, MisleadingFactor: 4},
 		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
 			MostDistance: 2e-3, FirstDistance: 8e-4, MostSetbacks: 4, WaitingRounds: 20, RefutingGap: 0.04, StrainShare: 0.1, MostRefutations: 2, StrainedCalls: 16, RelievingGap: 0.02, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
-			Premium: 30, HeldRounds: 8, Transit: true, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second, LongFactor: 3,
+			Premium: 30, HeldRounds: 8, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second, LongFactor: 3,
 		},
 		IntegerOnly: IntegerOnlySettings{
-			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Step: 0.75, Growth: 0.1, CongestedSplitShare: 1,
-			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, BalanceTolerance: 5e-4, DriftCalls: 4, GuessingCalls: 3, OverRelaxedCalls: 6, SwingingCalls: 20, PatientCalls: 10, StrictCalls: 5, SoftPremium: 1, FirmShare: 4e-3, MostPremium: 3000,
+			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Growth: 0.1,
+			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, BalanceTolerance: 5e-4, DriftCalls: 4, GuessingCalls: 3, OverRelaxedCalls: 6, SwingingCalls: 20, PatientCalls: 10, StrictCalls: 5, FirmShare: 4e-3, MostPremium: 3000,
 			ReplanningRounds: 2, Stiffness: []float64{0.1, 2, 0.5, 1, 0.25, 4}, ReplanEvery: 3, LostGap: 0.1,
 		},
 		Sharing: SharingSettings{MostStrokes: 9, WeightPower: 3, MostStiffness: 100, TieShare: 0.1, NetFirming: 1000, TieFirming: 100, EngineSlope: 30, Beyond: 0.1},
 		Kirchhoff: KirchhoffSettings{
-			OpeningSteering: 2, LeastSteering: 0.03, MostSteering: 100, Noise: 5,
-			StuckMW: 1, StuckGrowth: 1.5, MostFirmness: 1e4, Easing: 1.5, StrainingFirmness: 8, StrainingMW: 2,
+			OpeningSteering: 2, LeastSteering: 0.03, MostSteering: 100,
+			StuckMW: 1, StuckGrowth: 1.5, MostFirmness: 1e4, StrainingFirmness: 8, StrainingMW: 2,
 			ProvingSplit: 1e-3, ProvingClearings: 3, StrainingRounds: 160, FixStiffness: 5, TemperedPrices: 30,
-			SettleRounds: 30, SettledMW: 1, Resumptions: 3, RoundsBeforeResuming: 12, SettleGrowth: 1.05, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
+			SettleRounds: 30, Resumptions: 3, SettleGrowth: 1.05, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
 			MostCuts: 12, MissesBeforeCuts: 2, CutMarginMW: 0.05, CutFirmness: 1e4, PlanSplit: 5, PlanSteering: 0.5, PlanFirmness: 3, MostSlowConfirmations: 6,
 			ImprovingTime: 50 * time.Second, ImprovingFactor: 3,
 		},

@@ -28,7 +28,7 @@ func worthSettlingAgain(b *branch) bool {
 		return false
 	}
 	lost := b.Market.gap() > (1+r.Settings.Improve.WorthwhileGain)*b.Market.with(b.Attempt.Fixed).optimalityResidual()
-	return r.Settings.Improve.SettleAgain && (b.StageRounds > 1 && lost || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
+	return (b.StageRounds > 1 && lost || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
 		!r.within(r.Best.GapBound, r.Settings.Improve.NarrowGap) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
 }
 
@@ -43,7 +43,7 @@ func startSettlingAgain(b *branch) stage {
 // full, the pump zigzags between them for longer than ADMM needs.
 func worthResuming(b *branch) bool {
 	r, s := b.run, b.run.Settings.Kirchhoff
-	return r.Best == nil && b.Attempt.Settled != nil && b.Attempt.Resumed < s.Resumptions && b.StageRounds >= s.RoundsBeforeResuming &&
+	return r.Best == nil && b.Attempt.Settled != nil && b.Attempt.Resumed < s.Resumptions && b.StageRounds >= r.Settings.Confirm.StrictRounds &&
 		slices.ContainsFunc(b.Market.Areas, b.Market.steers) && b.Market.every(called) && r.Budget.affords(2*s.SettleRounds)
 }
 

@@ -37,7 +37,7 @@ func startTrading(b *branch) stage {
 	next := &trading{OfferedMW: make([]table.Table, len(best.Areas))}
 	from, until := 0, r.Coupling.Periods
 	switch failures := b.Attempt.Number - r.LastGainAt; {
-	case s.SoloTurns && failures < len(traders):
+	case failures < len(traders):
 		// Even if nothing changes in the first of these, the offers may clear at cheaper flows.
 		next.Order, next.Futile = []int{traders[failures].Index}, failures > 0
 	case random.Float64() < r.tradingShare(failures)*float64(len(traders))/float64(len(best.Areas)):

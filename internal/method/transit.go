@@ -14,7 +14,7 @@ import (
 
 // passesTransit reports whether a slow area has a valid plan, and has so far been indifferent between all its ties in a period.
 func (m *market) passesTransit(a *area, t int) bool {
-	if !m.settings.SlowAreas.Transit || !a.StandIn || a.Plan == nil || a.IntegerOnly || a.meshed() || a.Ties < 2 {
+	if !a.StandIn || a.Plan == nil || a.IntegerOnly || a.meshed() || a.Ties < 2 {
 		return false
 	}
 	return (a.Confirmed || !a.Pinned && a.Plan.Confirmed) && slices.Max(a.Junctions[t]) == 0

@@ -18,6 +18,8 @@ type warmStart struct {
 	AttainedPeriods     int
 	Prices, LimitPrices []warmTie
 	Areas               []warmArea
+	// Narrowed says that tighter bounds made its gap good enough.
+	Narrowed bool
 	// ForcedMW is empty in a version of an earlier release. See loopsWereForced.
 	ForcedMW []float64
 }
@@ -48,6 +50,8 @@ type inheritance struct {
 	// AttainedGap is the base's gap bound over so many periods, or zero if it could not look for a better one.
 	AttainedGap     float64
 	AttainedPeriods int
+	// Narrowed is as in the warm start.
+	Narrowed bool
 	// FlowsMW are the base's flows, or nil if they break today's limits or have loops that can now go.
 	FlowsMW table.Table
 	// Fell says that one of its plans no longer stands. Held says that the areas have since tried new plans
@@ -59,7 +63,7 @@ func (r *Run) warmStart() []byte {
 	e := r.Equilibrium
 	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice}
 	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
-	warm.ForcedMW = r.lastingForcedMW()
+	warm.ForcedMW, warm.Narrowed = r.lastingForcedMW(), r.Best.Unavoidable > 0 && !r.gapIsWide()
 	for k, tie := range r.Coupling.Ties {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
 	}
@@ -126,6 +130,7 @@ func (r *Run) inherit(problem Problem, m *market) {
 	}
 	r.Base.Warm, r.Base.Prices, m.TypicalPrice = true, prices, warm.TypicalPrice
 	r.Base.AttainedGap, r.Base.AttainedPeriods = warm.AttainedGap, cmp.Or(warm.AttainedPeriods, warm.Periods)
+	r.Base.Narrowed = warm.Narrowed
 	r.inheritRises(areas, warm.TypicalPrice)
 	for i, a := range m.Areas {
 		was, opening := areas[i], m.openingWeight(a)
