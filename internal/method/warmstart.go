@@ -63,7 +63,7 @@ func (r *Run) warmStart() []byte {
 	e := r.Equilibrium
 	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice}
 	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
-	warm.ForcedMW, warm.Narrowed = r.lastingForcedMW(), r.Best.Unavoidable > 0 && !r.gapIsWide()
+	warm.ForcedMW, warm.Narrowed = r.lastingForcedMW(), r.Best != nil && r.Best.Unavoidable > 0 && !r.gapIsWide()
 	for k, tie := range r.Coupling.Ties {
 		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
 	}
