@@ -39,7 +39,7 @@ _MOST_PASSES = 60
 _PASSES_A_SURVEY = 3  # in between, only the units that last gained are asked
 _PASSES_A_CLEARING = 4  # coordinate descent moves a store's energy by only a period in each sweep
 _LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieves the others
-_UNSEEN_PRICE = 0.01  # in typical prices: the error counted for a MW on a line that had no row
+_UNSEEN_PRICE = 0.03  # in typical prices: the error counted for a MW on a line that had no row
 _STEPS = 1e-5 * 3.5 ** np.arange(14)  # of the virtual supply, in typical prices
 _LEAST_GAIN_MW = 1e-6  # valued at the typical price: what a new schedule must save
 _PRICE_NOISE = 1e-3  # in typical prices
@@ -145,7 +145,8 @@ class Equilibrium:
         """Return the cleared coupling, and the best bound on the objective."""
         self._begin(terms, masks)
         coupling, flows, supply_mw = self._coupling, self._flows, self._supply_mw()
-        stiffness = Stiffness(coupling, self._price, self._size_mw)
+        dearness = self._dearness(terms)
+        stiffness = Stiffness(coupling, self._price, self._size_mw, dearness, terms.net_weights)
         has_weights = bool(terms.tie_weights.any())
         if not (has_weights and self.last_coupling):  # the ties have far to go
             clear(coupling, supply_mw, 1 / stiffness.by_row(), self._price, _STEPS)
@@ -155,13 +156,14 @@ class Equilibrium:
             if self._problem.components and passes % _PASSES_A_CLEARING == 0:
                 self._move_sources(supply_mw, by_row)
             lack_mw, turnover_mw = balance(coupling, flows, self._fleet.bus, supply_mw, by_row)
-            stiffness.adapt(lack_mw, turnover_mw)
             self._work += _WORK_A_PASS + int(flows.counts.sum()) + _WORK_A_ROW * len(by_row)
             flows.follow()
             supply_mw, cost = self._supply_mw(), flows.mixture.cost.sum()
             objective = cost + coupling.cost() + lack_mw @ coupling.vertex.duals
-            error = by_row @ lack_mw**2 + self._watch_overloads(supply_mw)
-            slack = self._allowed(terms, cost) / strictness - error
+            error = stiffness.error(lack_mw, turnover_mw)
+            stiffness.adapt(lack_mw, turnover_mw)
+            error += dearness.max() * self._watch_overloads(supply_mw)
+            slack = self._allowed(terms, cost, coupling) / strictness - error
             if gains.sum() / 2 > slack and passes < _MOST_PASSES:  # a pass about halves the gains
                 asked = (gains > 0) | (passes % _PASSES_A_SURVEY == 1)
                 _, gains = self._offer_schedules(coupling, asked)
@@ -170,7 +172,10 @@ class Equilibrium:
             known, gains = self._offer_schedules(cleared, np.ones(len(gains), np.bool_))
             latest = cleared.least_value(cleared.vertex.duals) + float((known - gains).sum())
             bound = max(bound, latest)
-            if max(objective - latest, gains.sum()) <= slack * (_LENIENCY if has_weights else 1):
+            slack = min(slack, self._allowed(terms, cost, cleared) - error)
+            if max(abs(objective - latest), gains.sum()) <= slack * (
+                _LENIENCY if has_weights else 1
+            ):
                 break
         self.last_coupling = cleared
         return cleared, bound
@@ -222,13 +227,20 @@ class Equilibrium:
         programme = coupling.programme(self._supply_mw())
         return programme.rhs - programme.matrix.times(coupling.vertex.values)
 
-    def _allowed(self, terms: Terms, cost: float) -> float:
-        exports_mw = self._coupling.exports_mw()
+    def _allowed(self, terms: Terms, cost: float, coupling: Coupling) -> float:
+        """A few scarce hours, with their vast prices and weights, must not excuse the others."""
+        exports_mw = coupling.exports_mw()
         off_mw = exports_mw - terms.targets_mw
         net_mw = off_mw[: len(self._problem.ties)].sum(axis=0)
-        penalty = (np.vdot(terms.tie_weights, off_mw**2) + terms.net_weights @ net_mw**2) / 2
-        at_stake = max(abs(cost), abs(float(np.vdot(terms.multipliers, exports_mw))), self._price)
-        return float(_TOLERANCE * at_stake + _PENALTY_TOLERANCE * penalty)
+        penalty = ((terms.tie_weights * off_mw**2).sum(axis=0) + terms.net_weights * net_mw**2) / 2
+        penalty /= self._dearness(terms)
+        at_stake = max(abs(cost), self._price * (1 + float(np.abs(exports_mw).sum())))
+        return float(_TOLERANCE * at_stake + _PENALTY_TOLERANCE * penalty.sum())
+
+    def _dearness(self, terms: Terms) -> Floats:
+        """Return how many times dearer than usual each period is, or 1."""
+        prices = np.abs(terms.multipliers[: len(self._problem.ties)]).max(axis=0, initial=0)
+        return np.asarray(prices / max(self._price, np.median(prices))).clip(min=1)
 
     def _supply_mw(self) -> Floats:
         mixture, sites = self._flows.mixture, len(self._problem.load_share)

@@ -7,6 +7,8 @@ from tieline.solvers.columns.coupling import Coupling
 
 _ELASTICITY = 0.6  # a balance that lacks this share of the area's size rises by a typical price
 _OF_OWN_ROWS = 0.3  # the sources', relative to a balance
+_OF_NET_WEIGHT = 0.5
+_UNANSWERED_SHARE = 0.05  # of its price: the error of a MW that is lacking while nothing moves
 _LEAST_METRIC = 1e-4
 # A row is stuck if over the first share of its lack stays, and that exceeds the second share of its
 # turnover. If it lacks less than the third, it only slows the trade among the units.
@@ -20,9 +22,19 @@ _ROUNDING_MW = 1e-6
 class Stiffness:
     """Adapts row by row, since a scarce hour's price may have to rise a thousandfold."""
 
-    def __init__(self, coupling: Coupling, typical_price: float, size_mw: float) -> None:
-        """The coupling may gain rows at its end."""
-        self._coupling, self._of_balance = coupling, typical_price / size_mw / _ELASTICITY
+    def __init__(
+        self,
+        coupling: Coupling,
+        price: float,
+        size_mw: float,
+        dearness: Floats,
+        net_weights: Floats,
+    ) -> None:
+        """A dear period begins stiffer, and so does one with a high weight on net export, which is
+        the coordinator's guess at the slope of its price. The coupling may gain rows at its end."""
+        self._coupling, self._price, self._net_weights = coupling, price, net_weights
+        self._of_balance = price / size_mw / _ELASTICITY
+        self._first_factor = np.maximum(dearness, _OF_NET_WEIGHT * net_weights / self._of_balance)
         self._usual = self._factor = self._lack_mw = np.zeros(0)
 
     def by_row(self) -> Floats:
@@ -30,13 +42,24 @@ class Stiffness:
         if new := len(metric) - len(self._factor):
             self._usual = _OF_OWN_ROWS * self._of_balance / np.sqrt(metric.clip(min=_LEAST_METRIC))
             self._usual[self._coupling.unit_rows()] /= _OF_OWN_ROWS
-            self._factor = np.append(self._factor, np.ones(new))
+            feed, first = self._coupling.feed, np.ones(len(metric))
+            first[feed.row] = np.resize(self._first_factor, feed.width).repeat(np.diff(feed.start))
+            self._factor = np.append(self._factor, first[-new:])
             self._lack_mw = np.append(self._lack_mw, np.zeros(new))
         return self._usual * self._factor
 
     def units_mw_per_price(self) -> Floats:
         """Estimate the slope of the units' supply to each row."""
-        return np.asarray(_LONG_RUN / self.by_row() * np.sqrt(self._factor))
+        return np.asarray(_LONG_RUN / self.by_row() * np.sqrt(self._factor.clip(max=1)))
+
+    def error(self, lack_mw: Floats, turnover_mw: Floats) -> float:
+        """Estimate what it would cost, beyond the duals, to supply what the rows lack."""
+        unanswered_mw = np.maximum(np.abs(lack_mw) - turnover_mw, 0)
+        prices = self._price + np.abs(self._coupling.vertex.duals)
+        of_exports = self._net_weights @ lack_mw[: len(self._net_weights)] ** 2
+        return float(
+            self.by_row() @ lack_mw**2 + of_exports + _UNANSWERED_SHARE * unanswered_mw @ prices
+        )
 
     def adapt(self, lack_mw: Floats, turnover_mw: Floats) -> None:
         trend, size_mw = lack_mw * self._lack_mw, np.abs(lack_mw)
