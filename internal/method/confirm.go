@@ -167,13 +167,8 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	if b.Market.steers(a) {
 		most = mostSteeringPremium
 	}
-	// A store or a ramp lets an area move a miss to another period, where the premium must not start afresh.
-	misses := 0
-	if b.StageRounds >= s.RoundsPerTry {
-		misses = slices.Max(c.Pump.Misses)
-	}
 	beyond := func(i, t int) float64 {
-		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(max(c.Pump.Misses[t], misses))), least)
+		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(max(c.Pump.Misses[t], c.Pump.LeastMisses))), least)
 		if i >= a.Ties { // A market flow need only be near its target, but must stay in a closed period or a slow area's second call.
 			if c.PinnedCalls[a.Index] == 0 && (!a.Confirmed || !a.meets(t)) {
 				premium = r.Settings.Kirchhoff.PremiumShare * min(math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), most)

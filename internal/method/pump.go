@@ -16,6 +16,9 @@ import (
 type pump struct {
 	// Misses counts, for each period, the rounds that it has been open.
 	Misses []int
+	// LeastMisses counts for every period's premium. A store lets an area move a miss to a fresh period in each round, where
+	// the premium would otherwise start low again.
+	LeastMisses int
 	// Pushes counts, for each tie and period, the rounds in which its two ends together exported
 	// more than nothing, less those in which they exported less.
 	Pushes table.Table
@@ -69,7 +72,7 @@ func (p *pump) stroke(b *branch) {
 }
 
 func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
-	open := 0
+	open, moved := 0, false
 	for t := range p.Misses {
 		missed := slices.ContainsFunc(b.Market.Areas, func(a *area) bool { return a.shortIn(t) }) || p.Rerouting != nil && p.Rerouting.Astray[t]
 		for k, row := range mismatchesMW {
@@ -79,9 +82,13 @@ func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
 			}
 		}
 		if missed {
+			moved = moved || p.Misses[t] == 0
 			p.Misses[t]++
 			open++
 		}
+	}
+	if moved && b.StageRounds >= b.run.Settings.Confirm.RoundsPerTry {
+		p.LeastMisses += 2
 	}
 	if open < p.Fewest {
 		p.Fewest, p.NarrowedAt = open, b.StageRounds

@@ -99,3 +99,16 @@ func TestTheLastMWOfALargeSystemIsNotWorthSeveralRounds(t *testing.T) {
 		t.Errorf("east confirmed %d times", m.traders["east"].calls("confirm"))
 	}
 }
+
+func TestAMissThatMovesToAFreshPeriodRaisesEveryPremium(t *testing.T) {
+	m := newTrial(t, 1)
+	m.play()
+	b := &branch{run: m.run, Market: m.run.Equilibrium.Market.copy(), StageRounds: 4}
+	c := startConfirming(b).(*confirming)
+	c.MismatchMW = 100
+	_, before := c.offer(b, b.Market.Areas[0])
+	c.Pump.countMisses(b, [][]float64{{0, 100}, {0, 0}})
+	if _, after := c.offer(b, b.Market.Areas[0]); after[0][0] < 5*before[0][0] {
+		t.Errorf("the premium of the other period went from %g to %g", before[0][0], after[0][0])
+	}
+}

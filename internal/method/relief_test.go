@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// These areas lose much through whole units, but seldom have to shed load, which loses more than all that is traded.
+// These areas lose much through whole units, but none has to shed load.
 func TestWithNoTimeForImprovingALossFromWholeUnitsDoesNotDelayTheFirstAgreement(t *testing.T) {
 	day, wide := slowLumpyDay, 0
 	day.units, day.load, day.spread = 4, 0.6, 0.05
@@ -19,15 +19,11 @@ func TestWithNoTimeForImprovingALossFromWholeUnitsDoesNotDelayTheFirstAgreement(
 		}
 		grid, fleets := day.study(seed)
 		m, late := day.trial(t, Problem{Grid: grid, Settings: settings}, fleets), false
-		shed := false
-		m.watch = func() {
-			late = late || m.run.canPublish() && !m.in(appraiseStage)
-			shed = shed || late && !m.run.within(m.run.LeastGap, 1)
-		}
+		m.watch = func() { late = late || m.run.canPublish() && !m.in(appraiseStage) }
 		if agreement, _ := m.playUntilDeadline(); agreement != nil && !m.run.within(m.run.LeastGap, settings.SlowAreas.RelievingGap) {
 			wide++
 		}
-		if late && !shed {
+		if late {
 			t.Errorf("with seed %d the run called an area although it had an agreement", seed)
 		}
 	}
