@@ -75,3 +75,17 @@ tests had only cold runs. The essentials now keep any agreement that has reached
 
 The limit of 160,000 refuses no size that the manual of 8262d353 named. That build, given 19 ties for 8,760 periods, could not store
 a checkpoint and made no version in 90 s (one run, on a busy machine).
+
+## Going on with the attempt
+
+The unit commitments are in the areas' states, so the attempt itself needs little: the main branch's supply curves, its stage's counters, and while
+confirming each plan's distance from its targets, which is nearly always zero. The essentials now have those, and the slow areas' plans and open calls.
+Quick areas that had not answered simply count as silent for a round. Curves have six digits instead of seven.
+
+| Mean cost of a failover, over six seeds and seven moments | Calls of 1 s | One area at 40 s |
+|---|---|---|
+| Resuming only before the first agreement | 12.1 s | 20.8 s |
+| Also after it, without pricing again | 5.2 s | 11.2 s |
+| The same, after [the cuts to polishing and settling](fewer-rounds.md) | **1.4 s** | **4.3 s** |
+
+While 60 areas fix their units, a checkpoint of random numbers has 2.0 MB and takes 75 ms on a busy core (`BenchmarkAContinentalCheckpoint`).

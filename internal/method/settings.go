@@ -111,7 +111,7 @@ type FixSettings struct {
 
 // SettleSettings are those of the settle stage.
 type SettleSettings struct {
-	// The stage ends when the estimated gap is within this share of the value traded times the square of its rounds, when a round
+	// The stage ends when the estimated gap is within this share of the value traded times the square of its earlier rounds, when a round
 	// leaves over the second share of the primal residual, or after MostRounds.
 	Tolerance, StalledShare float64
 	MostRounds              int
