@@ -26,9 +26,15 @@ times above were taken beside the rehearsal's workers, so they flatter the gain.
 | 30 × 48, 0 | 1.5 (2.5) | 0.03 | 0.2 | 0.1 |
 | 30 × 48, 120 | 9 (24) | 4 | 0.4 | 0.1 |
 | 150 × 192, 0 | 10 (13) | 0.5 | 3 | 2.5 |
-| 150 × 192, 120 | 29 to 41 (49 to 62) | 33 (40) | 11 | 2.7 |
+| 150 × 192, 120 | 21 to 22 (31 to 36) | 33 (40) | 11 | 2.7 |
 
-With limits, the periods are not first cleared apart if a ramp held the last flows. Before that the large case took 43 (62).
+With limits, the periods are not first cleared apart if a ramp held the last flows. That took the large case from 43 (62) to
+29 to 41 (49 to 62) on a busy machine, and the same code took 21 to 24 (33 to 40) on a quieter one. To extend the factors when
+a row binds, and not make them anew, gained the last 2 to 14%.
+
+Real curves are harder. In a rehearsal of 60 areas of about 115 units, with losses and 120 rows, about 41 clearings took 2.9 s,
+or **70 ms each**, before that last change. The method used 12.8 core-seconds in all 52 rounds.
+
 The worst clearing is the cold one. A third of the time goes to substitutions in the areas' Laplacian, which are chains of
 dependent loads, and an eighth to the rows' products.
 
@@ -65,3 +71,18 @@ Beside a slow area, tight limits still take half as long again, or twice. Its pl
 Pricing's multipliers belong to the relaxation, and the published end prices to the committed units. Published together they
 would not add up. So shadow prices are fitted to the end prices. That fit is the dual of a projection onto the cone of
 allowed moves, which the same solver does.
+
+## Random studies
+
+`make differential` judges tiny studies that mix every feature, cold and intraday, against a central solve. Of 1,000 studies,
+1,783 runs published and 111 proved that there was no schedule. Three reached the limit of processor time, and one of those had
+a schedule. No bound or proof was false. Three studies were flagged, all through faults of the checks, since mended:
+
+- With reactances, `check` forgot the losses that a single-bus area supplies (seeds 554 and 678).
+- At a negative price it pays to turn a nearly idle lossy tie round. That dragged another tie beyond its reach, and a right
+  price was called wrong (seed 609).
+
+Harsher studies, with unlimited ties and slow areas, showed two missing proofs. A contradiction between limits and ramps needs
+the *drift* of the limits' prices as its direction. And the direction that is guessed beside a slow area needs a toll at the
+edge of its zone. Beside a slow area, 4 of 15 infeasible studies had ended at the deadline unproved. The second change mended one,
+and the other three were not tried again. Such studies that have a schedule can also still miss the deadline.

@@ -74,3 +74,22 @@ func (b *Book) cost() (cost float64) {
 	}
 	return cost
 }
+
+// BenchmarkClear has one period of the largest market that trades by offers.
+func BenchmarkClear(b *testing.B) {
+	const areas = 16
+	random, offers, ties := rand.New(rand.NewPCG(1, 2)), make([]Offer, areas), []Tie{}
+	for area := range offers {
+		offers[area].Prices = []float64{40 * random.Float64()}
+		for k := range 32 {
+			offers[area].EdgesMW = append(offers[area].EdgesMW, float64(50*(k-16)))
+			offers[area].Prices = append(offers[area].Prices, offers[area].Prices[k]+2*random.Float64())
+		}
+	}
+	for k := range 40 {
+		ties = append(ties, Tie{From: k % areas, To: (k + 1 + k/areas) % areas, LowMW: -200, HighMW: 200})
+	}
+	for b.Loop() {
+		(&Book{Offers: offers, Ties: append([]Tie(nil), ties...)}).Clear()
+	}
+}

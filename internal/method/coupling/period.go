@@ -87,7 +87,12 @@ func (p *period) hold(k int, held bool) {
 	}
 }
 
-func (p *period) bind(r *row, binds bool) { r.binds, r.price, p.factored = binds, 0, false }
+// bind extends the factors, if they still hold. That overwrites the step.
+func (p *period) bind(i int) {
+	if p.rows[i].binds = true; p.factored {
+		p.factorRow(i)
+	}
+}
 
 func (p *period) loosen(i int, mostMW, give float64) {
 	r := &p.rows[i]
@@ -115,7 +120,7 @@ func (p *period) bindPassedRows(most int) (some bool) {
 	}
 	for p.prices = excessesMW; most > 0 && len(p.rows) > 0 && floats.Max(excessesMW) > p.noiseMW; most-- {
 		worst := floats.MaxIdx(excessesMW)
-		p.bind(&p.rows[worst], true)
+		p.bind(worst)
 		excessesMW[worst], some = 0, true
 	}
 	return some
@@ -123,7 +128,7 @@ func (p *period) bindPassedRows(most int) (some bool) {
 
 // advance takes as much of the step as the ties and rows allow, and reports whether one of them blocked it.
 func (p *period) advance() (blocked bool) {
-	share, tie, blocking := 1.0, -1, (*row)(nil)
+	share, tie, blocking := 1.0, -1, -1
 	for k, mw := range p.z {
 		if reached := table.Clamp(mw+p.step[k], p.low[k], p.high[k]); reached != mw+p.step[k] && (reached-mw)/p.step[k] < share {
 			share, tie = (reached-mw)/p.step[k], k
@@ -132,7 +137,7 @@ func (p *period) advance() (blocked bool) {
 	for i := range p.rows {
 		if r := &p.rows[i]; !r.binds {
 			if riseMW := floats.Dot(r.weights, p.step); riseMW > 0 && r.excessMW(p.z)+share*riseMW > p.noiseMW {
-				share, tie, blocking = max(-r.excessMW(p.z)/riseMW, 0), -1, r
+				share, tie, blocking = max(-r.excessMW(p.z)/riseMW, 0), -1, i
 			}
 		}
 	}
@@ -142,10 +147,10 @@ func (p *period) advance() (blocked bool) {
 			p.hold(k, true)
 		}
 	}
-	if blocking != nil {
-		p.bind(blocking, true)
+	if blocking >= 0 {
+		p.bind(blocking)
 	}
-	return tie >= 0 || blocking != nil
+	return tie >= 0 || blocking >= 0
 }
 
 // release frees the ties and rows that the flows would move away from, and reports whether there were any.
@@ -161,8 +166,7 @@ func (p *period) release() (released bool) {
 	}
 	for _, i := range p.binding {
 		if r := &p.rows[i]; r.price < 0 && !r.equal {
-			p.bind(r, false)
-			released = true
+			r.binds, r.price, p.factored, released = false, 0, false, true
 		}
 	}
 	return released

@@ -145,13 +145,14 @@ def _shift(study: Study, base: Result) -> int:
 
 
 def _loaded(inputs: AreaInputs, plan: Plan) -> Loaded:
-    """An area without a network is one bus, which supplies what its plan exports."""
+    """An area without a network is one bus, which supplies its plan's exports and losses."""
     if network := inputs.network:
         no_flows_mw = {tie: 0 * mw for tie, mw in plan.flows_mw.items()}
         return Loaded(network, injections_at_mw(inputs, network, plan, no_flows_mw))
     exports_mw = np.zeros((1, inputs.brief.periods))
     for tie in inputs.brief.ties:
         exports_mw += plan.flows_mw[tie.name] * (1 if tie.from_area == inputs.name else -1)
+        exports_mw += np.abs(plan.flows_mw[tie.name]) * tie.loss_factor / 2
     return Loaded(None, exports_mw)
 
 

@@ -62,10 +62,6 @@ def _trade_by_plain_model(
     # At a negative price a loss is concave where the tie is idle, so no price there could be right.
     has_kink = (loss_shares(problem.ties) * prices < 0) & (np.abs(exports_mw) < most_mw)
     reaches_mw = np.where(has_kink, REACH_MW, most_mw)
-    ties = tuple(
-        TieEnd(tie.name, tie.bus, mw - reach, mw + reach, None, None, loss_share=tie.loss_share)
-        for tie, mw, reach in zip(problem.ties, exports_mw, reaches_mw, strict=True)
-    )
     typical = typical_price(problem.units) or 1.0
     dearest = max(np.abs(prices).max(), typical, *(relief.price for relief in problem.reliefs))
     terms = replace(
@@ -75,8 +71,25 @@ def _trade_by_plain_model(
         step_slopes=_tolerances(prices, typical)[..., None] * [-1, 0, 0, 1],
     )
     on = np.array([plan.thermal[unit.name].on[-problem.periods :] for unit in problem.units])
-    solver = PlainRelaxation(replace(problem, ties=ties, market_flows=None))
-    return solver.solve(terms, on.astype(np.int8).reshape(-1, problem.periods)).exports_mw
+
+    def trade(low_mw: Floats, high_mw: Floats) -> Floats:
+        ties = tuple(
+            TieEnd(tie.name, tie.bus, low, high, None, None, loss_share=tie.loss_share)
+            for tie, low, high in zip(problem.ties, low_mw, high_mw, strict=True)
+        )
+        solver = PlainRelaxation(replace(problem, ties=ties, market_flows=None))
+        return solver.solve(terms, on.astype(np.int8).reshape(-1, problem.periods)).exports_mw
+
+    low_mw, high_mw = exports_mw - reaches_mw, exports_mw + reaches_mw
+    traded_mw = trade(low_mw, high_mw)
+    if not has_kink.any() or np.abs(traded_mw - exports_mw).max() <= REACH_MW + _NOISE_MW:
+        return traded_mw
+    # To turn such a tie round pays at any price, and may drag the other ties along.
+    is_kept_out, is_kept_in = has_kink & (exports_mw >= 0), has_kink & (exports_mw <= 0)
+    return trade(
+        np.where(is_kept_out, low_mw.clip(min=0), low_mw),
+        np.where(is_kept_in, high_mw.clip(max=0), high_mw),
+    )
 
 
 def _trade_at_own_buses(
