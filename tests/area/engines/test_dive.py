@@ -6,19 +6,25 @@ from pathlib import Path
 import numpy as np
 import pytest
 from tieline.area.engines.dive import Diver
+from tieline.area.engines.patience import WIDEST_GAP
+from tieline.area.engines.recommit import advance_and_mend
+from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.terms import TermsReader
 from tieline.area.model.build import build_problem
 from tieline.area.model.inputs import AreaInputs
-from tieline.generate import Fleet, Networks, Settings
+from tieline.generate import Fleet, Networks, Settings, generate
+from tieline.solvers.backed import BackedRelaxation
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.problem import AreaProblem
-from tieline.solvers.relaxation import FREE
+from tieline.solvers.relaxation import FREE, prices_only
 from tieline.study import load_study
 from tieline.v1.border_pb2 import ConfirmTask, QuoteTask, Task
 
 from bench.ablations import settings_without
 from tests.ablated import WITHOUT
 from tests.catalogue import FEASIBLE
+from tests.solvers.columns.cases import random_area, random_terms
+from tests.solvers.columns.test_relaxation import nothing_fixed
 
 
 def test_a_large_fleet_is_rounded_in_few_solves_and_at_little_cost(tmp_path: Path) -> None:
@@ -75,3 +81,43 @@ def test_a_heuristic_saves_a_quarter_of_a_dives_solves(
     name: str, area: int, buses: int, areas: list[AreaProblem]
 ) -> None:
     assert solves_to_commit(areas[area], buses) < 0.75 * solves_to_commit(areas[area], buses, name)
+
+
+def test_a_dive_without_patience_is_shorter_but_takes_no_rounding_like_one_that_gave_up() -> None:
+    solves, refused = {1e-9: 0, np.inf: 0}, 0
+    for seed in range(40):
+        rng = np.random.default_rng(seed)
+        problem = random_area(rng)
+        terms, ends = replace(random_terms(rng, problem), pin_price=0), []
+        for work in solves:
+            settings = SearchSettings(large_fleet_units=0, patient_work=work)
+            diver = Diver(ColumnRelaxation(problem), problem, terms, 0, settings=settings)
+            ends.append(diver.advance(diver.solve(nothing_fixed(problem))))
+            solves[work] += diver.solves
+            assert diver.may_search == (work == np.inf)
+        hasty, patient = ends
+        refused += not (hasty.has_shortfall or patient.is_near(hasty, WIDEST_GAP))
+    assert solves[1e-9] < 0.75 * solves[np.inf]
+    assert refused == 0
+
+
+def test_a_rough_dive_ends_in_an_exact_plan_which_mending_never_spoils(tmp_path: Path) -> None:
+    settings = Settings(2, (200, 200), seed=1, fleet=Fleet.RTS_GMLC, networks=Networks.ALL)
+    generate(tmp_path / "study", settings)
+    study, gains = load_study(tmp_path / "study"), []
+    for name in study.areas:
+        problem = replace(build_problem(AreaInputs.from_study(study, name)), ties=())
+        terms, ends = prices_only(np.zeros((0, problem.periods)), 1e4), []
+        for mends in (False, True):
+            diver = Diver(BackedRelaxation(problem).searcher(), problem, terms, seed=0)
+            root = diver.solve(nothing_fixed(problem))
+            end = (
+                advance_and_mend(diver, root, 0, backtracks=False) if mends else diver.advance(root)
+            )
+            assert root.is_rough
+            assert end.integral
+            assert not end.is_rough
+            ends.append(end.objective)
+        gains.append(ends[0] - ends[1])
+    assert min(gains) >= 0
+    assert max(gains) > 0

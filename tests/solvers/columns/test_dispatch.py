@@ -7,7 +7,7 @@ import pytest
 from tieline.area.engines.dive import Diver
 from tieline.solvers.columns import ColumnRelaxation
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
-from tieline.solvers.problem import AreaProblem
+from tieline.solvers.problem import AreaProblem, Unit
 from tieline.solvers.relaxation import ImpossibleFixingsError, Solution, prices_only
 
 from tests.solvers.columns.cases import random_area, random_terms
@@ -16,17 +16,34 @@ from tests.solvers.columns.test_relaxation import LARGE_SEED, assert_obeys_the_s
 SEEDS = range(60)
 
 
+def varying(rng: np.random.Generator, unit: Unit) -> Unit:
+    """Its costs vary in time, and it is either derated now and then, or trips."""
+    time = np.arange(len(unit.must_be_on))
+    unit = replace(unit, cost_factor=rng.uniform(0, 2, len(time)))
+    if not unit.initially_on:
+        return replace(unit, available_mw=rng.uniform(unit.minimum_mw, unit.maximum_mw, len(time)))
+    is_down = (time >= 2) & (time < 2 + unit.min_down_periods)
+    return (
+        replace(unit, trips_at=2, must_be_on=time < 2, must_be_off=is_down)
+        if is_down.any()
+        else unit
+    )
+
+
 def assert_keeps_the_ramps(problem: AreaProblem, plan: Solution) -> None:
     for u, unit in enumerate(problem.units):
         above_mw = plan.output_mw[u] - unit.minimum_mw * plan.on[u]
         assert (np.diff(above_mw) + plan.reserve_mw[u, 1:] <= unit.ramp_up_mw + 1e-5).all()
-        assert (-np.diff(above_mw) <= unit.ramp_down_mw + 1e-5).all()
+        too_steep = np.flatnonzero(-np.diff(above_mw) > unit.ramp_down_mw + 1e-5)
+        assert set(too_steep + 1) <= {unit.trips_at}
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_dive_ends_at_the_exact_dispatch_of_its_commitment(seed: int) -> None:
     rng = np.random.default_rng(seed)
     problem = random_area(rng, odd_startups=seed % 3 == 0)
+    if seed % 2:
+        problem = replace(problem, units=tuple(varying(rng, unit) for unit in problem.units))
     solver = Dispatcher(problem)
     for _ in range(3):
         terms = random_terms(rng, problem)
