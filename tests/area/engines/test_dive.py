@@ -101,23 +101,22 @@ def test_a_dive_without_patience_is_shorter_but_takes_no_rounding_like_one_that_
     assert refused == 0
 
 
-def test_a_rough_dive_ends_in_an_exact_plan_which_mending_never_spoils(tmp_path: Path) -> None:
-    settings = Settings(2, (200, 200), seed=1, fleet=Fleet.RTS_GMLC, networks=Networks.ALL)
+def test_a_rough_dive_ends_in_an_exact_plan_and_mends_what_it_overlooked(tmp_path: Path) -> None:
+    settings = Settings(2, (200, 200), seed=2, fleet=Fleet.RTS_GMLC, networks=Networks.NONE)
     generate(tmp_path / "study", settings)
-    study, gains = load_study(tmp_path / "study"), []
-    for name in study.areas:
-        problem = replace(build_problem(AreaInputs.from_study(study, name)), ties=())
-        terms, ends = prices_only(np.zeros((0, problem.periods)), 1e4), []
-        for mends in (False, True):
-            diver = Diver(BackedRelaxation(problem).searcher(), problem, terms, seed=0)
-            root = diver.solve(nothing_fixed(problem))
-            end = (
-                advance_and_mend(diver, root, 0, backtracks=False) if mends else diver.advance(root)
-            )
-            assert root.is_rough
-            assert end.integral
-            assert not end.is_rough
-            ends.append(end.objective)
-        gains.append(ends[0] - ends[1])
-    assert min(gains) >= 0
-    assert max(gains) > 0
+    study = load_study(tmp_path / "study")
+    seen = replace(build_problem(AreaInputs.from_study(study, next(iter(study.areas)))), ties=())
+    terms = prices_only(np.zeros((0, seen.periods)), 1e4)
+    diver = Diver(BackedRelaxation(seen).searcher(), seen, terms, seed=0)
+    root = diver.solve(nothing_fixed(seen))
+    plan = diver.advance(root)
+    assert root.is_rough
+    assert not (plan.is_rough or plan.has_shortfall)
+
+    reserve_mw = seen.reserve_mw.copy()
+    reserve_mw[28] = 100 + (diver.sizes_mw @ plan.solution.on - plan.solution.output_mw.sum(0))[28]
+    true = replace(seen, reserve_mw=reserve_mw)
+    diver = Diver(BackedRelaxation(true).searcher(), true, terms, seed=0)
+    deluded = replace(plan, solution=replace(plan.solution, is_rough=True))
+    assert diver.advance(deluded).has_shortfall
+    assert not advance_and_mend(diver, deluded, 0, backtracks=False).has_shortfall

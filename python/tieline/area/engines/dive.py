@@ -181,7 +181,7 @@ class Diver:
         root, spare, batch, refusals, wait = node, None, 1, 0, 0
         while fractional(node.solution.on[units]).any():
             sibling = None
-            if wait == 0 and (found := self._round_class(node, units, not refusals)):
+            if wait == 0 and (found := self._round_class(node, units)):
                 spare = min(spare or found, found)
             if spare and self._will_do(spare, node, root):
                 node, spare, refusals, wait = spare, None, 0, 0
@@ -208,7 +208,7 @@ class Diver:
     def _strays(self, node: Node) -> bool:
         return bool(self.terms.pin_prices.any() and self.misses(node).any())
 
-    def _round_class(self, node: Node, units: Bools, at_once: bool) -> Node | None:
+    def _round_class(self, node: Node, units: Bools) -> Node | None:
         """Fix the largest fractional unit and all of at least half its size, in every period.
 
         The integral ones must be fixed too, or they would take over the fractions: in a fleet of
@@ -216,10 +216,7 @@ class Diver:
         """
         on, settings = node.solution.on, self.settings
         is_open = fractional(on).any(axis=1)
-        doubt_mw = self.sizes_mw[is_open] @ np.minimum(on[is_open], 1 - on[is_open]).sum(axis=1)
-        trifling_mw = settings.trifling_share * np.abs(self.problem.demand_mw).sum()
-        if not (at_once and self.large and doubt_mw < trifling_mw * self._impatience**0.5):
-            units = units & (self.sizes_mw >= self.sizes_mw[is_open].max() / 2)
+        units = units & (self.sizes_mw >= self.sizes_mw[is_open].max() / 2)
         doubtful, best, tried = np.flatnonzero(units & is_open), None, np.empty((0, 0), bool)
         for threshold in (0.5, settings.least_rounded_up):
             states = rounded([self.problem.units[u] for u in doubtful], on[doubtful], threshold)

@@ -62,8 +62,6 @@ class SearchSettings:
     last_search_at: float = 2
     work_of_later_tries: float = 2
     work_of_smaller_areas: float = 8
-    # Fractions that add up to less than this share of the demand are all rounded at once.
-    trifling_share: float = 2e-4
     # In a large area the first try at confirming searches only where it misses by this share of
     # demand.
     large_area_miss_share: float = 0.01
