@@ -97,15 +97,15 @@ class Equilibrium:
             price_noise=_PRICE_NOISE * self._price,
         )
 
-    def bound(self, multipliers: Floats, shortfall_price: float) -> float:
+    def bound(self, multipliers: Floats, shortfall_price: float, strictness: float = 1) -> float:
         """Return the Lagrangian bound. Without weights the ties go far from where the next solve
         will want them, so a twin finds it."""
         solver = self.twin() if self.last_coupling else self
         terms = prices_only(multipliers, shortfall_price)
-        coupling, bound = solver._converge(terms, self._own_masks)
-        return (
-            bound if self._is_charged_exactly else solver._proven(coupling, coupling.vertex.duals)
-        )
+        coupling, bound = solver._converge(terms, self._own_masks, strictness)
+        if self._is_charged_exactly:
+            return bound
+        return solver._proven(coupling, coupling.vertex.duals)
 
     def tangent(self) -> Tangent:
         """Return what the duals of the last solve prove."""
@@ -148,6 +148,7 @@ class Equilibrium:
         dearness = self._dearness(terms)
         stiffness = Stiffness(coupling, self._price, self._size_mw, dearness, terms.net_weights)
         has_weights = bool(terms.tie_weights.any())
+        leniency = _LENIENCY if has_weights else 1
         if not (has_weights and self.last_coupling):  # the ties have far to go
             clear(coupling, supply_mw, 1 / stiffness.by_row(), self._price, _STEPS)
         gains, bound = np.zeros(len(self._fleet.bus)), -np.inf
@@ -172,10 +173,8 @@ class Equilibrium:
             known, gains = self._offer_schedules(cleared, np.ones(len(gains), np.bool_))
             latest = cleared.least_value(cleared.vertex.duals) + float((known - gains).sum())
             bound = max(bound, latest)
-            slack = min(slack, self._allowed(terms, cost, cleared) - error)
-            if max(abs(objective - latest), gains.sum()) <= slack * (
-                _LENIENCY if has_weights else 1
-            ):
+            slack = min(slack, self._allowed(terms, cost, cleared) / strictness - error)
+            if max(abs(objective - latest), gains.sum()) <= leniency * slack:
                 break
         self.last_coupling = cleared
         return cleared, bound
@@ -185,12 +184,8 @@ class Equilibrium:
         seen = self._coupling.cost()
         if not self._coupling.watch_overloads(supply_mw, _LINES_AT_ONCE):
             return 0
-        return (
-            _UNSEEN_PRICE
-            * self._price
-            * (self._coupling.cost() - seen)
-            / self._terms.shortfall_price
-        )
+        unseen_mw = (self._coupling.cost() - seen) / self._terms.shortfall_price
+        return _UNSEEN_PRICE * self._price * unseen_mw
 
     def _offer_schedules(self, coupling: Coupling, asked: Bools) -> tuple[Floats, Floats]:
         """Return each unit's value at the coupling's duals, and what its best schedule gains."""

@@ -1,0 +1,95 @@
+"""The rough solver of large areas against exact column generation."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from tieline.solvers.columns import ColumnRelaxation, equilibrium
+from tieline.solvers.columns.equilibrium import Equilibrium
+from tieline.solvers.columns.reach import least_exports
+from tieline.solvers.money import typical_price
+from tieline.solvers.problem import without_costs
+from tieline.solvers.relaxation import FREE, ImpossibleFixingsError, prices_only
+
+from tests.solvers.columns.cases import random_area, random_terms
+
+SEEDS = range(20)
+
+
+def case(seed, *, odd_startups=False):
+    """An area with units and ties, its solver, terms like a negotiation's, and no fixings."""
+    rng = np.random.default_rng(seed)
+    problem = random_area(rng, odd_startups=odd_startups)
+    while len(problem.units) < 12 or not problem.ties or problem.periods < 7:
+        problem = random_area(rng, odd_startups=odd_startups)
+    terms = random_terms(rng, problem)
+    terms = replace(terms, tie_weights=rng.uniform(0, 0.1, terms.targets_mw.shape), pin_price=0)
+    free = np.full((len(problem.units), problem.periods), FREE, np.int8)
+    return problem, Equilibrium(problem, typical_price(problem.units) or 1), terms, free
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_comes_near_the_optimum_with_and_without_fixings(seed):
+    problem, solver, terms, free = case(seed)
+    exact = ColumnRelaxation(problem)
+    on = exact.solve(replace(terms, multipliers=2 * terms.multipliers), free).on
+    fixings = np.where(on % 1 == 0, on, FREE).astype(np.int8)
+    fixings[::2] = FREE
+    for each in (free, fixings, free):
+        found, expected = solver.solve(terms, each, strictness=100), exact.solve(terms, each)
+        assert found.objective == pytest.approx(expected.objective, abs=1e-3 * expected.cost)
+        assert found.shortfall_mw.sum() == pytest.approx(expected.shortfall_mw.sum(), abs=0.5)
+        assert (found.on == each)[each != FREE].all()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_bound_is_tight(seed):
+    problem, solver, terms, free = case(seed)
+    exact = ColumnRelaxation(problem).solve(prices_only(terms.multipliers, 1e4), free)
+    assert solver.bound(terms.multipliers, 1e4) >= exact.objective - 1e-3 * exact.cost
+
+
+@pytest.mark.parametrize("passes", [1, 4, 60])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_bounds_hold_however_early_it_stops(seed, passes, monkeypatch):
+    monkeypatch.setattr(equilibrium, "_MOST_PASSES", passes)
+    problem, solver, terms, free = case(seed, odd_startups=seed % 2 == 1)
+    solver.solve(terms, free)
+    proofs = solver.tangent(), (terms.multipliers, solver.bound(terms.multipliers, 1e4))
+    for multipliers, bound in proofs:
+        least = ColumnRelaxation(problem).solve(prices_only(multipliers, 1e4), free).objective
+        assert bound <= least + 1e-7 * abs(least)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_scarce_hour_does_not_excuse_errors_in_the_others(seed):
+    problem, _, terms, free = case(seed)
+    problem = replace(problem, lines=(), ties=[replace(t, ramp_mw=None) for t in problem.ties])
+    dearness = np.where(np.arange(problem.periods) == problem.periods - 1, 1e4, 1)
+    terms = replace(terms, multipliers=terms.multipliers * dearness, shortfall_price=1e7)
+    expected = ColumnRelaxation(problem).solve(terms, free)
+    terms = replace(terms, targets_mw=expected.exports_mw)
+    expected = ColumnRelaxation(problem, 1e-10).solve(terms, free)
+    found = Equilibrium(problem, typical_price(problem.units) or 1).solve(terms, free)
+    assert np.abs(found.marginal_cost - expected.marginal_cost)[:, :-3].mean() < 1
+
+
+def test_a_twin_and_impossible_fixings_leave_a_solver_as_it_was():
+    (_, solver, terms, free), (_, other, _, _) = case(0), case(0)
+    for each in (solver, other):
+        each.solve(terms, free)
+    solver.twin().solve(replace(terms, multipliers=0 * terms.multipliers), free)
+    with pytest.raises(ImpossibleFixingsError):
+        solver.solve(terms, (np.indices(free.shape)[1] % 2).astype(np.int8))
+    later = replace(terms, multipliers=1.1 * terms.multipliers)
+    assert solver.solve(later, free).objective == other.solve(later, free).objective
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_reach_of_exports_is_never_understated(seed):
+    problem, _, terms, _ = case(seed)
+    direction, exact = terms.multipliers / 50, ColumnRelaxation(without_costs(problem))
+    least = exact.bound(direction, 100)
+    assert least - 0.01 * abs(least) - 1 <= least_exports(problem, direction, 100) <= least + 1e-3
+    direction[:, 3:] = 0
+    assert least_exports(problem, direction, 100) <= exact.bound(direction, 100) + 1e-3
