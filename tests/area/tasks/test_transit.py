@@ -36,7 +36,7 @@ PLAN = Task(plan=PlanTask(terms=TERMS, premiums=[0] * 2 * PERIODS))
 class Area:
     """Each call goes to a new Responder, as it would to another worker."""
 
-    def __init__(self, line_mw: Any = None, **east: Any) -> None:
+    def __init__(self, line_mw: Any = None, network: Any = None, **east: Any) -> None:
         limits: dict[str, Any] = dict.fromkeys(("limit_mw", "reverse_limit_mw"), [200] * PERIODS)
         ties = [
             Tie(name="east", from_area="a", to_area="b", **limits, **east),
@@ -54,7 +54,7 @@ class Area:
                 "lines": {"xy": {"from": "x", "to": "y", "reactance": 1, "limit_mw": line_mw}},
                 "generator_bus": {"g": "x"},
                 "tie_bus": {"east": "y", "west": "x"},
-            }
+            } | (network or {})
         brief, area_json = Brief(periods=PERIODS, ties=ties), json.dumps(document).encode()
         self._inputs = GetInputsResponse(area="a", brief=brief, area_json=area_json)
         self.latest = FinishJobRequest()
@@ -70,6 +70,12 @@ class Area:
         answer = self.ask(Task(transit=TransitTask(targets_mw=targets_mw.flat))).answer
         assert answer.no_solver_call
         return pytest.approx(np.reshape(answer.exports_mw, (2, PERIODS)), abs=0.01)
+
+
+def test_a_transit_stops_at_an_emergency_limit() -> None:
+    line = {"from": "x", "to": "y", "reactance": 1, "limit_mw": 99, "emergency_limit_mw": 45}
+    area = Area(99, {"lines": {"one": line, "other": line}, "contingencies": "all"})
+    assert area.transit([80], [-20]) == np.array([[45] * PERIODS, [15] * PERIODS])
 
 
 def test_a_transit_changes_only_the_flows_and_calls_no_solver(
