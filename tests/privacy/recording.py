@@ -63,6 +63,7 @@ PATCHES = {
         "reserves": RESERVE_SHORT_MW,
         "shedding_price": 1000,
         "reserve_shortfall_price": 500,
+        "network": {"overload_price": 3, "lines": {f"{NAME}-line": {"limit_mw": 267.5705518}}},
     },
     # A fraction of the unit would meet the demand, and so the north searches in vain to confirm.
     "lumpy-unit": {

@@ -125,8 +125,8 @@ def test_no_number_that_crosses_is_even_close_to_a_total_cost(recording: Recordi
 
 def test_a_priced_shortage_is_known_in_its_own_area_only(recording: Recording) -> None:
     plan = recording.shedding_plan
-    amounts = {name: plan[name][0] for name in ("shed_mw", "reserve_short_mw")}
-    assert list(amounts.values()) == pytest.approx([SHED_MW, RESERVE_SHORT_MW], abs=0.5)
+    amounts = {name: plan[name][0] for name in ("shed_mw", "reserve_short_mw", "overload_mw")}
+    assert list(amounts.values()) == pytest.approx([SHED_MW, RESERVE_SHORT_MW, 43.4], abs=0.5)
     outside = files_of(node for node in recording.cluster.nodes if node.area != "north")
     assert search(files_of(recording.cluster.replicas("north")), amounts) >= amounts.keys()
     assert search(traffic(recording) + outside, amounts) == set()
