@@ -32,6 +32,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.backed import BackedDispatcher, BackedRelaxation
+from tieline.solvers.outlets import with_outlets
 from tieline.solvers.problem import AreaProblem, without_costs
 from tieline.solvers.relaxation import (
     FREE,
@@ -63,7 +64,7 @@ class BuiltinEngine:
 
     def __init__(self, inputs: AreaInputs, solver: str, settings: SearchSettings) -> None:
         self._inputs, self._solver_name, self._settings = inputs, solver, settings
-        self._problem = self._build()
+        self._problem = with_outlets(self._build())
         self.terms = TermsReader.of(self._problem, settings)
         self.decisions = len(self._problem.units)
         self.can_ignore_costs = True
