@@ -67,6 +67,11 @@ class BackedRelaxation:
         vars(twin).pop("_plain", None)
         return twin
 
+    @property
+    def is_congested(self) -> bool:
+        """If so, it dives better than its searcher."""
+        return self._fast.is_congested
+
     def searcher(self) -> "BackedDispatcher":
         """Return a solver for dives and plans, which starts at this one's prices."""
         return BackedDispatcher(self._problem, self._fast.last_coupling, self._fast.rough)

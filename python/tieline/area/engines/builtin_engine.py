@@ -191,7 +191,9 @@ class BuiltinEngine:
         """The solver for all that leads to a plan."""
         solver = self._solver
         is_large = self.decisions * self._problem.periods >= self._settings.dispatched_unit_periods
-        return solver.searcher() if is_large and isinstance(solver, BackedRelaxation) else solver
+        if is_large and isinstance(solver, BackedRelaxation) and not solver.is_congested:
+            return solver.searcher()
+        return solver
 
     def base_commitment(self) -> Bools | None:
         """A unit that the base version lacks is off, and so is one that has since broken down."""

@@ -8,6 +8,7 @@ import numpy as np
 
 from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
+from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.relaxation import ColumnRelaxation
@@ -26,6 +27,7 @@ class HybridRelaxation:
     def __init__(self, problem: AreaProblem) -> None:
         self._problem = problem
         self._rough: FirstOrderRelaxation | None = None
+        self._dispatcher: Dispatcher | None = None  # of its integral commitments
         self._has_chosen = False
         is_large = len(problem.units) * problem.periods >= _LARGE_UNIT_PERIODS
         most_buses = max(_LARGE_NETWORK_BUSES, _BUSES_A_UNIT * len(problem.units))
@@ -37,12 +39,15 @@ class HybridRelaxation:
         if self.rough and (fixings == FREE).all():
             return self.rough.solve(terms, fixings)
         self._choose(terms)
-        if self._rough and (fixings == FREE).any(axis=1).sum() > _FEW_UNITS:
+        if not self._rough:
+            return self._exact.solve(terms, fixings)
+        if (fixings == FREE).any() or not self._dispatcher:
             solution = self._rough.solve(terms, fixings)
             if (solution.on % 1).any():
                 return solution
             fixings = solution.on.astype(np.int8)
-        return self._exact.solve(terms, fixings)
+        self._dispatcher = self._dispatcher or Dispatcher(self._problem, self.last_coupling)
+        return self._dispatcher.solve(terms, fixings)
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         self._choose(prices_only(multipliers, shortfall_price))
@@ -55,12 +60,17 @@ class HybridRelaxation:
     def last_coupling(self) -> Coupling | None:
         return (self.rough or self._rough or self._exact).last_coupling
 
+    @property
+    def is_congested(self) -> bool:
+        return self._rough is not None
+
     def twin(self) -> Self:
         twin = copy(self)
         twin.rough, twin._rough = (
             self.rough and self.rough.twin(),
             self._rough and self._rough.twin(),
         )
+        twin._dispatcher = self._dispatcher and self._dispatcher.twin()
         if "_exact" in vars(self):
             twin._exact = self._exact.twin()
         return twin
