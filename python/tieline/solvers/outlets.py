@@ -30,14 +30,14 @@ def with_outlets(problem: AreaProblem, least_buses: int = _LEAST_BUSES) -> AreaP
         return problem
     graph, sink = _capacities(problem, ample_mw), len(problem.load_share)
     outlets_mw = {
-        bus: maximum_flow(graph, bus, sink).flow_value + _SLACK_MW
+        bus: float(maximum_flow(graph, bus, sink).flow_value) + _SLACK_MW
         for bus in {unit.bus for unit in problem.units}
     }
     return replace(problem, units=tuple(_bent(u, outlets_mw[u.bus]) for u in problem.units))
 
 
 def _capacities(problem: AreaProblem, ample_mw: float) -> csr_array:
-    """The lines, and an arc from each bus to a sink, in whole MW and at their most in any period."""
+    """The lines, and an arc from each bus to a sink, at their most and in whole MW."""
     buses = len(problem.load_share)
     one, other = np.array([(line.from_bus, line.to_bus) for line in problem.lines]).T
     limits_mw = np.array([line.limit_mw for line in problem.lines]).max(axis=1)

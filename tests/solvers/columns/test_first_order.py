@@ -8,7 +8,18 @@ from tieline.solvers.columns import ColumnRelaxation, relaxation
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.hybrid import HybridRelaxation
 from tieline.solvers.plain import PlainRelaxation
-from tieline.solvers.problem import AreaProblem, Line, MarketFlows, Need, Relief, Renewable, TieEnd
+from tieline.solvers.problem import (
+    AreaProblem,
+    Component,
+    Line,
+    MarketFlows,
+    Need,
+    Quantity,
+    Relief,
+    Renewable,
+    Rule,
+    TieEnd,
+)
 from tieline.solvers.relaxation import Terms, prices_only
 
 from tests.solvers.columns.cases import random_unit
@@ -48,9 +59,34 @@ def congested_area(seed: int) -> tuple[AreaProblem, Terms]:
     return problem, Terms(targets_mw, multipliers, np.full((3, PERIODS), 0.2), 0.1 * ones, 0, 1e4)
 
 
-@pytest.mark.parametrize("seed", range(4))
+def with_every_feature(problem: AreaProblem) -> AreaProblem:
+    """A chord that goes out of service, contingencies, overloads, load shapes and a store."""
+    ones, shares = np.ones(PERIODS), np.random.default_rng(0).dirichlet([9] * BUSES, PERIODS)
+    lines = *problem.lines, Line(0, 3, 0.1, 40 * ones, np.arange(PERIODS) < 3)
+    parts = {
+        "mw": Quantity(-30 * ones, 30 * ones, supply_mw=1, reserve_mw=-0.5, bus=5),
+        "level": Quantity(0 * ones, 50 * ones),
+    }
+    return replace(
+        problem,
+        load_share=shares.T,
+        lines=tuple(replace(line, is_contingency=True) for line in lines),
+        reliefs=(*problem.reliefs, Relief("overload", Need.LINE_CAPACITY, np.inf * ones, 8)),
+        components=(
+            Component("store", parts, (Rule({"level": 1, "mw": 1}, {"level": -1}, 0, 0),)),
+        ),
+        market_flows=problem.market_flows
+        and replace(
+            flows := problem.market_flows,
+            by_bus=flows.by_bus[..., None] - (flows.by_bus @ shares.T)[:, None],
+        ),
+    )
+
+
+@pytest.mark.parametrize("seed", range(8))
 def test_it_comes_near_the_plain_model_and_its_bound_is_never_too_high(seed: int) -> None:
-    problem, terms = congested_area(seed)
+    problem, terms = congested_area(seed % 4)
+    problem = with_every_feature(problem) if seed >= 4 else problem
     rough, plain, free = (
         FirstOrderRelaxation(problem),
         PlainRelaxation(problem),

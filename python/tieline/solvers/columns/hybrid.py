@@ -18,7 +18,7 @@ from tieline.solvers.relaxation import FREE, Fixings, Solution, Tangent, Terms, 
 
 _LARGE_UNIT_PERIODS, _LARGE_NETWORK_BUSES = 9600, 150
 _BUSES_A_UNIT = 4  # with more, nearly every unit may be held at the margin by a full line
-_FEW_UNITS = 12  # with no more that are free, the simplex is fast in any network
+_FEW_UNITS = 12  # with no more, the simplex is fast in any network
 
 
 class HybridRelaxation:
@@ -83,13 +83,7 @@ class HybridRelaxation:
         """The first terms decide for good."""
         if self.rough:
             return
-        may_suit = len(self._problem.units) > _FEW_UNITS and _is_uniform(self._problem)
+        may_suit = len(self._problem.units) > _FEW_UNITS
         if not self._has_chosen and may_suit and self._exact.is_congested(terms):
             self._rough = FirstOrderRelaxation(self._problem)
         self._has_chosen = True
-
-
-def _is_uniform(problem: AreaProblem) -> bool:
-    """The first-order method needs one matrix for all periods, and no variables of other kinds."""
-    varies = problem.load_share.ndim > 1 or any(n.in_service is not None for n in problem.lines)
-    return not (varies or problem.components or problem.overload_price is not None)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from scipy.sparse import csr_array
 
-from tieline.common.arrays import Bools, Floats
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.network import Network
@@ -67,6 +67,14 @@ class WatchedLines:
         cells = csr_array((np.ones(len(rows)), (rows, self.network.limits.cells(self.limits))))
         row, column = np.array((cells @ cells.T).nonzero(), np.int64)
         return Block.filled(row, column, -1)
+
+    def kinds(self) -> tuple[Ints, Ints]:
+        """Group the rows whose factors differ only by a constant, which is due to the load shares.
+        Return a row of each kind, and each row's kind."""
+        limits = self.limits
+        keys = limits.line, limits.lost, limits.sign + 1, self.network.topology[limits.period]
+        names = np.ravel_multi_index(keys, [key.max(initial=0) + 1 for key in keys])
+        return np.unique(names, return_index=True, return_inverse=True)[1:]
 
     def mean_square_factors(self) -> Floats:
         return np.asarray(np.einsum("rs,rs->r", self.factors, self.factors) / self.factors.shape[1])

@@ -28,9 +28,9 @@ class Network:
         self.periods, self.overload_price = problem.periods, problem.overload_price
         self.limits = LineLimits(problem) if problem.lines else None
         self._load_shares = problem.load_shares
-        self._topology = np.zeros(problem.periods, np.int64)  # of each period
+        self.topology = np.zeros(problem.periods, np.int64)  # of each period
         for index, each in enumerate(self.limits.topologies if self.limits else ()):
-            self._topology[each.periods] = index
+            self.topology[each.periods] = index
         # By topology and line: the flow of a MW to bus 0 from each site, and then from the loads.
         self._known: dict[tuple[int, int], Floats] = {}
 
@@ -67,7 +67,7 @@ class Network:
 
     def _of_lines(self, lines: Ints, periods: Ints) -> Floats:
         assert self.limits
-        keys = list(zip(self._topology[periods].tolist(), lines.tolist(), strict=True))
+        keys = list(zip(self.topology[periods].tolist(), lines.tolist(), strict=True))
         for topology, group in groupby(sorted(set(keys) - self._known.keys()), itemgetter(0)):
             new = list(group)
             by_bus = self.limits.topologies[topology].shift_factors([line for _, line in new])

@@ -91,14 +91,14 @@ class Halpern:
         units.matrix.add_transposed_product(own_duals.now, self._unit_prices)
         units.feed.add_transposed_product(nodes, self._unit_prices)
         _move_units(own, self._unit_prices, units.cost, self._unit_step, units.limits, pull)
-        prices = np.concatenate([nodes[places:], -duals.now])
+        prices = coupling.with_level_prices(nodes[places:], duals.now)
         _move_on_curves(shared, prices, self._shared_step, self._segments, pull)
 
         units.matrix.add_product(own.reflected, self._unit_levels)
         _move_duals(own_duals, self._unit_levels, self._unit_dual_step, units.row_limits, pull)
         nodes[:places], nodes[places:] = 0, shared.reflected[:sources]
         units.feed.add_product(own.reflected, nodes)
-        excess_mw = (coupling.levels_mw(nodes) - shared.reflected[sources:]).astype(np.float32)
+        excess_mw = coupling.excess_mw(nodes, shared.reflected).astype(np.float32)
         reflected = duals.now - 2 * self._dual_step * self._metric.times(excess_mw)
         duals.now[:] = reflected + pull * (duals.anchor - reflected)
 

@@ -100,8 +100,8 @@ class FirstOrderMaster:
         still gain at the present prices."""
         model, vertex = self._model, coupling.vertex
         values, duals = self._values.astype(float), self._duals.astype(float)
-        sources, levels_mw = np.split(vertex.values, [coupling.sources])
-        excess_mw = coupling.levels_mw(_singles(np.append(supply_mw, sources))) - levels_mw
+        nodes_mw = _singles(np.append(supply_mw, vertex.values[: coupling.sources]))
+        excess_mw = coupling.excess_mw(nodes_mw, vertex.values)
         beyond = model.matrix @ values - np.where(duals > 0, *model.row_limits)
         self.unpaid = -float(
             vertex.duals @ excess_mw + duals @ np.nan_to_num(beyond, posinf=0, neginf=0)

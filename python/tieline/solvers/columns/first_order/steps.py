@@ -63,4 +63,6 @@ class NetworkSteps(NamedTuple):
         node = np.append(supply, sources)
         levels = np.where(coupling.slack_rows(), _SLACK_LEVEL, _BINDING_LEVEL)
         levels *= coupling.row_weights(node) + _LEAST_SHARE**2 * usual_mw
-        return cls(np.append(sources, levels), node, coupling.inverse_metric(node, levels))
+        overloads, added = coupling.overload_weights(levels)
+        metric = coupling.inverse_metric(node, levels + added)
+        return cls(np.concatenate([sources, levels, overloads]), node, metric)
