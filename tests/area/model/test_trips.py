@@ -12,6 +12,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan, UnitPlan
 from tieline.area.validator import validate
 from tieline.solvers.columns import ColumnRelaxation
+from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.columns.fleet import Fleet, Masks
 from tieline.solvers.columns.start_cost import start_cost
 from tieline.solvers.columns.unit_dp import cheapest_schedules
@@ -52,9 +53,9 @@ def test_a_unit_runs_until_its_outage_begins(unit: dict[str, Any], kept: int) ->
 
     problem = build_problem(area)
     terms = prices_only(np.zeros((0, problem.periods)), shortfall_price=1e4)
-    for compact in (False, True):
+    for solver in (ColumnRelaxation, Dispatcher):
         free = np.full((2, problem.periods), FREE, np.int8)
-        solution = ColumnRelaxation(problem, compact=compact).solve(terms, free)
+        solution = solver(problem).solve(terms, free)
         output_mw = assemble_plan(area, problem, solution).thermal["g"].output_mw
         assert output_mw == pytest.approx(made.thermal["g"].output_mw, abs=1e-3)
 

@@ -7,6 +7,7 @@ import pytest
 from tieline.solvers.columns import ColumnRelaxation, relaxation
 from tieline.solvers.columns.first_order.relaxation import FirstOrderRelaxation
 from tieline.solvers.columns.hybrid import HybridRelaxation
+from tieline.solvers.money import typical_price
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import (
     AreaProblem,
@@ -20,10 +21,10 @@ from tieline.solvers.problem import (
     Rule,
     TieEnd,
 )
-from tieline.solvers.relaxation import Terms, prices_only
+from tieline.solvers.relaxation import ImpossibleFixingsError, Terms, prices_only
 
-from tests.solvers.columns.cases import random_unit
-from tests.solvers.columns.test_relaxation import nothing_fixed
+from tests.solvers.columns.cases import random_area, random_terms, random_unit
+from tests.solvers.columns.test_relaxation import LARGE_SEED, assert_obeys_the_system, nothing_fixed
 
 BUSES, PERIODS = 8, 6
 
@@ -122,3 +123,49 @@ def test_a_whole_commitment_that_breaks_a_rule_is_replaced() -> None:
     rough.solve(terms, free)
     flickering = np.resize([0.0, 1.0], free.shape)
     ColumnRelaxation(problem).solve(terms, rough._lawful(flickering, free).astype(np.int8))
+
+
+def test_fixings_that_no_schedule_obeys_are_refused() -> None:
+    rng = np.random.default_rng(LARGE_SEED)
+    problem = random_area(rng)
+    solver, terms = FirstOrderRelaxation(problem), random_terms(rng, problem)
+    solver.solve(terms, flickering := nothing_fixed(problem))
+    flickering[:] = np.arange(problem.periods) % 2
+    with pytest.raises(ImpossibleFixingsError):
+        solver.solve(terms, flickering)
+
+
+def awkward_network(rng: np.random.Generator, buses: int) -> AreaProblem:
+    """It has series capacitors, parallel lines, lines without limits and negative loads."""
+    area = random_area(rng)
+    ends = [(int(rng.integers(bus)), bus) for bus in range(1, buses) for _ in range(2)]
+    reactances = rng.choice([0.1, 0.05, 1e-5, -0.001], len(ends), p=[0.6, 0.34, 0.03, 0.03])
+    limits_mw = rng.choice([0.015 * area.demand_mw.max(), 1e9], len(ends))
+    shares = rng.normal(1, 1, buses)
+    return replace(
+        area,
+        load_share=shares / shares.sum(),
+        lines=tuple(
+            Line(*pair, reactance, np.full(area.periods, limit_mw))
+            for pair, reactance, limit_mw in zip(ends, reactances, limits_mw, strict=True)
+        ),
+        units=tuple(replace(unit, bus=int(rng.integers(buses))) for unit in area.units * 3),
+    )
+
+
+def test_a_large_congested_network_gets_rough_prices_and_an_exact_plan() -> None:
+    rng = np.random.default_rng(LARGE_SEED)
+    problem = awkward_network(rng, buses=200)
+    solver, terms = HybridRelaxation(problem), random_terms(rng, problem)
+    solver.solve(terms, nothing_fixed(problem))
+    on = PlainRelaxation(problem).commit(terms, nothing_fixed(problem), 60, gap=1).on
+    assert on is not None
+    assert solver.is_congested
+    found = solver.solve(terms, on.astype(np.int8))
+    assert_obeys_the_system(problem, found)
+
+
+def test_units_that_cost_next_to_nothing_do_not_set_the_scale_of_money() -> None:
+    units = random_area(np.random.default_rng(LARGE_SEED)).units
+    nearly_free = [replace(unit, curve_cost=unit.curve_cost * 1e-6) for unit in units * 2]
+    assert typical_price([*units, *nearly_free]) == typical_price(units)

@@ -12,10 +12,12 @@ from dataclasses import dataclass
 import numpy as np
 from scipy.optimize import nnls
 
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS
 from tieline.area.engines.terms import least_shortfall_price
 from tieline.common.arrays import Floats, Ints
 from tieline.reference.central.joining import Joining
 from tieline.solvers.columns import ColumnRelaxation
+from tieline.solvers.columns.hybrid import HybridRelaxation
 from tieline.solvers.money import typical_price
 from tieline.solvers.plain.joint import JointLimit
 from tieline.solvers.problem import AreaProblem
@@ -63,7 +65,7 @@ class _Exchange:
         ranges = [_ranges_mw(problem) for problem in problems.values()]
         owners = np.repeat(np.arange(len(ranges)), [len(each) for each in ranges])
         self._areas = [
-            (problem, ColumnRelaxation(problem), np.flatnonzero(owners == area))
+            (problem, _solver(problem), np.flatnonzero(owners == area))
             for area, problem in enumerate(problems.values())
         ]
 
@@ -142,6 +144,12 @@ class _Exchange:
             pin_price=0,
             shortfall_price=self._shortfall_price,
         )
+
+
+def _solver(problem: AreaProblem) -> ColumnRelaxation | HybridRelaxation:
+    """In a large network an exact solve can take minutes."""
+    is_large = len(problem.load_share) >= DEFAULT_SETTINGS.large_network_buses
+    return HybridRelaxation(problem) if is_large else ColumnRelaxation(problem)
 
 
 def _ranges_mw(problem: AreaProblem) -> Floats:

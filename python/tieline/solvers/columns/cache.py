@@ -38,8 +38,7 @@ def _solve_smallest_area() -> None:
         must_be_off=no,
     )
     area = AreaProblem(1, one, 0 * one, one, lines=(), units=(unit,), renewables=(), ties=())
-    for compact in (False, True):
-        ColumnRelaxation(area, compact=compact).bound(np.zeros((0, 1)), shortfall_price=100)
+    ColumnRelaxation(area).bound(np.zeros((0, 1)), shortfall_price=100)
     # The unit is off at first, so that it takes a move to start it.
     terms, dispatcher = prices_only(np.zeros((0, 1)), shortfall_price=100), Dispatcher(area)
     for state in (OFF, FREE):

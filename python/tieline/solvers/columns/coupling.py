@@ -49,7 +49,6 @@ class Coupling:
         is_level = np.arange(len(self._sources) + self._first_line) >= len(self._sources)
         duals = np.pad(energy_prices, (0, self._first_line - self._periods))
         self.vertex = Vertex(np.zeros(len(is_level)), is_level, duals)
-        self._overload_price = np.inf
         self._assemble_matrices()
         self.set_terms(terms)
 
@@ -141,22 +140,6 @@ class Coupling:
             np.append(vertex.duals, np.zeros(len(flows_mw))),
         )
         self._watch(lines)
-        return True
-
-    def soften_lines(self, least_price: float) -> None:
-        """Let overloads cost little more than the dearest line does now. That bounds the duals."""
-        dearest = np.abs(self.vertex.duals[self._first_line :]).max(initial=0)
-        self._overload_price = max(least_price, dearest)
-        self._assemble_curves()
-
-    def harden_lines(self, factor: float) -> bool:
-        """Make overloads dearer if there are any that are too cheap. Return whether there were."""
-        flows_mw = self.vertex.values[self._line_levels]
-        price = self._overload_price
-        if price >= self._shortfall_price or not self._lines.any_undercharged(flows_mw, price):
-            return False
-        self._overload_price *= factor
-        self._assemble_curves()
         return True
 
     def forget_slack_lines(self) -> None:
@@ -264,5 +247,5 @@ class Coupling:
             self.metric[self._first_market : self._first_line] = market.mean_square_factors
 
     def _assemble_curves(self) -> None:
-        lines = self._lines.curves(min(self._shortfall_price, self._overload_price), self._ample_mw)
+        lines = self._lines.curves(self._shortfall_price, self._ample_mw)
         self._curves = Curves.stack(self._curves_but_lines, lines)

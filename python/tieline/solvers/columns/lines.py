@@ -10,7 +10,7 @@ from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import sum_by_index
 from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.sparse import Block
-from tieline.solvers.line_limits import ROUNDING_MW, LineRows
+from tieline.solvers.line_limits import LineRows
 
 _OVERLOAD_IN_SHORTFALLS = 2  # as if the excess were spilt at one end and missing at the other
 _MOST_MARGIN = 0.02  # of the limit
@@ -110,12 +110,6 @@ class WatchedLines:
             return self, np.zeros(0)
         factors = np.vstack([self.factors, self.network.shift_factors(new)])
         return replace(self, limits=self.limits.then(new), factors=factors), new.levels_mw(flows_mw)
-
-    def any_undercharged(self, levels_mw: Floats, shortfall_price: float) -> bool:
-        """Whether curves with this price, which is lower than the true one, understate a cost."""
-        is_margin_cheap = _OVERLOAD_IN_SHORTFALLS * shortfall_price < self.margin_price
-        most_mw = self.free_mw if is_margin_cheap else self.limits.limit_mw
-        return bool((levels_mw > most_mw + ROUNDING_MW).any())
 
     def are_loaded(self, levels_mw: Floats) -> Bools:
         return levels_mw >= _WORTH_WATCHING * self.limits.limit_mw

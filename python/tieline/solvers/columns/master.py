@@ -37,7 +37,6 @@ class Master:
     chain's difference from them.
     """
 
-    is_exact = True  # its programme leaves out none of the known arcs
     lines_at_once = 3  # to watch in each period; relieving the worst often relieves the others
     most_answers = 64  # a pass; far from the optimum, the rest would only swell the master
 
@@ -70,10 +69,6 @@ class Master:
         arcs = merge(self._arcs, self._keys.take(offered.cell[~is_open[offered.cell]]))
         self._arcs = merge(arcs, offered)
         return self._arcs is not arcs
-
-    def begin(self, coupling: Coupling, money_unit: float) -> None:
-        """Prepare for a solve with other terms or fixings. Idle arcs go by themselves."""
-        coupling.forget_slack_lines()
 
     def solve(self, coupling: Coupling, masks: Masks, money_unit: float) -> None:
         """Find the best flow, and leave the rest of the answer in the coupling's vertex."""

@@ -10,7 +10,6 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from tieline.common.arrays import Bools, Floats
-from tieline.solvers.columns.compact_master import CompactMaster
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.fleet import Fleet, Masks, Prices, Schedules
 from tieline.solvers.columns.master import Master
@@ -35,7 +34,7 @@ from tieline.solvers.relaxation import (
 
 _MOST_PASSES = 200
 _PREDICTOR_PASSES, _PREDICTOR_PASSES_KEPT = 30, 10
-# A network of so many buses gets the compact master if the predictor comes to watch so many lines
+# A network of so many buses counts as congested if the predictor comes to watch so many lines
 # in a period, or the second number and so many for each unit. See journal/large-networks.md.
 _LARGE_NETWORK_BUSES = 150
 _MANY_LINES, _SOME_LINES, _LINES_A_UNIT = 20, 10, 0.3
@@ -48,7 +47,7 @@ class _Snapshot(NamedTuple):
     """Where a solve ended."""
 
     fixings: Fixings
-    master: Master | CompactMaster
+    master: Master
     coupling: Coupling
 
     def distance(self, fixings: Fixings) -> int:
@@ -68,20 +67,11 @@ class ColumnRelaxation:
     a line may be overloaded instead, each MW of which counts as two of shortfall.
     """
 
-    # The compact master took first calls with about 80 watched lines from 86 and 204 s to 4.0 and
-    # 4.6 s, but one with 6 lines from 0.7 s to 2.2 s. So `compact` is off, and the solver changes
-    # master by itself in a large, congested network. Turn it on only to compile or to test that
-    # master. See journal/large-networks.md.
-    def __init__(
-        self, problem: AreaProblem, tolerance: float = 1e-7, *, compact: bool = False
-    ) -> None:
-        """With `compact` it uses that master, however little the network is congested."""
+    def __init__(self, problem: AreaProblem, tolerance: float = 1e-7) -> None:
         self._tolerance = tolerance
         self._network, self._has_lines = Network(problem), bool(problem.lines)
         self._congested_from = np.inf  # watched lines in a period
-        if compact:
-            self._congested_from = 0
-        elif len(problem.load_share) >= _LARGE_NETWORK_BUSES:
+        if len(problem.load_share) >= _LARGE_NETWORK_BUSES:
             by_fleet = _LINES_A_UNIT * len(problem.units)
             self._congested_from = min(max(by_fleet, _SOME_LINES), _MANY_LINES)
         problem = self._network.on_sites(problem)
@@ -91,7 +81,7 @@ class ColumnRelaxation:
         self._odd_units = [u for u, unit in enumerate(self._units) if not last_stop_decides(unit)]
         self._problem = problem
         self._coupling: Coupling
-        self._master: Master | CompactMaster
+        self._master: Master
         self._best: Coupling  # as it was when the last solve had its best bound
         self._terms: Terms  # those of the snapshots
         self._snapshots: deque[_Snapshot] = deque(maxlen=_REMEMBERED_SOLVES)
@@ -160,7 +150,8 @@ class ColumnRelaxation:
             nothing_fixed = np.full(self._own_masks.may_be_on.shape, FREE, np.int8)
             self._snapshots.append(_Snapshot(nothing_fixed, self._master, self._coupling))
             self._terms = deepcopy(terms)
-        return isinstance(self._master, CompactMaster)
+        # Without costs nothing has been predicted, and a large network is taken to be congested.
+        return not self._own_price or self._coupling.watched_lines() >= self._congested_from
 
     @property
     def last_coupling(self) -> Coupling | None:
@@ -221,12 +212,6 @@ class ColumnRelaxation:
             known = prices.values(self._fleet.bus, last.cost, last.output_mw, last.reserve_mw)
             better, _ = cheapest_schedules(self._fleet, prices, masks, known)
             answers = [*answers[1 - _PREDICTOR_PASSES_KEPT :], last.updated(better)]
-        # Without costs nothing has been predicted, and a large network is taken to be congested.
-        watched_lines = coupling.watched_lines() if self._own_price else _MANY_LINES
-        if self._units and watched_lines >= self._congested_from:
-            self._master = CompactMaster(self._problem, answers[-1])
-            self._master.begin(coupling, money_unit(self._price))
-            return
         self._master = Master(self._fleet, answers.pop())
         for answer in answers:
             self._master.add(answer)
@@ -240,7 +225,7 @@ class ColumnRelaxation:
         self._master, self._coupling = nearest.master.copy(), copy(nearest.coupling)
         if not is_same:
             self._coupling.set_terms(terms)
-        self._master.begin(self._coupling, money_unit(self._price))
+        self._coupling.forget_slack_lines()
         self._master.add(self._any_schedules(self._master.mixture.breaks(masks), masks))
 
     def _any_schedules(self, wanted: Bools, masks: Masks) -> Schedules:
@@ -263,7 +248,6 @@ class ColumnRelaxation:
             is_valid = not self._has_lines or not coupling.watch_overloads(
                 self._supply_mw(mixture.output_mw, mixture.reserve_mw), master.lines_at_once
             )
-            is_valid &= master.is_exact
             enough = self._sufficient_bound(terms) if is_valid else np.inf
             if is_valid and (passes > _MOST_PASSES or bound >= enough):
                 break

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.sparse import csc_array
 
-from tieline.common.arrays import Bools, Floats, Ints
+from tieline.common.arrays import Bools, Floats
 from tieline.solvers.builder import Builder
 from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.fleet import Masks
@@ -23,7 +23,6 @@ class Limits(NamedTuple):
     lower: Floats
     upper: Floats
     can_bind: Bools  # [row]
-    is_essential: Bools  # [row]: it can bind, and has a free variable that is not a power
 
 
 class UnitRows:
@@ -33,15 +32,14 @@ class UnitRows:
     """
 
     def __init__(self, problem: AreaProblem) -> None:
-        builder, periods, parts, ends = Builder(), problem.periods, [], [(0, 0)]
+        builder, periods, parts, ends = Builder(), problem.periods, [], [0]
         for unit in problem.units:
             parts.append(add_unit(builder, unit))
-            ends.append(builder.shape)
-        self._first_row, first_variable = np.array(ends).T.copy()
+            ends.append(builder.shape[1])
         self.matrix = builder.matrix().tocsr()
         self.row_limits, self._own_limits = builder.limits()
         self.cost = builder.costs()
-        self.unit = np.repeat(np.arange(len(parts)), np.diff(first_variable))
+        self.unit = np.repeat(np.arange(len(parts)), np.diff(ends))
         self.on = np.array([status.on for status, _ in parts])
         self.reserve = np.array([output.reserve for _, output in parts])
 
@@ -55,44 +53,15 @@ class UnitRows:
         site = np.array([unit.bus for unit in problem.units])[self.unit]
         site[self.reserve] = len(problem.load_share)
         self.place = site * periods + self.period
-        self.largest_level = 1 + abs(self.matrix) @ np.abs(self._own_limits).max(axis=0)
-        self.is_in_mw = abs(self.matrix) @ self.is_power > 0  # [row]; the others are of commitments
         self._by_row = _sparse(self.matrix.T)
-        self._rows_of_reserve = _sparse(self.matrix[:, self.reserve.ravel()].tocsc())
 
-    def limits(self, masks: Masks, has_reserve: Bools, units: Bools, old: Limits | None) -> Limits:
-        """Return the limits under the masks, with reserve only in some periods. Those of all but
-        `units` are taken from `old`."""
-        if old and not units.any():
-            return old
+    def limits(self, masks: Masks) -> Limits:
         lower, upper = self._own_limits.copy()
         upper[self.on] *= masks.may_be_on
         lower[self.on] = np.minimum(np.maximum(lower[self.on], ~masks.may_be_off), upper[self.on])
-        upper[self.reserve] *= has_reserve
-        marks = np.zeros((2, self.matrix.shape[0]), np.bool_)
-        if old:
-            same, marks = ~units[self.unit], np.array(old[2:])
-            np.copyto(lower, old.lower, where=same)
-            np.copyto(upper, old.upper, where=same)
-        new = Limits(lower, upper, *marks)
-        chosen = np.flatnonzero(units)
-        _propagate(self._by_row, self.row_limits, self._first_row, chosen, self.is_power, new)
-        return new
-
-    def reserve_room(self, levels: Floats) -> tuple[Floats, Ints]:
-        """Return how much more reserve each unit could hold, and the row that then binds."""
-        room_mw, row = np.empty(self.reserve.size), np.empty(self.reserve.size, np.int64)
-        _find_tightest(self._rows_of_reserve, self.row_limits[1], levels, room_mw, row)
-        return room_mw.reshape(self.reserve.shape), row.reshape(self.reserve.shape)
-
-
-@compiled
-def _find_tightest(columns: Sparse, upper: Floats, levels: Floats, room: Floats, row: Ints) -> None:
-    for j in range(len(room)):
-        room[j] = np.inf
-        for i in columns.row[columns.start[j] : columns.start[j + 1]]:
-            if upper[i] - levels[i] < room[j] - _ROUNDING:
-                room[j], row[j] = upper[i] - levels[i], i
+        limits = Limits(lower, upper, np.zeros(self.matrix.shape[0], np.bool_))
+        _propagate(self._by_row, self.row_limits, limits)
+        return limits
 
 
 def _sparse(matrix: csc_array) -> Sparse:
@@ -101,31 +70,24 @@ def _sparse(matrix: csc_array) -> Sparse:
 
 
 @compiled
-def _propagate(
-    by_row: Sparse, row_limits: Floats, first_row: Ints, units: Ints, is_power: Bools, out: Limits
-) -> None:
+def _propagate(by_row: Sparse, row_limits: Floats, out: Limits) -> None:
     """Tighten each bound to what the other variables of a row leave room for, and mark the rows."""
     lower, upper = out.lower, out.upper
-    for unit in units:
-        for sweep in range(_SWEEPS + 1):
-            for i in range(first_row[unit], first_row[unit + 1]):
-                least, most = _range(by_row, i, lower, upper)
-                rise, fall = max(row_limits[1, i] - least, 0.0), max(most - row_limits[0, i], 0.0)
-                out.can_bind[i] = min(rise, fall) < most - least - _ROUNDING
-                out.is_essential[i] = False
-                if not out.can_bind[i]:
-                    continue
-                for e in range(by_row.start[i], by_row.start[i + 1]):
-                    j, value = by_row.row[e], by_row.value[e]
-                    low, high = lower[j], upper[j]
-                    if sweep == _SWEEPS:
-                        out.is_essential[i] |= low < high and not is_power[j]
-                        continue
-                    up, down = (rise, fall) if value > 0 else (fall, rise)
-                    if up / abs(value) < high - low - _ROUNDING:
-                        upper[j] = low + up / abs(value)
-                    if down / abs(value) < high - low - _ROUNDING:
-                        lower[j] = min(high - down / abs(value), upper[j])
+    for sweep in range(_SWEEPS + 1):
+        for i in range(len(out.can_bind)):
+            least, most = _range(by_row, i, lower, upper)
+            rise, fall = max(row_limits[1, i] - least, 0.0), max(most - row_limits[0, i], 0.0)
+            out.can_bind[i] = min(rise, fall) < most - least - _ROUNDING
+            if sweep == _SWEEPS or not out.can_bind[i]:
+                continue
+            for e in range(by_row.start[i], by_row.start[i + 1]):
+                j, value = by_row.row[e], by_row.value[e]
+                low, high = lower[j], upper[j]
+                up, down = (rise, fall) if value > 0 else (fall, rise)
+                if up / abs(value) < high - low - _ROUNDING:
+                    upper[j] = low + up / abs(value)
+                if down / abs(value) < high - low - _ROUNDING:
+                    lower[j] = min(high - down / abs(value), upper[j])
 
 
 @helper

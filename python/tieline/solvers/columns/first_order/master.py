@@ -8,7 +8,6 @@ from numpy.typing import ArrayLike
 from scipy.sparse import csr_array
 
 from tieline.common.arrays import Floats
-from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.first_order.dense_coupling import DenseCoupling
 from tieline.solvers.columns.first_order.diagonals import Diagonals, Singles
 from tieline.solvers.columns.first_order.halpern import Halpern, Point, Units
@@ -55,9 +54,6 @@ class FirstOrderMaster:
     def copy(self) -> Self:
         return copy(self)
 
-    def begin(self, coupling: Coupling, _money_unit: float) -> None:
-        coupling.forget_slack_lines()
-
     def add(self, _schedules: Schedules) -> bool:
         """It allows every schedule already."""
         return False
@@ -82,8 +78,7 @@ class FirstOrderMaster:
     def _set_masks(self, masks: Masks) -> None:
         if self._masks and np.array_equal(masks, self._masks):
             return
-        everyone, always = (np.ones(size, np.bool_) for size in self._model.on.shape)
-        limits = self._model.limits(masks, always, everyone, None)
+        limits = self._model.limits(masks)
         self._masks, self._units = masks, self._units._replace(limits=_singles(limits[:2]))
         self._steps = UnitSteps.of(self._model, limits, self._sizes_mw, self._places)
         self._duals = self._duals * (self._steps.row > 0)
