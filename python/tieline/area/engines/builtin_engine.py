@@ -135,11 +135,10 @@ class BuiltinEngine:
         if task.share:
             backtracks = diver.large and not (task.seed or task.rounding)
             node = advance_and_mend(diver, node, task.least_unit_mw, backtracks=backtracks)
-        polishes = task.polish and len(self._problem.load_share) < self._settings.unpolished_buses
-        if diver.has_large_network and (polishes or (node.integral and node.has_shortfall)):
-            node = follow_prices(
-                diver, node, np.ones(self._problem.periods, bool), self._settings.regret_steps
-            )
+        ends_dive = (fixings == FREE).any() and not (node.fixings == FREE).any()
+        if diver.has_large_network and (ends_dive or (node.integral and node.has_shortfall)):
+            always, steps = np.ones(self._problem.periods, bool), self._settings.last_regret_steps
+            node = follow_prices(diver.afresh(exact=True), node, always, steps)
         elif task.polish and not diver.large:
             node = polish(diver, node)
         optimum = self._optimum(terms, node.solution)

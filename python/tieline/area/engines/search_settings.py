@@ -43,6 +43,8 @@ class SearchSettings:
     # and as many by their gain for each MW. It ends after so many steps.
     regretful_units: int = 3
     regret_steps: int = 4
+    # After a dive it takes more, since each pocket of the network may have got the wrong unit.
+    last_regret_steps: int = 20
     # With market flows, such a network fixes and settles as if its lines' last MW cost so many
     # typical prices. That leaves room for the mismatch that remains, and for the physical flows.
     line_margin_mw: float = 1
@@ -52,8 +54,6 @@ class SearchSettings:
     hopeless_mw: float = 0.3
     hopeless_share: float = 0.3
     hopeless_factor: float = 3
-    # From so many buses it does not polish.
-    unpolished_buses: int = 600
     # A large area's call may do so much work, as its solver counts it, times the root of the
     # periods: about 0.4 s for 48. Beyond that, the two shares for a rounding double with each such
     # share of it, and at that multiple no search begins. Later tries and smaller areas have more.
