@@ -37,6 +37,7 @@ class _Variables(NamedTuple):
 
 class _Rows(NamedTuple):
     first_level: int  # among the variables
+    least_gain: float
     stiffness: Floats  # what the dual rises by for each MW that the row lacks
     softness: Floats  # its inverse
     centre: Floats  # the dual if it lacks nothing
@@ -59,7 +60,12 @@ class _Paths(NamedTuple):
 
 
 def balance(
-    coupling: Coupling, flows: Flows, bus: Ints, supply_mw: Floats, stiffness: Floats
+    coupling: Coupling,
+    flows: Flows,
+    bus: Ints,
+    supply_mw: Floats,
+    stiffness: Floats,
+    least_gain: float,
 ) -> tuple[Floats, Floats]:
     """Move the flows and the coupling's vertex. Return what each row lacks, and its turnover."""
     programme, vertex = coupling.programme(supply_mw), coupling.vertex
@@ -71,7 +77,15 @@ def balance(
     )
     levels, centre = programme.slacks, vertex.duals.copy()
     by_row_mw = programme.matrix.times(values) + values[levels] - programme.rhs
-    rows = _Rows(int(levels[0]), stiffness, 1 / stiffness, centre, by_row_mw, *np.zeros((3, size)))
+    rows = _Rows(
+        int(levels[0]),
+        least_gain,
+        stiffness,
+        1 / stiffness,
+        centre,
+        by_row_mw,
+        *np.zeros((3, size)),
+    )
     shape = 2, flows.counts.shape[1], MOST_ARCS
     tables = *np.empty(shape), *np.empty(shape, np.int64), np.empty(shape[1:], np.bool_)
     paths = _Paths._make([*tables, np.empty(size + 1, np.uint32), np.empty(size + 1)])
@@ -93,12 +107,12 @@ def _descend(
     sweeps: int,
 ) -> None:
     units, periods = flows.counts.shape
-    for step in range(steps):
+    for step in range(steps + 1):
         for i in range(len(rows.dual)):
-            if step > 0:
+            if 0 < step < steps:
                 rows.centre[i] = rows.dual[i]
-            _supply(variables, rows, i, 0.0)
-        for _ in range(sweeps):
+            _follow_supply(variables, rows, i)
+        for _ in range(sweeps if step < steps else 0):
             for j in range(len(variables.value)):
                 if not 0 <= j - rows.first_level < len(rows.dual):
                     _move_source(matrix, variables, rows, j)
@@ -118,7 +132,9 @@ def _descend(
 
 
 @helper
-def _settle(variables: _Variables, j: int, origin: float, price: float, softness: float) -> float:
+def _settle(
+    variables: _Variables, j: int | np.uint64, origin: float, price: float, softness: float
+) -> float:
     """Return where a variable goes, if its price falls by 1 for each `softness` past the origin."""
     at, slope = variables.at[j], variables.slope
     while (
@@ -134,10 +150,17 @@ def _settle(variables: _Variables, j: int, origin: float, price: float, softness
 
 @helper
 def _supply(variables: _Variables, rows: _Rows, i: int, more_mw: float) -> None:
-    """Add to a row's supply, and let its level and its dual follow."""
-    j = rows.first_level + i
     rows.supply_mw[i] += more_mw
     rows.turnover_mw[i] += abs(more_mw)
+    rows.room_mw[i] -= abs(more_mw)
+    if rows.room_mw[i] < 0:
+        _follow_supply(variables, rows, i)
+
+
+@helper
+def _follow_supply(variables: _Variables, rows: _Rows, i: int) -> None:
+    """Set a row's level, dual and room."""
+    j = np.uint64(rows.first_level + i)
     level = _settle(variables, j, rows.supply_mw[i], -rows.centre[i], rows.softness[i])
     variables.value[j], at = level, variables.at[j]
     rows.dual[i] = rows.centre[i] + rows.stiffness[i] * (level - rows.supply_mw[i])
@@ -264,10 +287,12 @@ def _move_flow(
     row, change_mw, share = paths.row[:size], paths.change_mw[:size], 0.0
     for e in range(size):
         gain += change_mw[e] * rows.dual[row[e]]
-    if not gain > 0 or most == 0:
+    if not gain * most > rows.least_gain:
         return
     for _ in range(2):
         share = min(most, np.floor(gain * _softness(rows, row, change_mw, share) / _GRAIN) * _GRAIN)
+        if gain * share <= rows.least_gain:
+            return
     for e in range(size):
         _supply(variables, rows, row[e], share * change_mw[e])
     to, off = cheapest, dearest

@@ -42,6 +42,10 @@ _LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieve
 _UNSEEN_PRICE = 0.03  # in typical prices: the error counted for a MW on a line that had no row
 _STEPS = 1e-5 * 3.5 ** np.arange(14)  # of the virtual supply, in typical prices
 _LEAST_GAIN_MW = 1e-6  # valued at the typical price: what a new schedule must save
+_LEAST_MOVE, _LEAST_OFFER = (
+    1e-5,
+    5e-4,
+)  # the gains worth working for, as shares of the error allowed
 _PRICE_NOISE = 1e-3  # in typical prices
 _WORK_A_PASS, _WORK_A_ROW = 10_000, 100  # and 1 for each arc
 _ROUNDING = 1e-6
@@ -152,11 +156,14 @@ class Equilibrium:
         if not (has_weights and self.last_coupling):  # the ties have far to go
             clear(coupling, supply_mw, 1 / stiffness.by_row(), self._price, _STEPS)
         gains, bound = np.zeros(len(self._fleet.bus)), -np.inf
+        allowed = 0.0
         for passes in range(1, _MOST_PASSES + 1):
             by_row = stiffness.by_row()
             if self._problem.components and passes % _PASSES_A_CLEARING == 0:
                 self._move_sources(supply_mw, by_row)
-            lack_mw, turnover_mw = balance(coupling, flows, self._fleet.bus, supply_mw, by_row)
+            lack_mw, turnover_mw = balance(
+                coupling, flows, self._fleet.bus, supply_mw, by_row, _LEAST_MOVE * allowed
+            )
             self._work += _WORK_A_PASS + int(flows.counts.sum()) + _WORK_A_ROW * len(by_row)
             flows.follow()
             supply_mw, cost = self._supply_mw(), flows.mixture.cost.sum()
@@ -164,16 +171,16 @@ class Equilibrium:
             error = stiffness.error(lack_mw, turnover_mw)
             stiffness.adapt(lack_mw, turnover_mw)
             error += dearness.max() * self._watch_overloads(supply_mw)
-            slack = self._allowed(terms, cost, coupling) / strictness - error
-            if gains.sum() / 2 > slack and passes < _MOST_PASSES:  # a pass about halves the gains
-                asked = (gains > 0) | (passes % _PASSES_A_SURVEY == 1)
+            allowed = self._allowed(coupling, cost, dearness) / strictness
+            if gains.sum() / 2 + error > allowed and passes < _MOST_PASSES:  # a pass halves them
+                asked = (gains > _LEAST_OFFER * allowed) | (passes % _PASSES_A_SURVEY == 1)
                 _, gains = self._offer_schedules(coupling, asked)
                 continue
             cleared = self._cleared(supply_mw, stiffness.units_mw_per_price())
             known, gains = self._offer_schedules(cleared, np.ones(len(gains), np.bool_))
             latest = cleared.least_value(cleared.vertex.duals) + float((known - gains).sum())
             bound = max(bound, latest)
-            slack = min(slack, self._allowed(terms, cost, cleared) / strictness - error)
+            slack = min(allowed, self._allowed(cleared, cost, dearness) / strictness) - error
             if max(abs(objective - latest), gains.sum()) <= leniency * slack:
                 break
         self.last_coupling = cleared
@@ -222,15 +229,14 @@ class Equilibrium:
         programme = coupling.programme(self._supply_mw())
         return programme.rhs - programme.matrix.times(coupling.vertex.values)
 
-    def _allowed(self, terms: Terms, cost: float, coupling: Coupling) -> float:
+    def _allowed(self, coupling: Coupling, cost: float, dearness: Floats) -> float:
         """A few scarce hours, with their vast prices and weights, must not excuse the others."""
-        exports_mw = coupling.exports_mw()
+        terms, exports_mw = self._terms, coupling.exports_mw()
         off_mw = exports_mw - terms.targets_mw
         net_mw = off_mw[: len(self._problem.ties)].sum(axis=0)
         penalty = ((terms.tie_weights * off_mw**2).sum(axis=0) + terms.net_weights * net_mw**2) / 2
-        penalty /= self._dearness(terms)
         at_stake = max(abs(cost), self._price * (1 + float(np.abs(exports_mw).sum())))
-        return float(_TOLERANCE * at_stake + _PENALTY_TOLERANCE * penalty.sum())
+        return float(_TOLERANCE * at_stake + _PENALTY_TOLERANCE * (penalty / dearness).sum())
 
     def _dearness(self, terms: Terms) -> Floats:
         """Return how many times dearer than usual each period is, or 1."""

@@ -5,15 +5,14 @@ import numpy as np
 from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
 
-_ELASTICITY = 0.6  # a balance that lacks this share of the area's size rises by a typical price
-_OF_OWN_ROWS = 0.3  # the sources', relative to a balance
+_ELASTICITY = 0.4  # a balance that lacks this share of the area's size rises by a typical price
 _OF_NET_WEIGHT = 0.5
-_UNANSWERED_SHARE = 0.05  # of its price: the error of a MW that is lacking while nothing moves
+_UNANSWERED_SHARE = 0.02  # of its price: the error of a MW that is lacking while nothing moves
 _LEAST_METRIC = 1e-4
 # A row is stuck if over the first share of its lack stays, and that exceeds the second share of its
 # turnover. If it lacks less than the third, it only slows the trade among the units.
 _STAYING_SHARE, _STUCK_SHARE, _BUSY_SHARE = 0.5, 0.3, 0.05
-_STIFFER, _SOFTER = 1.5, 0.7
+_STIFFER, _SOFTER = 2.2, 0.75
 _FACTORS = 0.03, 1e5
 _LONG_RUN = 10  # the units would at last answer a price about so many times as strongly
 _ROUNDING_MW = 1e-6
@@ -40,8 +39,7 @@ class Stiffness:
     def by_row(self) -> Floats:
         metric = self._coupling.metric
         if new := len(metric) - len(self._factor):
-            self._usual = _OF_OWN_ROWS * self._of_balance / np.sqrt(metric.clip(min=_LEAST_METRIC))
-            self._usual[self._coupling.unit_rows()] /= _OF_OWN_ROWS
+            self._usual = self._of_balance / np.sqrt(metric.clip(min=_LEAST_METRIC))
             feed, first = self._coupling.feed, np.ones(len(metric))
             first[feed.row] = np.resize(self._first_factor, feed.width).repeat(np.diff(feed.start))
             self._factor = np.append(self._factor, first[-new:])
