@@ -32,6 +32,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.backed import BackedDispatcher, BackedRelaxation
+from tieline.solvers.columns.reach import least_exports
 from tieline.solvers.outlets import with_outlets
 from tieline.solvers.problem import AreaProblem, without_costs
 from tieline.solvers.relaxation import (
@@ -67,6 +68,7 @@ class BuiltinEngine:
         self._problem = with_outlets(self._build())
         self.terms = TermsReader.of(self._problem, settings)
         self.decisions = len(self._problem.units)
+        self._is_large = self.decisions * self._problem.periods >= settings.dispatched_unit_periods
         self.can_ignore_costs = True
         consents = not inputs.own and inputs.file.share_offers
         self.makes_offers = consents and makes_offers(self._problem, settings)
@@ -112,6 +114,8 @@ class BuiltinEngine:
         return whole_unit_bound(new_solver, self._problem, prices, residual, search_s)
 
     def least_exports(self, direction: Floats, shortfall_price: float) -> float:
+        if isinstance(self._solver, BackedRelaxation) and self._is_large:
+            return least_exports(self._problem, direction, _SHORTFALL_WITHOUT_COSTS)
         solver = choose_solver(self._solver_name)(without_costs(self._problem))
         return solver.bound(direction, _SHORTFALL_WITHOUT_COSTS)
 
@@ -189,8 +193,7 @@ class BuiltinEngine:
     def _searcher(self) -> Solver:
         """The solver for all that leads to a plan."""
         solver = self._solver
-        is_large = self.decisions * self._problem.periods >= self._settings.dispatched_unit_periods
-        if is_large and isinstance(solver, BackedRelaxation) and not solver.is_congested:
+        if self._is_large and isinstance(solver, BackedRelaxation) and not solver.is_congested:
             return solver.searcher()
         return solver
 
