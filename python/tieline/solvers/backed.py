@@ -28,8 +28,9 @@ from tieline.solvers.relaxation import (
 log = logging.getLogger(__name__)
 
 _REMEMBERED_SOLVES = 3
+_EXACT_PERIODS, _EXACT_BUSES = 48, 60  # up to here a wholly exact dive is as quick, and cheaper
 _FEW_UNITS = 24  # with no more that are free, exact solves are quick
-_STRICTNESS = 20  # against pricing, whose errors the next round mends. A fixed unit stays fixed.
+_STRICTNESS = 10  # against pricing, whose errors the next round mends. A fixed unit stays fixed.
 
 
 class BackedRelaxation:
@@ -74,7 +75,9 @@ class BackedRelaxation:
 
     def searcher(self) -> "BackedDispatcher":
         """Return a solver for dives and plans, which starts at this one's prices."""
-        return BackedDispatcher(self._problem, self._fast.last_coupling, self._fast.rough)
+        problem, fast = self._problem, self._fast
+        is_big = problem.periods > _EXACT_PERIODS or len(problem.load_share) > _EXACT_BUSES
+        return BackedDispatcher(problem, fast.last_coupling, fast.rough if is_big else None)
 
     @cached_property
     def _plain(self) -> PlainRelaxation:

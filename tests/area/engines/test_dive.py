@@ -102,7 +102,9 @@ def test_a_dive_without_patience_is_shorter_but_takes_no_rounding_like_one_that_
 
 
 def test_a_rough_dive_ends_in_an_exact_plan_and_mends_what_it_overlooked(tmp_path: Path) -> None:
-    settings = Settings(2, (200, 200), seed=2, fleet=Fleet.RTS_GMLC, networks=Networks.NONE)
+    settings = Settings(
+        2, (200, 200), periods=72, seed=2, fleet=Fleet.RTS_GMLC, networks=Networks.NONE
+    )
     generate(tmp_path / "study", settings)
     study = load_study(tmp_path / "study")
     seen = replace(build_problem(AreaInputs.from_study(study, next(iter(study.areas)))), ties=())
