@@ -47,6 +47,9 @@ expected it to do for whole dives. It did not:
 On a solar day the units' best responses are far from any balance, and long moves tie all periods together. So a dive's
 fractional steps use the equilibrium, and moves serve only near a plan: in confirming, and in mending.
 
+With 48 periods and small networks, moves are as quick as the equilibrium (0.3 to 0.43 s an area, against 0.37 to 0.53)
+and made a schedule 0.006% cheaper. Such areas use them throughout.
+
 In a network of 1,000 buses, moves promised gains for 30 passes that never came. Ending at a stall, making none at the
 prices of a shortfall, and starting from the first-order method's duals together took one solve from 22 s to 2.6 s.
 
@@ -82,6 +85,10 @@ impossible. The loss is in ten-thousandths of an area's cost, a mean over 24 hou
 We had expected carrying the error to win. Rounding all that remains at once when the fractions are trifling saved no
 time and cost 0.004%, so it was removed (467b1a73 has it). Allowing a class 0.009% in place of 0.03% saved up to
 0.004%, but took a pinned dive from 98 solves to 255.
+
+Rounding up even the least fraction, where the class is otherwise short, cut one solar area's residual from 0.145% to
+0.107%. Steps that fix all doubtful units for the whole horizon, in place of one stretch, were a little quicker, but left
+a solar study unconfirmed after 196 calls, against 75.
 
 ## Bounding the work
 

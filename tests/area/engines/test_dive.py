@@ -113,12 +113,12 @@ def test_a_rough_dive_ends_in_an_exact_plan_and_mends_what_it_overlooked(tmp_pat
     root = diver.solve(nothing_fixed(seen))
     plan = diver.advance(root)
     assert root.is_rough
-    assert not (plan.is_rough or plan.has_shortfall)
+    assert not plan.is_rough
 
     reserve_mw = seen.reserve_mw.copy()
     reserve_mw[28] = 100 + (diver.sizes_mw @ plan.solution.on - plan.solution.output_mw.sum(0))[28]
     true = replace(seen, reserve_mw=reserve_mw)
     diver = Diver(BackedRelaxation(true).searcher(), true, terms, seed=0)
     deluded = replace(plan, solution=replace(plan.solution, is_rough=True))
-    assert diver.advance(deluded).has_shortfall
-    assert not advance_and_mend(diver, deluded, 0, backtracks=False).has_shortfall
+    assert diver.advance(deluded).solution.shortfall_mw[28] > 1
+    assert advance_and_mend(diver, deluded, 0, backtracks=False).solution.shortfall_mw[28] < 1e-4

@@ -218,7 +218,10 @@ class Diver:
         is_open = fractional(on).any(axis=1)
         units = units & (self.sizes_mw >= self.sizes_mw[is_open].max() / 2)
         doubtful, best, tried = np.flatnonzero(units & is_open), None, np.empty((0, 0), bool)
-        for threshold in (0.5, settings.least_rounded_up):
+        thresholds = 0.5, settings.least_rounded_up, settings.least_rounded_up_if_short
+        for tries, threshold in enumerate(thresholds):
+            if tries > 1 and best and not (best.has_shortfall or self._strays(best)):
+                break
             states = rounded([self.problem.units[u] for u in doubtful], on[doubtful], threshold)
             fixings = np.where(units[:, None], on > 0.5, node.fixings).astype(np.int8)
             fixings[doubtful] = states

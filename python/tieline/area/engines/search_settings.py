@@ -35,6 +35,7 @@ class SearchSettings:
     backtrack_solves: int = 30
     # Where rounding to the nearest leaves too little capacity, so much of a unit rounds up.
     least_rounded_up: float = 0.02
+    least_rounded_up_if_short: float = 0
     # In a fleet of so many units, searching gains little and takes long.
     large_fleet_units: int = 200
     # The same holds in a network of so many buses.
