@@ -13,6 +13,7 @@ import numpy as np
 
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.compiled import compiled, helper
+from tieline.solvers.columns.jit import trailing_zeros
 from tieline.solvers.columns.sparse import Indices, Sparse
 
 _NONE = -1
@@ -54,6 +55,8 @@ class _Work(NamedTuple):
 
     lu: Etas
     rank: Ints  # [row]: its place in that order
+    first_below: Indices  # [step]: its first entry of L; those of U come before
+    is_due: Ints  # as bits: the steps that have yet to act on `column`
     is_waiting: Bools  # [variable]
     column_count: Ints  # [variable]: entries in the rows without a pivot
     row_count: Ints  # entries in the waiting columns
@@ -82,6 +85,8 @@ class Factoriser:
         self._work = _Work(
             lu=Etas.sized(rows, entries),
             rank=np.empty(rows, np.int64),
+            first_below=np.empty(rows, np.uint32),
+            is_due=np.zeros(rows // 64 + 1, np.int64),
             is_waiting=np.empty(variables, np.bool_),
             column_count=np.empty(variables, np.int64),
             row_count=np.empty(rows, np.int64),
@@ -199,15 +204,17 @@ def _pivot_singleton(columns: Sparse, row: int, j: int, work: _Work, variable: I
         else:
             lu.target[end], lu.value[end] = columns.row[e], columns.value[e]
             end += 1
-    lu.row[step], lu.start[step + 1], lu.size[0] = row, end, step + 1
-    work.rank[row], work.is_waiting[j], variable[row] = step, False, j
+    _finish_step(work, row, end)
+    work.is_waiting[j], variable[row] = False, j
 
 
 @helper
 def _take_sparsest(waiting: Ints, length: int, count: Ints) -> int:
     """Remove the column with the fewest entries from a list."""
-    best, fewest = 0, count[waiting[0]]
-    for place in range(1, length):
+    best, fewest = length - 1, count[waiting[length - 1]]
+    for place in range(length - 2, -1, -1):
+        if fewest <= 1:
+            break
         if count[waiting[place]] < fewest:
             best, fewest = place, count[waiting[place]]
     j: int = waiting[best]
@@ -231,35 +238,54 @@ def _eliminate(
         end += abs(column[i]) > _ROUNDING
         column[i], work.is_listed[i] = 0.0, False
     if row != _NONE:
-        lu.row[step], lu.start[step + 1], lu.size[0] = row, end, step + 1
-        work.rank[row], variable[row] = step, j
-        fill = -1
-        for e in range(lu.start[step], end):
-            fill += work.rank[lu.target[e]] == _NONE
-        for e in range(rows.start[row], rows.start[row + 1]):
-            work.column_count[rows.row[e]] += min(fill, 0)
+        _finish_step(work, row, end)
+        variable[row] = j
+        if work.first_below[step] == end:
+            for e in range(rows.start[row], rows.start[row + 1]):
+                work.column_count[rows.row[e]] -= 1
 
 
 @helper
 def _reduce(columns: Sparse, j: int, first_step: int, work: _Work) -> int:
     """Put a column through the eliminations so far. Return how many rows are listed."""
-    lu, column, is_listed, listed, entries = work.lu, work.column, work.is_listed, work.listed, 0
+    lu, column, is_due, entries = work.lu, work.column, work.is_due, 0
     for e in range(columns.start[j], columns.start[j + 1]):
         i = columns.row[e]
-        column[i], is_listed[i], listed[entries] = columns.value[e], True, i
+        column[i], entries = columns.value[e], _list_row(work, i, first_step, entries)
         work.row_count[i] -= 1
-        entries += 1
-    for step in range(first_step, lu.size[0]):
-        if column[lu.row[step]] != 0:
+    for word in range(first_step // 64, len(is_due)):
+        while is_due[word]:
+            step = 64 * word + trailing_zeros(is_due[word])
+            is_due[word] ^= 1 << step % 64
             multiple = column[lu.row[step]] * lu.scale[step]
-            for e in range(lu.start[step], lu.start[step + 1]):
+            for e in range(work.first_below[step], lu.start[step + 1]):
                 i = lu.target[e]
-                if work.rank[i] == _NONE or work.rank[i] > step:
-                    column[i] -= multiple * lu.value[e]
-                    if not is_listed[i]:
-                        is_listed[i], listed[entries] = True, i
-                        entries += 1
+                column[i] -= multiple * lu.value[e]
+                if not work.is_listed[i]:
+                    entries = _list_row(work, i, first_step, entries)
     return entries
+
+
+@helper
+def _list_row(work: _Work, row: int, first_step: int, entries: int) -> int:
+    work.is_listed[row], work.listed[entries] = True, row
+    if work.rank[row] >= first_step:
+        work.is_due[work.rank[row] // 64] |= 1 << work.rank[row] % 64
+    return entries + 1
+
+
+@helper
+def _finish_step(work: _Work, row: int, end: np.int64) -> None:
+    """Give a row its pivot, and move the column's entries in rows without one to its end."""
+    lu, step = work.lu, work.lu.size[0]
+    below = np.int64(lu.start[step])
+    for e in range(below, end):
+        if work.rank[lu.target[e]] != _NONE:
+            lu.target[e], lu.target[below] = lu.target[below], lu.target[e]
+            lu.value[e], lu.value[below] = lu.value[below], lu.value[e]
+            below += 1
+    lu.row[step], lu.start[step + 1], lu.size[0] = row, end, step + 1
+    work.rank[row], work.first_below[step] = step, below
 
 
 @helper
