@@ -47,7 +47,8 @@ func TestOneConnectionHasAFewCallsServedAndLeavesRoomForTheNext(t *testing.T) {
 				t.Errorf("%s: %d calls began, or the other connection was refused", path, len(begun))
 			}
 			time.Sleep(patience + 2*refusalDelay)
-			if close(release); north.open.Load() != int64(want) {
+			defer close(release)
+			if north.open.Load() != int64(want) {
 				t.Errorf("%s: %d calls were still held", path, north.open.Load())
 			}
 		})

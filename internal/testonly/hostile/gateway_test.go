@@ -16,6 +16,7 @@ import (
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/pool"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
 )
@@ -109,8 +110,14 @@ func (b *border) finishEffects() {
 
 // work answers a job without looking at it too closely, as a real worker survives any.
 func (b *border) work() {
+	b.workInLane(false)
+	b.workInLane(true)
+}
+
+func (b *border) workInLane(whatIf bool) {
 	var job *pb.Job
-	b.north.Await("worker", &pb.TakeJobRequest{}, func(reply *pb.TakeJobResponse) { job = reply.GetJob() }).Expire()
+	lane := pool.Lane("worker", whatIf)
+	b.north.Await(lane, &pb.TakeJobRequest{WhatIf: whatIf}, func(reply *pb.TakeJobResponse) { job = reply.GetJob() }).Expire()
 	if job == nil {
 		return
 	}
@@ -122,7 +129,7 @@ func (b *border) work() {
 		}
 	}
 	result.Answer.OfferedMw = b.offeredMW
-	_ = b.north.Finish("worker", result)
+	_ = b.north.Finish(lane, result)
 }
 
 func (b *border) wantCommit(after string) {
