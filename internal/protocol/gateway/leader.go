@@ -66,8 +66,9 @@ type Leader struct {
 
 	confirmation  confirmation
 	whatIfEffects machine.Semaphore[*run]
+	unsettled     []finalCount
 
-	raising, rereading, following machine.Periodic
+	raising, rereading, following, settling machine.Periodic
 }
 
 // NewLeader reads what a leader must know before it hears from the coordinator.
@@ -88,6 +89,7 @@ func (l *Leader) Tick() {
 	l.watchEpoch()
 	l.watchConfirmation()
 	l.follow(l.agenda)
+	l.settleCalls()
 	l.advanceAll()
 	l.pool.Dispatch()
 }
@@ -226,10 +228,13 @@ func (l *Leader) endRuns(isOver func(*run) bool) {
 	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
 		if r.over = isOver(r); r.over {
 			l.pool.Close(r.pooled)
-			l.settleCalls(r)
+			if !r.unstored.until.IsZero() && r.answered != nil {
+				l.unsettled = append(l.unsettled, r.finalCount())
+			}
 		}
 		return r.over
 	})
+	l.settleCalls()
 }
 
 // follow installs the versions and drops the runs that the agenda shows to have been decided.

@@ -92,7 +92,7 @@ func (l *Leader) advance(r *run) {
 // error it waits for the next tick.
 func (l *Leader) effect(r *run, busy *bool, work func(context.Context) (then func(), err error)) {
 	whatIf := r.brief().GetWhatIf()
-	if *busy || whatIf && !l.whatIfEffects.Enter(r) {
+	if *busy || l.isSettling(r.id) || whatIf && !l.whatIfEffects.Enter(r) {
 		return
 	}
 	*busy = true
@@ -318,6 +318,7 @@ func (l *Leader) keep(r *run, b *branch) {
 	}
 	answered := acceptance.WithAnswer(r.giveBackCalls(), finished.result.Answer)
 	answered.Calls += inAdvance
+	answered.CallsInAdvance += inAdvance
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
 		err := finished.save(ctx, l.Area.Store, r.id, expired, acceptance.Entry(answered))
 		return func() {

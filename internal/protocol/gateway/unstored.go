@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/store"
 	"tieline/internal/protocol/acceptance"
 )
 
@@ -26,10 +26,10 @@ const (
 type unstored struct {
 	// until is zero for a run all of whose results are stored.
 	until time.Time
-	// calls have been counted, and not yet answered.
-	calls  uint32
-	states map[uint64][]byte
-	bytes  int
+	// Of those that were counted in advance, calls have yet to be answered.
+	calls, used uint32
+	states      map[uint64][]byte
+	bytes       int
 }
 
 func (u *unstored) mayHold(finished *outcome, now time.Time) bool {
@@ -38,32 +38,47 @@ func (u *unstored) mayHold(finished *outcome, now time.Time) bool {
 
 func (u *unstored) hold(finished *outcome) {
 	u.calls--
+	u.used++
 	u.states[finished.result.Answer.State] = finished.state
 	u.bytes += len(finished.state)
 }
 
-// giveBackCalls takes the calls that were counted in advance out of the run's entry, which must then be stored.
+// giveBackCalls makes this leader's part of the count exact in the run's entry, which must then be stored.
 func (r *run) giveBackCalls() *pb.AnsweredRun {
-	if r.unstored.calls > 0 {
-		r.answered = proto.CloneOf(r.answered)
-		r.answered.Calls -= r.unstored.calls
-		r.unstored.calls = 0
-	}
+	r.answered = proto.CloneOf(r.answered)
+	r.answered.Calls -= r.unstored.calls
+	r.answered.CallsInAdvance -= r.unstored.calls + r.unstored.used
+	r.unstored.calls, r.unstored.used = 0, 0
 	return r.answered
 }
 
-// settleCalls makes the count of a run that is over exact. If that fails, it stays too high.
-func (l *Leader) settleCalls(r *run) {
-	if r.unstored.calls == 0 {
+// finalCount is the entry of a what-if that is over, as it would be with no calls in advance.
+type finalCount struct {
+	entry *pb.AnsweredRun
+	// writing is set while the run's last write is under way, which may count more in advance.
+	writing *bool
+}
+
+func (r *run) finalCount() finalCount { return finalCount{r.giveBackCalls(), &r.writing} }
+
+// isSettling keeps a run that is opened again from counting in advance what would then be given back.
+func (l *Leader) isSettling(id string) bool {
+	return slices.ContainsFunc(l.unsettled, func(c finalCount) bool { return c.entry.Run == id })
+}
+
+// settleCalls stores the final counts, one at a time.
+func (l *Leader) settleCalls() {
+	if len(l.unsettled) == 0 || *l.unsettled[0].writing {
 		return
 	}
-	stored := acceptance.Entry(r.answered)
-	change := store.Change{
-		If:  []store.Condition{{Key: stored.Key, Exists: true, Value: stored.Value}},
-		Put: []store.Entry{acceptance.Entry(r.giveBackCalls())},
-	}
-	l.errand(func(ctx context.Context) func() {
-		_, err := l.Area.Store.Write(ctx, change)
-		return func() { l.warn("cannot correct the count of a what-if's calls", err) }
+	final := l.unsettled[0].entry
+	l.settling.Start(l.Host, 0, func(ctx context.Context) func() {
+		if err := acceptance.Settle(ctx, l.Area.Store, final); err != nil {
+			return func() { l.warn("cannot correct the count of a what-if's calls", err) }
+		}
+		return func() {
+			l.unsettled = slices.Delete(l.unsettled, 0, 1)
+			l.settleCalls()
+		}
 	})
 }

@@ -42,7 +42,31 @@ func TestAWhatIfStartsOverOnlyOnceAndNoCallGoesUncounted(t *testing.T) {
 	if run.Outcome != pb.Run_OUTCOME_EVALUATED || solved > 5+21 {
 		t.Errorf("%v after %d solves", run.Outcome, solved)
 	}
-	if listed := s.answered(s.south)[0].Calls; listed < solved {
-		t.Errorf("%d calls are listed, of %d", listed, solved)
+	// Each of the two leaders may have died with an answer that never arrived.
+	if listed := s.answered(s.south)[0]; listed.Calls < solved || listed.Calls-listed.CallsInAdvance > solved+2 {
+		t.Errorf("%v is listed for %d calls", listed, solved)
+	}
+}
+
+func TestTheCountsOfWhatIfsThatEndTogetherAreExact(t *testing.T) {
+	for name, moment := range map[string]func(step) bool{"in a write": writes(startWrite, "/result/"), "later": ordersRound(3)} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, 20)
+			for range 12 {
+				s.submitPlainWhatIf()
+			}
+			s.until(moment, s.pauseFor(500*ms))
+			for _, submitted := range s.submissions {
+				s.do(func() { s.cancel(submitted) })
+			}
+			s.runUntil(5*time.Second, func() bool { return false })
+			for _, area := range s.areas {
+				for _, entry := range s.answered(area) {
+					if entry.CallsInAdvance != 0 || entry.Calls > 21 {
+						t.Errorf("%d calls are listed, %d of them in advance", entry.Calls, entry.CallsInAdvance)
+					}
+				}
+			}
+		})
 	}
 }

@@ -124,6 +124,7 @@ def _report(run: AnsweredRun) -> dict[str, object]:
         "area_revision": run.area_revision or None,
         "ties": _ties(run.limits),
         "calls": run.calls,
+        "calls_in_advance": run.calls_in_advance,
         "short_periods": list(run.short_periods),
         "shed": _shortage(run.shed),
         "reserve_short": _shortage(run.reserve_short),
@@ -140,8 +141,9 @@ def _shortage(shortage: Shortage) -> dict[str, object] | None:
 
 def _summary(run: AnsweredRun) -> str:
     short = shortages.periods_text(run.short_periods)
+    fewest = f"{run.calls - run.calls_in_advance} to " if run.calls_in_advance else ""
     facts = [
-        f"{run.run}: {run.calls} calls",
+        f"{run.run}: {fewest}{run.calls} calls",
         f"revision {run.area_revision}" if run.area_revision else "",
         "what-if" * run.what_if,
         run.scenario and f"scenario {run.scenario}",

@@ -173,6 +173,7 @@ class AnsweredRun(_message.Message):
     FROM_PERIOD_FIELD_NUMBER: _builtins.int
     LIMITS_FIELD_NUMBER: _builtins.int
     CALLS_FIELD_NUMBER: _builtins.int
+    CALLS_IN_ADVANCE_FIELD_NUMBER: _builtins.int
     SHORT_PERIODS_FIELD_NUMBER: _builtins.int
     NO_SCHEDULE_FIELD_NUMBER: _builtins.int
     DECLINED_FIELD_NUMBER: _builtins.int
@@ -188,6 +189,10 @@ class AnsweredRun(_message.Message):
     from_period: _builtins.int
     calls: _builtins.int
     """The answers that were ready to leave the area, including any that took no solver call."""
+    calls_in_advance: _builtins.int
+    """How many of those a what-if has counted in advance, and may not have made. It is 0 once the what-if has
+    ended, unless the gateway's leader failed during it.
+    """
     no_schedule: _builtins.bool
     """Whether one said that the area has no schedule at any flows."""
     declined: _builtins.str
@@ -227,6 +232,7 @@ class AnsweredRun(_message.Message):
         from_period: _builtins.int = ...,
         limits: Global___TieLimits | None = ...,
         calls: _builtins.int = ...,
+        calls_in_advance: _builtins.int = ...,
         short_periods: _abc.Iterable[_builtins.int] | None = ...,
         no_schedule: _builtins.bool = ...,
         declined: _builtins.str = ...,
@@ -237,7 +243,7 @@ class AnsweredRun(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "shed", b"shed"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_revision", b"area_revision", "calls", b"calls", "declined", b"declined", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_revision", b"area_revision", "calls", b"calls", "calls_in_advance", b"calls_in_advance", "declined", b"declined", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -224,6 +224,9 @@ type AnsweredRun struct {
 	Limits *TieLimits `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
 	// The answers that were ready to leave the area, including any that took no solver call.
 	Calls uint32 `protobuf:"varint,8,opt,name=calls,proto3" json:"calls,omitempty"`
+	// How many of those a what-if has counted in advance, and may not have made. It is 0 once the what-if has
+	// ended, unless the gateway's leader failed during it.
+	CallsInAdvance uint32 `protobuf:"varint,15,opt,name=calls_in_advance,json=callsInAdvance,proto3" json:"calls_in_advance,omitempty"`
 	// The periods in which any of those answers said that the area was short, in order.
 	ShortPeriods []uint32 `protobuf:"varint,9,rep,packed,name=short_periods,json=shortPeriods,proto3" json:"short_periods,omitempty"`
 	// Whether one said that the area has no schedule at any flows.
@@ -323,6 +326,13 @@ func (x *AnsweredRun) GetLimits() *TieLimits {
 func (x *AnsweredRun) GetCalls() uint32 {
 	if x != nil {
 		return x.Calls
+	}
+	return 0
+}
+
+func (x *AnsweredRun) GetCallsInAdvance() uint32 {
+	if x != nil {
+		return x.CallsInAdvance
 	}
 	return 0
 }
@@ -958,7 +968,7 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\n" +
 	"Acceptance\x12+\n" +
 	"\x05files\x18\x01 \x03(\v2\x15.tieline.v1.TieLimitsR\x05files\x125\n" +
-	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\"\xa8\x04\n" +
+	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\"\xd2\x04\n" +
 	"\vAnsweredRun\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x126\n" +
@@ -968,7 +978,8 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\vfrom_period\x18\x06 \x01(\rR\n" +
 	"fromPeriod\x12-\n" +
 	"\x06limits\x18\a \x01(\v2\x15.tieline.v1.TieLimitsR\x06limits\x12\x14\n" +
-	"\x05calls\x18\b \x01(\rR\x05calls\x12#\n" +
+	"\x05calls\x18\b \x01(\rR\x05calls\x12(\n" +
+	"\x10calls_in_advance\x18\x0f \x01(\rR\x0ecallsInAdvance\x12#\n" +
 	"\rshort_periods\x18\t \x03(\rR\fshortPeriods\x12\x1f\n" +
 	"\vno_schedule\x18\n" +
 	" \x01(\bR\n" +
