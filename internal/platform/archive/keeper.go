@@ -26,6 +26,8 @@ const (
 	pauseBetweenMoves = 50 * time.Millisecond
 	// longestMove is far more than a folder takes that does not hang.
 	longestMove = 30 * time.Second
+	// keptWhenShort is a day's versions. At their largest they take a fifth of the default quota.
+	keptWhenShort = 100
 
 	readBackQuestion = "archived"
 )
@@ -50,6 +52,7 @@ func withoutSpares(s store.Store, node *config.Node) publish.Archive {
 // Group is a replica that can put questions to the others. See replica.Replica.
 type Group interface {
 	store.Store
+	Usage() store.Usage
 	Answer(question string, answer func(url.Values) error)
 	AskMajority(ctx context.Context, question string, details url.Values) error
 }
@@ -127,7 +130,7 @@ func (k *Keeper) Keep(ctx context.Context, term store.Store) {
 		hung := time.AfterFunc(longestMove, func() {
 			k.note(ctx, &k.moving, message, fmt.Errorf("%s has not answered for %s", k.node.Archive.Dir, longestMove))
 		})
-		moved, err := k.moveOne(ctx, term)
+		moved, err := k.moveOne(ctx, term, versionsToKeep(k.node.Archive, k.group.Usage()))
 		hung.Stop()
 		k.note(ctx, &k.moving, message, err)
 		if pause = interval; moved {
@@ -136,7 +139,15 @@ func (k *Keeper) Keep(ctx context.Context, term store.Store) {
 	}
 }
 
-func (k *Keeper) moveOne(ctx context.Context, term store.Store) (bool, error) {
+// versionsToKeep is fewer than was asked for in a store that is half full. A thousand large versions can exceed the quota.
+func versionsToKeep(archive *config.Archive, usage store.Usage) uint64 {
+	if usage.UsedBytes > usage.QuotaBytes/2 {
+		return min(archive.Kept(), keptWhenShort)
+	}
+	return archive.Kept()
+}
+
+func (k *Keeper) moveOne(ctx context.Context, term store.Store, keep uint64) (bool, error) {
 	var restored bool
 	if err := store.Read(ctx, term, store.Has(store.RestoredKey, &restored)); err != nil || restored {
 		return false, err
@@ -151,7 +162,7 @@ func (k *Keeper) moveOne(ctx context.Context, term store.Store) (bool, error) {
 			return false, err
 		}
 	}
-	moved, err := archive.MoveOne(ctx, k.node.Archive.Kept(), k.readBack)
+	moved, err := archive.MoveOne(ctx, keep, k.readBack)
 	// The next move may be days away. Only the group's own files may replace a spare.
 	if !moved && err == nil && k.alone && !k.spared.Load() && sparesOf(k.node).needed() &&
 		archive.CheckOldest(ctx) == nil && archive.Check(ctx) == nil {

@@ -20,6 +20,8 @@ import (
 // storeOnly is a group that has nobody to ask.
 type storeOnly struct{ store.Store }
 
+func (storeOnly) Usage() store.Usage { return store.Usage{} }
+
 func (storeOnly) Answer(string, func(url.Values) error)                 {}
 func (storeOnly) AskMajority(context.Context, string, url.Values) error { return nil }
 
@@ -31,7 +33,7 @@ func keeperOfOne(t *testing.T, area string) *Keeper {
 func (k *Keeper) moveAll(t *testing.T, s store.Store) (err error) {
 	k.group = storeOnly{Store: s}
 	for moved := true; moved; {
-		moved, err = k.moveOne(t.Context(), s)
+		moved, err = k.moveOne(t.Context(), s, k.node.Archive.Kept())
 	}
 	return err
 }
