@@ -11,7 +11,14 @@ var processBegan = time.Now()
 // context has outlived that. Waking an idle process costs far more than most polls do, and loops that keep
 // to the same beat share that cost.
 func AwaitBeat(ctx context.Context, period time.Duration) bool {
-	return Sleep(ctx, period-time.Since(processBegan).Abs()%period)
+	return Sleep(ctx, untilBeat(period))
+}
+
+// NextBeat is AwaitBeat for a select.
+func NextBeat(period time.Duration) <-chan time.Time { return time.After(untilBeat(period)) }
+
+func untilBeat(period time.Duration) time.Duration {
+	return period - time.Since(processBegan).Abs()%period
 }
 
 // Sleep reports whether the context has outlived a pause.

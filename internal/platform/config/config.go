@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -43,6 +44,7 @@ type Node struct {
 	// Credentials are what the files under TLS hold. Load sets them.
 	Credentials *identity.Credentials `json:"-"`
 	adopting    sync.Mutex
+	lastRead    atomic.Pointer[keyPair]
 }
 
 // Listen holds the addresses that a replica binds.

@@ -55,12 +55,25 @@ func readTrust(path string) (*identity.Trust, error) {
 	return trust, nil
 }
 
+// keyPair is a certificate, and the files that it was parsed from.
+type keyPair struct {
+	cert, key []byte
+	parsed    tls.Certificate
+}
+
+// readCertificate is called every second, so it parses only files that have changed.
 func (n *Node) readCertificate() (tls.Certificate, error) {
-	certificate, err := tls.LoadX509KeyPair(n.TLS.Cert, n.TLS.Key)
-	if err != nil {
-		err = fmt.Errorf("tls.cert and tls.key: %w", err)
+	cert, certErr := os.ReadFile(n.TLS.Cert)
+	key, keyErr := os.ReadFile(n.TLS.Key)
+	if last := n.lastRead.Load(); last != nil && bytes.Equal(cert, last.cert) && bytes.Equal(key, last.key) {
+		return last.parsed, nil
 	}
-	return certificate, err
+	parsed, err := tls.X509KeyPair(cert, key)
+	if err = cmp.Or(certErr, keyErr, err); err != nil {
+		return parsed, fmt.Errorf("tls.cert and tls.key: %w", err)
+	}
+	n.lastRead.Store(&keyPair{cert, key, parsed})
+	return parsed, nil
 }
 
 func (n *Node) checkHost(certificate tls.Certificate) error {

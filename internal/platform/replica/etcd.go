@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"time"
+	_ "unsafe" // for go:linkname
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -28,6 +29,17 @@ const (
 	heartbeat       = 200 * time.Millisecond
 	electionTimeout = 1000 * time.Millisecond
 )
+
+// watchResyncPeriod is how often etcd looks for a watch that has fallen behind, which here happens only to a follower that
+// is sent a snapshot. At etcd's 100 ms that was a third of an idle replica's wakes.
+//
+//go:linkname watchResyncPeriod go.etcd.io/etcd/server/v3/storage/mvcc.watchResyncPeriod
+var watchResyncPeriod time.Duration
+
+// etcdsResyncPeriod is zero if a release of etcd has broken that link.
+var etcdsResyncPeriod time.Duration
+
+func init() { etcdsResyncPeriod, watchResyncPeriod = watchResyncPeriod, electionTimeout }
 
 // never is an interval that outlasts any process.
 const never = 100 * 365 * 24 * time.Hour

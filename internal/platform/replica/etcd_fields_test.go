@@ -120,3 +120,9 @@ func typeAt(owner reflect.Type, path string) string {
 	}
 	return owner.String()
 }
+
+func TestEtcdsResyncPeriodIsLinked(t *testing.T) {
+	if etcdsResyncPeriod == 0 {
+		t.Error("etcd no longer has mvcc.watchResyncPeriod")
+	}
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -8,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tieline/internal/host/machine"
 )
 
 // Go cannot stop a thread that waits for a page from a disk, so its next garbage collection holds up every goroutine
@@ -44,7 +47,7 @@ func RefuseCallsWhileFrozen() {
 	outsider.pause = unix.NsecToTimespec(int64(frozenBeat))
 	go watchFromOutside()
 	go func() {
-		for range time.Tick(frozenAfter / 3) {
+		for machine.AwaitBeat(context.Background(), frozenAfter/3) {
 			// A collection that cannot finish holds up only those who allocate, and a new goroutine has no credit.
 			ran := make(chan *[64]byte)
 			go func() { ran <- new([64]byte) }()

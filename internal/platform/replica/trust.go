@@ -14,6 +14,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
+	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/identity"
 )
@@ -30,7 +31,7 @@ const (
 
 // keepTrust follows the node's files and the group's store, until ctx ends.
 func (r *Replica) keepTrust(ctx context.Context) {
-	written, ticks := r.Watch(ctx, trustKey), time.Tick(trustInterval)
+	written := r.Watch(ctx, trustKey)
 	credentials, log := r.node.Credentials, news{log: r.log, last: map[string]string{}}
 	for {
 		err := r.node.Reload()
@@ -48,7 +49,7 @@ func (r *Replica) keepTrust(ctx context.Context) {
 		log.tell(slog.LevelWarn, "refused a certificate", "cause", credentials.LastRefusal())
 		select {
 		case <-written:
-		case <-ticks:
+		case <-machine.NextBeat(trustInterval):
 		case <-ctx.Done():
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"tieline/internal/host/machine"
 	"tieline/internal/platform/replica/disk"
 )
 
@@ -18,7 +19,6 @@ const flushesPerUpkeep = 10
 // keepUp writes the database, looks for damage in it and bounds its size, until ctx ends or etcd stops.
 func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 	defer disk.Survive(r.fail)()
-	ticks := time.Tick(r.settings.upkeepInterval / flushesPerUpkeep)
 	var flushed int64
 	var probed time.Time
 	var remembered bool
@@ -31,7 +31,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 			return
 		case <-e.server.StopNotify():
 			return
-		case <-ticks:
+		case <-machine.NextBeat(r.settings.upkeepInterval / flushesPerUpkeep):
 		}
 		remembered = remembered || r.rememberIdentity(ctx)
 		var err error

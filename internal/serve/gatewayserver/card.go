@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	cardInterval = 500 * time.Millisecond
+	cardInterval = 400 * time.Millisecond
 	cardPatience = 3 * time.Second
 	maxCardBytes = 1 << 20
 )

@@ -76,7 +76,12 @@ type Service struct {
 // NewService returns a service that does nothing until its Handler is served and it is Run.
 func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Service {
 	coordinator := dialCoordinator(node, r.Standing(func(p placement.Position) placement.Distance { return p.Coordinator }), log)
-	workerLinks := probe.NewLinks[struct{}](r.Standing(func(p placement.Position) placement.Distance { return p.Workers }))
+	toWorkers := r.Standing(func(p placement.Position) placement.Distance { return p.Workers })
+	workerLinks := probe.NewLinks[struct{}](func(worker string) placement.Standing {
+		s := toWorkers(worker)
+		s.Spare = !s.Leads // A probe costs a worker several times what it costs a replica.
+		return s
+	})
 	s := &Service{
 		node: node, replica: r,
 		area:       publish.Area{Store: archive.Behind(store.Reconciled(migration.Awaited(r, node)), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
