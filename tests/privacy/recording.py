@@ -239,18 +239,22 @@ def _decode(request: Half, response: Half) -> Iterator[Message]:
         if (":status", "200") in response.headers:
             yield border.Decisions.FromString(response.body)
     elif path == "/tieline.v1.BorderService/Locate":
-        yield border.LocateRequest.FromString(request.body)
-        if (":status", "200") in response.headers:
-            yield border.LeaderDistance.FromString(response.body)
+        yield from _streamed(request, response, border.LocateRequest, border.LeaderDistance)
     else:
         assert path in ("/tieline.v1.BorderService/Attend", "/tieline.v1.BorderService/Relay")
-        for flags, payload in _envelopes(request.body):
-            assert flags == 0
-            yield border.Report.FromString(payload)
-        for flags, payload in _envelopes(response.body):
-            if not flags & _END_OF_STREAM:
-                plain = gzip.decompress(payload) if flags & _COMPRESSED else payload
-                yield border.Instruction.FromString(plain)
+        yield from _streamed(request, response, border.Report, border.Instruction)
+
+
+def _streamed(
+    request: Half, response: Half, sent: type[Message], received: type[Message]
+) -> Iterator[Message]:
+    for flags, payload in _envelopes(request.body):
+        assert flags == 0
+        yield sent.FromString(payload)
+    for flags, payload in _envelopes(response.body):
+        if not flags & _END_OF_STREAM:
+            plain = gzip.decompress(payload) if flags & _COMPRESSED else payload
+            yield received.FromString(plain)
 
 
 def _envelopes(body: bytes) -> Iterator[tuple[int, bytes]]:

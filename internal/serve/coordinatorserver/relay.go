@@ -21,9 +21,21 @@ const relayedFor = "Tieline-Relayed-For"
 
 var errNoRelay = connect.NewError(connect.CodeUnavailable, errors.New("this replica follows no leader"))
 
-// Locate tells a gateway's replica how far this one is from the leader.
-func (b *border) Locate(ctx context.Context, request *pb.LocateRequest) (*pb.LeaderDistance, error) {
-	b.gatewayReplicas.hear(identity.FromContext(ctx), request)
+// Locate tells a gateway's replica how far this one is from the leader, at each of its probes.
+func (b *border) Locate(ctx context.Context, wire *connect.BidiStream[pb.LocateRequest, pb.LeaderDistance]) error {
+	for {
+		probe, err := wire.Receive()
+		if err != nil {
+			return err
+		}
+		b.gatewayReplicas.hear(identity.FromContext(ctx), probe)
+		if err := wire.Send(b.leaderDistance()); err != nil {
+			return err
+		}
+	}
+}
+
+func (b *border) leaderDistance() *pb.LeaderDistance {
 	leader, distance := b.replica.LeaderName(), placement.Distance{}
 	if leader != b.node.Name {
 		distance = b.replica.Peer(leader).Distance
@@ -31,7 +43,7 @@ func (b *border) Locate(ctx context.Context, request *pb.LocateRequest) (*pb.Lea
 	return &pb.LeaderDistance{
 		Leads: leader == b.node.Name, UsualMs: uint32(distance.Usual.Milliseconds()), WorstMs: uint32(distance.Worst.Milliseconds()),
 		CardSerial: b.node.Credentials.Trust().PublicCard.Serial(),
-	}, nil
+	}
 }
 
 // Relay takes a gateway's stream at a follower, and the follower's at the leader. So a stream is

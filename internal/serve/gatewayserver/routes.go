@@ -20,6 +20,7 @@ func (g *coordinatorGroup) probe(ctx context.Context, own *replica.Replica) {
 	for i, coordinator := range g.replicas {
 		probing.Go(func() { g.followCard(ctx, own, g.clients[i], strconv.Itoa(i)) })
 		probing.Go(func() {
+			stream := locator{replica: coordinator, life: ctx}
 			g.links.Keep(ctx, strconv.Itoa(i), func(ctx context.Context) (*pb.LeaderDistance, error) {
 				if err := own.Ready(); err != nil {
 					return nil, err // The coordinator must not take it for a working replica.
@@ -27,7 +28,7 @@ func (g *coordinatorGroup) probe(ctx context.Context, own *replica.Replica) {
 				expiring := slices.ContainsFunc(g.credentials.Expiries(), identity.Expiry.IsNear)
 				usage := own.Usage()
 				g.reception.beginWait()
-				distance, err := coordinator.Locate(ctx, &pb.LocateRequest{
+				distance, err := stream.locate(ctx, &pb.LocateRequest{
 					CertificateExpiring: expiring, StoreFilling: usage.Filling(), StoreFull: usage.Full(),
 					Replicas: uint32(1 + len(own.Others())),
 				})

@@ -46,7 +46,7 @@ class BorderServiceStub:
                 request_serializer=tieline_dot_v1_dot_border__pb2.Report.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_border__pb2.Instruction.FromString,
                 _registered_method=True)
-        self.Locate = channel.unary_unary(
+        self.Locate = channel.stream_stream(
                 '/tieline.v1.BorderService/Locate',
                 request_serializer=tieline_dot_v1_dot_border__pb2.LocateRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_border__pb2.LeaderDistance.FromString,
@@ -79,9 +79,9 @@ class BorderServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
-    def Locate(self, request, context):
-        """Locate is called a few times a second by every replica of a gateway, at every replica of the
-        coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
+    def Locate(self, request_iterator, context):
+        """Locate stays open from every replica of a gateway to every replica of the coordinator, which answers
+        each probe. From the round trips the gateway chooses its leader, and whether to use Relay.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -107,7 +107,7 @@ def add_BorderServiceServicer_to_server(servicer, server):
                     request_deserializer=tieline_dot_v1_dot_border__pb2.Report.FromString,
                     response_serializer=tieline_dot_v1_dot_border__pb2.Instruction.SerializeToString,
             ),
-            'Locate': grpc.unary_unary_rpc_method_handler(
+            'Locate': grpc.stream_stream_rpc_method_handler(
                     servicer.Locate,
                     request_deserializer=tieline_dot_v1_dot_border__pb2.LocateRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_border__pb2.LeaderDistance.SerializeToString,
@@ -185,7 +185,7 @@ class BorderService:
             _registered_method=True)
 
     @staticmethod
-    def Locate(request,
+    def Locate(request_iterator,
             target,
             options=(),
             channel_credentials=None,
@@ -195,8 +195,8 @@ class BorderService:
             wait_for_ready=None,
             timeout=None,
             metadata=None):
-        return grpc.experimental.unary_unary(
-            request,
+        return grpc.experimental.stream_stream(
+            request_iterator,
             target,
             '/tieline.v1.BorderService/Locate',
             tieline_dot_v1_dot_border__pb2.LocateRequest.SerializeToString,

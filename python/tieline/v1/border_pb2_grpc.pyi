@@ -49,9 +49,9 @@ class BorderServiceStub:
     """Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
     it when its own link to the leader is cut or slow.
     """
-    Locate: _grpc.UnaryUnaryMultiCallable[_border_pb2.LocateRequest, _border_pb2.LeaderDistance]
-    """Locate is called a few times a second by every replica of a gateway, at every replica of the
-    coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
+    Locate: _grpc.StreamStreamMultiCallable[_border_pb2.LocateRequest, _border_pb2.LeaderDistance]
+    """Locate stays open from every replica of a gateway to every replica of the coordinator, which answers
+    each probe. From the round trips the gateway chooses its leader, and whether to use Relay.
     """
     Inquire: _grpc.UnaryUnaryMultiCallable[_border_pb2.Inquiry, _border_pb2.Decisions]
     """Inquire is a linearizable read, at any replica, of what has been decided."""
@@ -71,9 +71,9 @@ class BorderServiceAsyncStub(BorderServiceStub):
     """Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
     it when its own link to the leader is cut or slow.
     """
-    Locate: _aio.UnaryUnaryMultiCallable[_border_pb2.LocateRequest, _border_pb2.LeaderDistance]  # type: ignore[assignment]
-    """Locate is called a few times a second by every replica of a gateway, at every replica of the
-    coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
+    Locate: _aio.StreamStreamMultiCallable[_border_pb2.LocateRequest, _border_pb2.LeaderDistance]  # type: ignore[assignment]
+    """Locate stays open from every replica of a gateway to every replica of the coordinator, which answers
+    each probe. From the round trips the gateway chooses its leader, and whether to use Relay.
     """
     Inquire: _aio.UnaryUnaryMultiCallable[_border_pb2.Inquiry, _border_pb2.Decisions]  # type: ignore[assignment]
     """Inquire is a linearizable read, at any replica, of what has been decided."""
@@ -106,11 +106,11 @@ class BorderServiceServicer(metaclass=_abc_1.ABCMeta):
     @_abc_1.abstractmethod
     def Locate(
         self,
-        request: _border_pb2.LocateRequest,
+        request_iterator: _MaybeAsyncIterator[_border_pb2.LocateRequest],
         context: _ServicerContext,
-    ) -> _typing.Union[_border_pb2.LeaderDistance, _abc.Awaitable[_border_pb2.LeaderDistance]]:
-        """Locate is called a few times a second by every replica of a gateway, at every replica of the
-        coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
+    ) -> _typing.Union[_abc.Iterator[_border_pb2.LeaderDistance], _abc.AsyncIterator[_border_pb2.LeaderDistance]]:
+        """Locate stays open from every replica of a gateway to every replica of the coordinator, which answers
+        each probe. From the round trips the gateway chooses its leader, and whether to use Relay.
         """
 
     @_abc_1.abstractmethod

@@ -4867,11 +4867,11 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12VOTE_FILES_REVISED\x10\x04\x12\x14\n" +
 	"\x10VOTE_PLAN_STANDS\x10\x14\x12\x16\n" +
 	"\x12VOTE_OTHER_PERIODS\x10\x15\x12\x13\n" +
-	"\x0fVOTE_OTHER_TIES\x10\x162\xfc\x01\n" +
+	"\x0fVOTE_OTHER_TIES\x10\x162\x80\x02\n" +
 	"\rBorderService\x129\n" +
 	"\x06Attend\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x128\n" +
-	"\x05Relay\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x12?\n" +
-	"\x06Locate\x12\x19.tieline.v1.LocateRequest\x1a\x1a.tieline.v1.LeaderDistance\x125\n" +
+	"\x05Relay\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x12C\n" +
+	"\x06Locate\x12\x19.tieline.v1.LocateRequest\x1a\x1a.tieline.v1.LeaderDistance(\x010\x01\x125\n" +
 	"\aInquire\x12\x13.tieline.v1.Inquiry\x1a\x15.tieline.v1.DecisionsB\x91\x01\n" +
 	"\x0ecom.tieline.v1B\vBorderProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
 	"Tieline.V1\xca\x02\n" +

@@ -58,9 +58,9 @@ type BorderServiceClient interface {
 	// Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
 	// it when its own link to the leader is cut or slow.
 	Relay(context.Context) (*connect.BidiStreamForClientSimple[v1.Report, v1.Instruction], error)
-	// Locate is called a few times a second by every replica of a gateway, at every replica of the
-	// coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
-	Locate(context.Context, *v1.LocateRequest) (*v1.LeaderDistance, error)
+	// Locate stays open from every replica of a gateway to every replica of the coordinator, which answers
+	// each probe. From the round trips the gateway chooses its leader, and whether to use Relay.
+	Locate(context.Context) (*connect.BidiStreamForClientSimple[v1.LocateRequest, v1.LeaderDistance], error)
 	// Inquire is a linearizable read, at any replica, of what has been decided.
 	Inquire(context.Context, *v1.Inquiry) (*v1.Decisions, error)
 }
@@ -122,12 +122,8 @@ func (c *borderServiceClient) Relay(ctx context.Context) (*connect.BidiStreamFor
 }
 
 // Locate calls tieline.v1.BorderService.Locate.
-func (c *borderServiceClient) Locate(ctx context.Context, req *v1.LocateRequest) (*v1.LeaderDistance, error) {
-	response, err := c.locate.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
+func (c *borderServiceClient) Locate(ctx context.Context) (*connect.BidiStreamForClientSimple[v1.LocateRequest, v1.LeaderDistance], error) {
+	return c.locate.CallBidiStreamSimple(ctx)
 }
 
 // Inquire calls tieline.v1.BorderService.Inquire.
@@ -147,9 +143,9 @@ type BorderServiceHandler interface {
 	// Relay is Attend by way of a follower, which passes the stream on to its leader. A gateway uses
 	// it when its own link to the leader is cut or slow.
 	Relay(context.Context, *connect.BidiStream[v1.Report, v1.Instruction]) error
-	// Locate is called a few times a second by every replica of a gateway, at every replica of the
-	// coordinator. From its round trips the gateway chooses its leader, and whether to use Relay.
-	Locate(context.Context, *v1.LocateRequest) (*v1.LeaderDistance, error)
+	// Locate stays open from every replica of a gateway to every replica of the coordinator, which answers
+	// each probe. From the round trips the gateway chooses its leader, and whether to use Relay.
+	Locate(context.Context, *connect.BidiStream[v1.LocateRequest, v1.LeaderDistance]) error
 	// Inquire is a linearizable read, at any replica, of what has been decided.
 	Inquire(context.Context, *v1.Inquiry) (*v1.Decisions, error)
 }
@@ -173,7 +169,7 @@ func NewBorderServiceHandler(svc BorderServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(borderServiceMethods.ByName("Relay")),
 		connect.WithHandlerOptions(opts...),
 	)
-	borderServiceLocateHandler := connect.NewUnaryHandlerSimple(
+	borderServiceLocateHandler := connect.NewBidiStreamHandler(
 		BorderServiceLocateProcedure,
 		svc.Locate,
 		connect.WithSchema(borderServiceMethods.ByName("Locate")),
@@ -212,8 +208,8 @@ func (UnimplementedBorderServiceHandler) Relay(context.Context, *connect.BidiStr
 	return connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.BorderService.Relay is not implemented"))
 }
 
-func (UnimplementedBorderServiceHandler) Locate(context.Context, *v1.LocateRequest) (*v1.LeaderDistance, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.BorderService.Locate is not implemented"))
+func (UnimplementedBorderServiceHandler) Locate(context.Context, *connect.BidiStream[v1.LocateRequest, v1.LeaderDistance]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.BorderService.Locate is not implemented"))
 }
 
 func (UnimplementedBorderServiceHandler) Inquire(context.Context, *v1.Inquiry) (*v1.Decisions, error) {
