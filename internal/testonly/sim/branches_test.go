@@ -58,10 +58,11 @@ type callChecks struct {
 	results map[string][]*records.Result
 	// givers has the gateway's leader that first named each state.
 	givers map[uint64]*leader
+	onDisk map[uint64]bool
 }
 
 func newCallChecks(w *world) *callChecks {
-	return &callChecks{w, map[string]*pb.Order{}, map[string][]*records.Result{}, map[uint64]*leader{}}
+	return &callChecks{w, map[string]*pb.Order{}, map[string][]*records.Result{}, map[uint64]*leader{}, map[uint64]bool{}}
 }
 
 func (c *callChecks) watch(at step) {
@@ -91,7 +92,8 @@ func (c *callChecks) replied(at step, order *pb.Order) {
 		c.givers[state] = at.leader
 	}
 	// A what-if's state may have been only in the memory of another leader.
-	mayBeLost := order.Brief.WhatIf && c.givers[order.GetTask().GetFromState()] != at.leader
+	from := order.GetTask().GetFromState()
+	mayBeLost := order.Brief.WhatIf && from != 0 && c.givers[from] != at.leader && !c.onDisk[from]
 	lost := answer.GetStatus() == pb.Answer_STATUS_STATE_LOST && !mayBeLost || at.report.GetVote() == pb.Vote_VOTE_PLAN_LOST
 	if undecided := c.world.coordinator.has(publish.OpenKey(order.Brief.Run)); lost && undecided {
 		c.world.promises.broken(statesKept, "%v", at)
@@ -102,6 +104,7 @@ func (c *callChecks) stored(g *group, key string, result *records.Result) {
 	if !g.has(key) {
 		return
 	}
+	c.onDisk[result.Answer.State] = true
 	name := fmt.Sprint(g.area, result.Job, result.Branch)
 	for _, earlier := range c.results[name] {
 		sameCall := earlier.Epoch == result.Epoch && earlier.Round == result.Round
