@@ -219,6 +219,8 @@ def _find_paths(
             if t + 1 < stop:
                 cheapest, dearest, least, most = _exits(arcs, count, t + 1, arc.head, paths)
                 paths.next_cheapest[t, k], paths.next_dearest[t, k] = cheapest, dearest
+            elif stop < len(count) and arc.head != arcs[0, stop].tail:
+                least = np.inf
             value = arc.cost - energy * arc.output_mw - reserve * arc.reserve_mw
             paths.least[t, k], paths.is_relieved[t, k] = value + least, False
             paths.most[t, k] = value + most if arc.flow > 0 else -np.inf

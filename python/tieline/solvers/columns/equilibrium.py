@@ -17,6 +17,7 @@ from tieline.solvers.columns.fleet import Fleet, Masks
 from tieline.solvers.columns.flows import Flows
 from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.predictor import clear, first_prices
+from tieline.solvers.columns.separable import Separable
 from tieline.solvers.columns.start_cost import last_stop_decides
 from tieline.solvers.columns.stiffness import Stiffness
 from tieline.solvers.columns.unit_dp import any_schedules, cheapest_schedules
@@ -34,8 +35,10 @@ from tieline.solvers.relaxation import (
 # The error allowed, as a share of the money at stake plus a share of what the weights charge. The
 # latter is large only while the targets are far off, when the next round will change them anyway.
 _TOLERANCE, _PENALTY_TOLERANCE = 2e-5, 0.01
-_LENIENCY = 3  # where the answer is wanted and not the bound, by so much may the proof fall short
+_LENIENCY = 4
 _MOST_PASSES = 60
+_MOST_WORK = 50_000  # a period: about a second at 192 periods
+_IDLE_PASSES = 2  # without flow, after which an arc is dropped
 _PASSES_A_SURVEY = 3  # in between, only the units that last gained are asked
 _PASSES_A_CLEARING = 4  # coordinate descent moves a store's energy by only a period in each sweep
 _LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieves the others
@@ -47,7 +50,7 @@ _LEAST_MOVE, _LEAST_OFFER = (
     5e-4,
 )  # the gains worth working for, as shares of the error allowed
 _PRICE_NOISE = 1e-3  # in typical prices
-_WORK_A_PASS, _WORK_A_ROW = 10_000, 100  # and 1 for each arc
+_WORK_A_PASS, _WORK_A_ROW = 10_000, 100  # the latter in a clearing
 _ROUNDING = 1e-6
 
 
@@ -152,11 +155,11 @@ class Equilibrium:
         dearness = self._dearness(terms)
         stiffness = Stiffness(coupling, self._price, self._size_mw, dearness, terms.net_weights)
         has_weights = bool(terms.tie_weights.any())
-        leniency = _LENIENCY if has_weights else 1
+        leniency = _LENIENCY * strictness if has_weights else 1
         if not (has_weights and self.last_coupling):  # the ties have far to go
-            clear(coupling, supply_mw, 1 / stiffness.by_row(), self._price, _STEPS)
+            self._clear(coupling, supply_mw, 1 / stiffness.by_row())
         gains, bound = np.zeros(len(self._fleet.bus)), -np.inf
-        allowed = 0.0
+        allowed, most_work = 0.0, _MOST_WORK * max(self._problem.periods, 48)
         for passes in range(1, _MOST_PASSES + 1):
             by_row = stiffness.by_row()
             if self._problem.components and passes % _PASSES_A_CLEARING == 0:
@@ -164,15 +167,16 @@ class Equilibrium:
             lack_mw, turnover_mw = balance(
                 coupling, flows, self._fleet.bus, supply_mw, by_row, _LEAST_MOVE * allowed
             )
-            self._work += _WORK_A_PASS + int(flows.counts.sum()) + _WORK_A_ROW * len(by_row)
-            flows.follow()
+            self._work += _WORK_A_PASS + int(flows.counts.sum()) + len(coupling.feed.value) // 2
+            flows.follow(_IDLE_PASSES)
             supply_mw, cost = self._supply_mw(), flows.mixture.cost.sum()
             objective = cost + coupling.cost() + lack_mw @ coupling.vertex.duals
             error = stiffness.error(lack_mw, turnover_mw)
             stiffness.adapt(lack_mw, turnover_mw)
             error += dearness.max() * self._watch_overloads(supply_mw)
             allowed = self._allowed(coupling, cost, dearness) / strictness
-            if gains.sum() / 2 + error > allowed and passes < _MOST_PASSES:  # a pass halves them
+            is_last = passes == _MOST_PASSES or self._work > most_work
+            if gains.sum() / 2 + error > allowed and not is_last:  # a pass about halves the gains
                 asked = (gains > _LEAST_OFFER * allowed) | (passes % _PASSES_A_SURVEY == 1)
                 _, gains = self._offer_schedules(coupling, asked)
                 continue
@@ -180,8 +184,11 @@ class Equilibrium:
             known, gains = self._offer_schedules(cleared, np.ones(len(gains), np.bool_))
             latest = cleared.least_value(cleared.vertex.duals) + float((known - gains).sum())
             bound = max(bound, latest)
-            slack = min(allowed, self._allowed(cleared, cost, dearness) / strictness) - error
-            if max(abs(objective - latest), gains.sum()) <= leniency * slack:
+            allowed = min(allowed, self._allowed(cleared, cost, dearness) / strictness)
+            # With weights the answer is wanted and not the bound, so the proof may fall short.
+            unproven = max(abs(objective - latest), gains.sum()) / leniency
+            leniency *= _LENIENCY if has_weights else 1
+            if is_last or unproven + error <= allowed:
                 break
         self.last_coupling = cleared
         return cleared, bound
@@ -207,14 +214,14 @@ class Equilibrium:
         """Take one step of the descent in all the sources at once."""
         coupling, rows = self._coupling, self._coupling.unit_rows()
         duals = coupling.vertex.duals[rows]
-        clear(coupling, supply_mw, 1 / stiffness, self._price, _STEPS)
+        self._clear(coupling, supply_mw, 1 / stiffness)
         coupling.vertex.duals[rows] = duals
 
     def _cleared(self, supply_mw: Floats, mw_per_price: Floats) -> Coupling:
         """Return a copy in which the sources obey their own rows, and the duals fit them exactly.
         A bound would otherwise lose a tie's whole range times the error in its price."""
         coupling, rows = copy(self._coupling), self._coupling.unit_rows()
-        programme = clear(coupling, supply_mw, mw_per_price, self._price, _STEPS)
+        programme = self._clear(coupling, supply_mw, mw_per_price)
         vertex, levels = coupling.vertex, programme.slacks[rows]
         self._coupling.vertex = replace(self._coupling.vertex, basic=vertex.basic)
         # The virtual supply is no shortfall, so the levels go back to where their prices put them.
@@ -224,6 +231,10 @@ class Equilibrium:
         )
         vertex.values[levels] = vertex.values[levels].clip(low, high)
         return coupling
+
+    def _clear(self, coupling: Coupling, supply_mw: Floats, mw_per_price: Floats) -> Separable:
+        self._work += _WORK_A_ROW * len(mw_per_price)
+        return clear(coupling, supply_mw, mw_per_price, self._price, _STEPS)
 
     def _lack_mw(self, coupling: Coupling) -> Floats:
         programme = coupling.programme(self._supply_mw())

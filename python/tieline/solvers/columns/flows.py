@@ -15,7 +15,7 @@ from tieline.solvers.columns.mixture import Mixture
 MOST_ARCS = 16  # in one cell
 _SAME_MW = 1e-7
 _ARC = np.dtype(
-    [(name, np.int64) for name in ("tail", "head", "on")]
+    [("tail", np.int64), ("head", np.int64), ("on", np.int32), ("idle", np.int32)]
     + [(name, np.float64) for name in ("output_mw", "reserve_mw", "cost", "flow")]
 )
 
@@ -51,9 +51,9 @@ class Flows(NamedTuple):
         """Open the way for at most one schedule of each unit."""
         _add(self, schedules.unit, cut_into_arcs(fleet, schedules))
 
-    def follow(self) -> None:
-        """Bring the mixture up to date, and drop the arcs without flow."""
-        _follow(self)
+    def follow(self, idle_passes: int) -> None:
+        """Bring the mixture up to date, and drop arcs that have had no flow for longer."""
+        _follow(self, idle_passes)
 
 
 def _room(units: int, periods: int) -> NDArray[Any]:
@@ -78,27 +78,29 @@ def _add(flows: Flows, units: Ints, offered: Arcs) -> None:
         arcs, count = flows.arcs[u], flows.counts[u]
         for t in range(len(count)):
             offer = row * len(count) + t
-            if count[t] < MOST_ARCS and not _is_known(arcs, count[t], t, offered, offer):
+            if count[t] < MOST_ARCS and not _renew(arcs, count[t], t, offered, offer):
                 arc = arcs[count[t], t]
                 arc.tail, arc.head = offered.tail[offer], offered.head[offer]
                 arc.output_mw, arc.reserve_mw = offered.output_mw[offer], offered.reserve_mw[offer]
                 arc.on, arc.cost, arc.flow = offered.on[offer], offered.cost[offer], 0.0
-                count[t] += 1
+                arc.idle, count[t] = 0, count[t] + 1
 
 
 @helper
-def _is_known(arcs: NDArray[Any], count: int, t: int, offered: Arcs, offer: int) -> bool:
+def _renew(arcs: NDArray[Any], count: int, t: int, offered: Arcs, offer: int) -> bool:
+    """Return whether the arc was there already."""
     for k in range(count):
         arc = arcs[k, t]
         is_parallel = arc.tail == offered.tail[offer] and arc.head == offered.head[offer]
         is_alike = abs(arc.output_mw - offered.output_mw[offer]) < _SAME_MW
         if is_parallel and is_alike and arc.on == offered.on[offer]:
+            arc.idle = 0
             return True
     return False
 
 
 @compiled
-def _follow(flows: Flows) -> None:
+def _follow(flows: Flows, idle_passes: int) -> None:
     mixture = flows.mixture
     for u, count in enumerate(flows.counts):
         for t in range(len(count)):
@@ -107,7 +109,8 @@ def _follow(flows: Flows) -> None:
             kept, on, output_mw, reserve_mw, cost = 0, 0.0, 0.0, 0.0, 0.0
             for k in range(count[t]):
                 arc = flows.arcs[u, k, t]
-                if arc.flow > 0:
+                arc.idle = 0 if arc.flow > 0 else arc.idle + 1
+                if arc.idle <= idle_passes:
                     on, cost = on + arc.flow * arc.on, cost + arc.flow * arc.cost
                     output_mw += arc.flow * arc.output_mw
                     reserve_mw += arc.flow * arc.reserve_mw

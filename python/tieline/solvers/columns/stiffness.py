@@ -6,6 +6,7 @@ from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
 
 _ELASTICITY = 0.4  # a balance that lacks this share of the area's size rises by a typical price
+_OF_SOURCES = 0.3  # their own rows are softer, or stores would hardly move
 _OF_NET_WEIGHT = 0.5
 _UNANSWERED_SHARE = 0.02  # of its price: the error of a MW that is lacking while nothing moves
 _LEAST_METRIC = 1e-4
@@ -40,6 +41,9 @@ class Stiffness:
         metric = self._coupling.metric
         if new := len(metric) - len(self._factor):
             self._usual = self._of_balance / np.sqrt(metric.clip(min=_LEAST_METRIC))
+            self._usual[np.delete(np.arange(len(metric)), self._coupling.unit_rows())] *= (
+                _OF_SOURCES
+            )
             feed, first = self._coupling.feed, np.ones(len(metric))
             first[feed.row] = np.resize(self._first_factor, feed.width).repeat(np.diff(feed.start))
             self._factor = np.append(self._factor, first[-new:])
