@@ -1,5 +1,7 @@
 # A solver for large, congested networks
 
+The compact master has since been deleted: see [outlets](outlets.md).
+
 ## The problem
 
 On public grids the solver of eb95a54 needed up to 2.7 GB a worker, and on `case4661_sdet` two of four areas never finished their first
