@@ -42,3 +42,8 @@ part of a large unit, and in dear small units that make up for a rounding.
 | Decide each window of ten periods afresh after that | 0.0004% | no |
 | Reverse the roundings that the next prices regret most | A third to two thirds of two rungs' cost in one area, and nothing in another | no |
 | Five times the work for a dive | Nothing, since a strict solve is so dear that it buys five more | no |
+| **Ten times the work, with solves that are five times looser** | On a fresh seed, from 0.445% in 67 s to 0.153% in 49 s | yes |
+| Branching for a bound on whole units | It takes 5 s, and does not enter the published bound | no |
+
+On the seed that we tuned on, a like change gave 0.150% in 51 s for 0.205% in 25 s. So the time is within a minute, and the gap is not yet within 0.1%. In one area a single rung cost 0.6% of
+the area's cost however long the dive took. That points to the bound, and cuts for pockets are the next thing to try.

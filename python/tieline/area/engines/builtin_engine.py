@@ -131,7 +131,11 @@ class BuiltinEngine:
     def fix(
         self, terms: Terms, fixings: Fixings, task: FixTask, search_s: float
     ) -> tuple[Fixings, Optimum]:
-        diver = self._diver(terms, task.seed, search_s)
+        settings = self._settings
+        if len(self._problem.load_share) >= settings.large_network_buses:
+            work = settings.work_of_large_networks * settings.patient_work
+            settings = replace(settings, patient_work=work)
+        diver = Diver(self._searcher, self._problem, terms, task.seed, search_s, settings)
         node = diver.solve(fixings)
         if task.rounding:
             state = ON if task.rounding == task.ROUNDING_UP else OFF
@@ -142,7 +146,8 @@ class BuiltinEngine:
         ends_dive = (fixings == FREE).any() and not (node.fixings == FREE).any()
         if diver.has_large_network and (ends_dive or (node.integral and node.has_shortfall)):
             always, steps = np.ones(self._problem.periods, bool), self._settings.last_regret_steps
-            node = follow_prices(diver.afresh(exact=True), node, always, steps)
+            brisk = self._diver(terms, task.seed, diver.left_s).afresh(exact=True)
+            node = follow_prices(brisk, node, always, steps)
         elif task.polish and not diver.large:
             node = polish(diver, node)
         optimum = self._optimum(terms, node.solution)

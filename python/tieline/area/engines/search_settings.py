@@ -63,6 +63,8 @@ class SearchSettings:
     last_search_at: float = 2
     work_of_later_tries: float = 2
     work_of_smaller_areas: float = 8
+    # So has a dive in a large network, whose pockets need their units decided one by one.
+    work_of_large_networks: float = 10
     # In a large area the first try at confirming searches only where it misses by this share of
     # demand.
     large_area_miss_share: float = 0.01
