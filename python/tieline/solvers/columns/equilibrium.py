@@ -155,7 +155,7 @@ class Equilibrium:
         dearness = self._dearness(terms)
         stiffness = Stiffness(coupling, self._price, self._size_mw, dearness, terms.net_weights)
         has_weights = bool(terms.tie_weights.any())
-        leniency = _LENIENCY * strictness if has_weights else 1
+        leniency = _LENIENCY if has_weights else 1
         if not (has_weights and self.last_coupling):  # the ties have far to go
             self._clear(coupling, supply_mw, 1 / stiffness.by_row())
         gains, bound = np.zeros(len(self._fleet.bus)), -np.inf
