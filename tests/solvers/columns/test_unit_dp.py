@@ -77,10 +77,10 @@ def assert_feasible(unit: Unit, found: Schedules, masks: Masks) -> None:
     assert (-rise_mw <= unit.ramp_down_mw + 1e-6).all()
 
 
-def assert_exact(unit: Unit, rng: Generator) -> None:
+def assert_exact(unit: Unit, rng: Generator, prices: Prices | None = None) -> None:
     periods = len(unit.must_be_on)
     fleet = Fleet.of([unit], periods)
-    prices, masks = random_prices(rng, periods, unit), random_masks(rng, unit)
+    prices, masks = prices or random_prices(rng, periods, unit), random_masks(rng, unit)
     expected = plain_value(unit, prices, masks)
     found, values = cheapest_schedules(fleet, prices, masks, np.array([np.inf]))
     assert values[0] == pytest.approx(expected, abs=1e-3)
@@ -116,6 +116,16 @@ def test_finds_the_optimum_where_capacity_and_costs_change(seed: int) -> None:
         available_mw = unit.minimum_mw + shares * (unit.maximum_mw - unit.minimum_mw)
         cost_factor = rng.choice([0, 0.5, 1, 1, 2], periods)
         assert_exact(replace(unit, available_mw=available_mw, cost_factor=cost_factor), rng)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_finds_the_optimum_where_a_spell_must_outlast_a_peak(seed: int) -> None:
+    """Many starts are then alive at once, and are carried as one."""
+    rng = np.random.default_rng(seed)
+    for _ in range(UNITS_A_SEED // 2):
+        unit = replace(random_unit(rng, 40), min_up_periods=int(rng.integers(8, 20)))
+        shares = rng.uniform(0, 0.5, (1, 40)) + 10 * (rng.random(40) < 0.1)
+        assert_exact(unit, rng, Prices((typical_price([unit]) or 30) * shares, np.zeros(40)))
 
 
 def test_brackets_the_optimum_where_an_earlier_stop_can_matter() -> None:

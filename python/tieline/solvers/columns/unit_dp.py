@@ -4,8 +4,8 @@ A schedule is a sequence of spells: stretches of periods in which the unit is on
 the least value so far is a convex piecewise linear function of the present output, which is carried
 forward a period at a time. Spells are then chained through minimum down times and start-up costs.
 See Frangioni and Gentile, Operations Research 54(4), 2006; reserve is our addition. All spells
-advance together, and one goes once it is hopeless or another is as good at every output. Few then
-live at a time, so the work is about linear in the horizon.
+advance together, and one goes once it is hopeless or another is as good at every output. Those that
+differ only by a constant are carried as one. So the work is about linear in the horizon.
 
 A *value* is cost less earnings. Output is measured above the minimum. A function is an array of
 knots (MW, value, slope to the right) and a count; a count of zero means infeasible.
@@ -27,6 +27,7 @@ ROUNDING_MW = 1e-6  # by which a limit may be missed, so that data exactly on on
 BEFORE = -1  # the start of a spell, or the stop, that precedes period 0
 # A first search looks no further above the lower bound than these shares of it and of a start.
 _HOPED_SHARE, _HOPED_STARTS = 0.03, 0.3
+_SAME_SHARE = 1e-12
 _FIRST, _MIDDLE, _LAST = 0, 1, 2  # the places of a period in its spell
 
 
@@ -88,6 +89,13 @@ class _Scratch(NamedTuple):
     functions: Floats  # [slot]; the last three are for passing results
     knots: Ints  # [slot]
     start: Ints  # [slot]
+    # A slot also stands for a queue of older spells, which are dearer but may stop sooner.
+    eldest: Ints  # [slot]: the start of the first in that queue, which ends with its own spell
+    premium: Floats  # [slot]: by how much that one is dearer
+    younger: Ints  # [start]: the next in the queue
+    saving: Floats  # [start]: by how much that one is cheaper
+    carrier: Ints  # [start]: the spell whose slot it joined
+    carried_from: Ints  # [start]: the period
     slots: Ints  # those of the live spells, oldest first, and then the free ones
     best_mw: Floats  # [place, period]: the output, were there no ramps
     least: Floats  # [place, period]: the value at that output
@@ -112,6 +120,12 @@ def _scratch(periods: int, knots: int, _thread: int) -> _Scratch:
         functions=np.empty((times + 3, times * (knots + 3) + 5, 3)),
         knots=np.empty(times, np.int64),
         start=np.empty(times, np.int64),
+        eldest=np.empty(times, np.int64),
+        premium=np.empty(times),
+        younger=np.empty(times, np.int64),
+        saving=np.empty(times),
+        carrier=np.empty(times, np.int64),
+        carried_from=np.empty(times, np.int64),
         slots=np.arange(times),
         best_mw=np.empty((3, periods)),
         least=np.empty((3, periods)),
@@ -338,6 +352,8 @@ def _start(
 def _begin_spell(scratch: _Scratch, live: int, start: int, mw: float, value: float) -> int:
     slot = scratch.slots[live]
     scratch.start[slot], scratch.knots[slot] = start, 1
+    scratch.eldest[slot], scratch.premium[slot] = start, 0.0
+    scratch.carried_from[start] = len(scratch.slots)
     _set_knot(scratch.functions[slot], 0, mw, value, 0.0)
     return live + 1
 
@@ -354,6 +370,8 @@ def _advance_spells(unit: _Unit, t: int, live: int, cutoff: float, scratch: _Scr
         slot = slots[i]
         value = _advance_spell(unit, t, slot, cutoff, scratch)
         if value < np.inf and not (kept > 0 and _dominates(scratch, slots[kept - 1], slot)):
+            if kept > 0 and not _may_stop(unit, scratch.start[slots[kept - 1]], t + 2):
+                kept -= _absorb(scratch, slot, slots[kept - 1], t)
             slots[i], slots[kept], kept = slots[kept], slot, kept + 1
             if value < leading_value and _may_stop(unit, scratch.start[slot], t + 2):
                 leader, leading_value = slot, value
@@ -380,9 +398,13 @@ def _advance_spell(unit: _Unit, t: int, slot: int, cutoff: float, scratch: _Scra
     )
     if value + scratch.rest_if_on[t] >= cutoff:
         return np.inf
-    least = value + scratch.least[_LAST, t]
+    while scratch.eldest[slot] != start and _may_stop(
+        unit, scratch.younger[scratch.eldest[slot]], stop
+    ):
+        _drop_eldest(scratch, slot)
+    least = value + scratch.premium[slot] + scratch.least[_LAST, t]
     may_pay = least < scratch.stop_value[stop] and least + scratch.rest_if_stopped[stop] < cutoff
-    if may_pay and _may_stop(unit, start, stop):
+    if may_pay and _may_stop(unit, scratch.eldest[slot], stop):
         _end_spell(unit, t, slot, scratch)
     scratch.knots[slot] = knots = _produce(spread, count, unit, t, cap_mw, so_far)
     return so_far[_lowest(so_far, knots), VALUE] if knots > 0 else np.inf
@@ -400,8 +422,9 @@ def _end_spell(unit: _Unit, t: int, slot: int, scratch: _Scratch) -> None:
     )
     count = _produce(spread, count, unit, t, top_mw, ended)
     k = _lowest(ended, count)
-    if count > 0 and ended[k, VALUE] < scratch.stop_value[stop]:
-        scratch.stop_value[stop], scratch.start_of[stop] = ended[k, VALUE], start
+    value = ended[k, VALUE] + scratch.premium[slot]
+    if count > 0 and value < scratch.stop_value[stop]:
+        scratch.stop_value[stop], scratch.start_of[stop] = value, scratch.eldest[slot]
         scratch.last_mw[stop, 0], scratch.last_mw[stop, 1] = before_mw, ended[k, MW]
 
 
@@ -418,6 +441,37 @@ def _dominates(scratch: _Scratch, slot: int, other_slot: int) -> bool:
         if _along(one, i, other[k, MW]) > other[k, VALUE]:
             return False
     return True
+
+
+@helper
+def _absorb(scratch: _Scratch, slot: int, older_slot: int, t: int) -> bool:
+    """Take over an older slot's spells, if its function is this one's plus a positive constant."""
+    own, older, knots = scratch.functions[slot], scratch.functions[older_slot], scratch.knots[slot]
+    extra = older[0, VALUE] - own[0, VALUE]
+    if knots != scratch.knots[older_slot] or extra <= 0:
+        return False
+    for k in range(knots - 1, -1, -1):
+        rounding = _SAME_SHARE * (1 + abs(own[k, VALUE]))
+        is_parallel = abs(older[k, VALUE] - own[k, VALUE] - extra) <= rounding
+        if not is_parallel or abs(older[k, MW] - own[k, MW]) > _SAME_SHARE * own[k, MW]:
+            return False
+    while scratch.premium[slot] >= extra and scratch.eldest[slot] != scratch.start[slot]:
+        _drop_eldest(scratch, slot)
+    start = scratch.start[older_slot]
+    scratch.younger[start], scratch.saving[start] = (
+        scratch.eldest[slot],
+        extra - scratch.premium[slot],
+    )
+    scratch.carrier[start], scratch.carried_from[start] = scratch.start[slot], t + 1
+    scratch.eldest[slot] = scratch.eldest[older_slot]
+    scratch.premium[slot] = scratch.premium[older_slot] + extra
+    return True
+
+
+@helper
+def _drop_eldest(scratch: _Scratch, slot: int) -> None:
+    scratch.premium[slot] -= scratch.saving[scratch.eldest[slot]]
+    scratch.eldest[slot] = scratch.younger[scratch.eldest[slot]]
 
 
 @helper
@@ -505,8 +559,10 @@ def _trace_spell(
     """Write a spell backwards: each output is the best one that can still reach the next."""
     first, mw = max(start, 0), scratch.last_mw[stop, 1]
     for t in range(stop - 1, first - 1, -1):
-        is_last = t == stop - 1
-        before_mw = scratch.last_mw[stop, 0] if is_last else scratch.best_before_mw[start, t]
+        is_last, carrier = t == stop - 1, start
+        while scratch.carried_from[carrier] <= t:
+            carrier = scratch.carrier[carrier]
+        before_mw = scratch.last_mw[stop, 0] if is_last else scratch.best_before_mw[carrier, t]
         before_mw = min(max(before_mw, mw - unit.ramp_up_mw), mw + unit.ramp_down_mw)
         cap_mw = _cap_mw(unit, t, start, is_last and _shuts_down(unit, stop, len(on)))
         on[t], output_mw[t] = True, unit.minimum_mw + mw
