@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from tieline.solvers.columns import ColumnRelaxation, equilibrium
+from tieline.solvers.columns import ColumnRelaxation, descent
 from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.reach import least_exports
 from tieline.solvers.money import typical_price
@@ -52,7 +52,7 @@ def test_a_bound_is_tight(seed):
 @pytest.mark.parametrize("passes", [1, 4, 60])
 @pytest.mark.parametrize("seed", SEEDS)
 def test_bounds_hold_however_early_it_stops(seed, passes, monkeypatch):
-    monkeypatch.setattr(equilibrium, "_MOST_PASSES", passes)
+    monkeypatch.setattr(descent, "_MOST_PASSES", passes)
     problem, solver, terms, free = case(seed, odd_startups=seed % 2 == 1)
     solver.solve(terms, free)
     proofs = solver.tangent(), (terms.multipliers, solver.bound(terms.multipliers, 1e4))
@@ -72,6 +72,14 @@ def test_a_scarce_hour_does_not_excuse_errors_in_the_others(seed):
     expected = ColumnRelaxation(problem, 1e-10).solve(terms, free)
     found = Equilibrium(problem, typical_price(problem.units) or 1).solve(terms, free)
     assert np.abs(found.marginal_cost - expected.marginal_cost)[:, :-3].mean() < 1
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_schedule_on_offer_is_withdrawn_when_fixings_forbid_it(seed, monkeypatch):
+    monkeypatch.setattr(descent, "_MOST_PASSES", 1)
+    _, solver, terms, free = case(seed)
+    fixings = solver.solve(terms, free).on.astype(np.int8)
+    assert (solver.solve(terms, fixings).on == fixings).all()
 
 
 def test_a_twin_and_impossible_fixings_leave_a_solver_as_it_was():

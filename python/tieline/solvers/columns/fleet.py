@@ -103,14 +103,14 @@ class Fleet(NamedTuple):
 
 
 def _pack_curves(units: Sequence[Unit]) -> Floats:
-    knots = max((len(unit.curve_mw) for unit in units), default=1)
-    curves = np.full((len(units), knots + 1, 3), np.inf)
-    for curve, unit in zip(curves, units, strict=True):
-        slopes = (
-            np.diff(unit.curve_cost) / np.diff(unit.curve_mw) if len(unit.curve_mw) > 1 else [0]
-        )
-        pieces = len(slopes)
-        curve[:pieces].T[:] = unit.curve_mw[:pieces], unit.curve_cost[:pieces], slopes
+    knots = np.array([len(unit.curve_mw) for unit in units], np.int64)[:, None]
+    knot = np.arange(knots.max(initial=1) + 1)
+    curves = np.zeros((len(units), len(knot), 3))
+    mw, cost, slope = curves.transpose(2, 0, 1)
+    mw[knot < knots] = np.concatenate([[], *(unit.curve_mw for unit in units)])
+    cost[knot < knots] = np.concatenate([[], *(unit.curve_cost for unit in units)])
+    np.divide(np.diff(cost), np.diff(mw), out=slope[:, :-1], where=knot[1:] < knots)
+    curves[knot >= np.maximum(knots - 1, 1)] = np.inf
     return curves
 
 

@@ -38,12 +38,13 @@ class Network:
         """Return the problem with sites in place of buses. The lines and loads stay here."""
         site = {bus: index for index, bus in enumerate(self.sites.tolist())}
         flows = problem.market_flows
+        units = (u if site[u.bus] == u.bus else replace(u, bus=site[u.bus]) for u in problem.units)
         return replace(
             problem,
             load_share=np.full(len(site), 1 / len(site)),
             lines=(),
             reliefs=tuple(each for each in problem.reliefs if each.need != Need.LINE_CAPACITY),
-            units=tuple(replace(each, bus=site[each.bus]) for each in problem.units),
+            units=tuple(units),
             renewables=tuple(replace(each, bus=site[each.bus]) for each in problem.renewables),
             ties=tuple(replace(each, bus=site[each.bus]) for each in problem.ties),
             components=tuple(_moved(each, site) for each in problem.components),

@@ -16,7 +16,7 @@ from tieline.solvers.columns.master import Master
 from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.predictor import Predictor, first_prices
 from tieline.solvers.columns.start_cost import last_stop_decides, start_cost
-from tieline.solvers.columns.unit_dp import cheapest_schedules
+from tieline.solvers.columns.unit_dp import any_schedules, cheapest_schedules
 from tieline.solvers.losses import without_burning
 from tieline.solvers.money import money_unit, typical_price
 from tieline.solvers.problem import AreaProblem
@@ -25,7 +25,6 @@ from tieline.solvers.relaxation import (
     OFF,
     ON,
     Fixings,
-    ImpossibleFixingsError,
     Solution,
     Tangent,
     Terms,
@@ -229,14 +228,8 @@ class ColumnRelaxation:
         self._master.add(self._any_schedules(self._master.mixture.breaks(masks), masks))
 
     def _any_schedules(self, wanted: Bools, masks: Masks) -> Schedules:
-        """Return the best schedules of the wanted units, however dear."""
         prices = self._coupling.prices(self._coupling.vertex.duals)
-        cutoffs = np.where(wanted, np.inf, -np.inf)
-        found, values = cheapest_schedules(self._fleet, prices, masks, cutoffs)
-        if (values == np.inf).any():
-            name = self._units[np.argmax(values)].name
-            raise ImpossibleFixingsError(f"no schedule of {name} obeys its fixings")
-        return found
+        return any_schedules(self._fleet, prices, masks, wanted)
 
     def _converge(self, terms: Terms, masks: Masks) -> Coupling:
         """Alternate between master and units. Return a copy of the coupling at the best bound."""
