@@ -1,6 +1,9 @@
 package method
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // A run whose gap is wide keeps its best agreement and goes on making attempts. This file says for how long.
 // journal/improving.md has the measurements.
@@ -41,6 +44,10 @@ func worthAnotherAttempt(b *branch) bool {
 	areas := len(r.Names)
 	if patience = min(patience, float64(areas*areas*r.Settings.Offers.FailuresAnArea)); len(r.traders()) == areas {
 		patience = min(patience, float64(areas*r.Settings.Offers.FailuresAnArea))
+	}
+	// A move changes every area at once. Among very many, one area's luck is lost in the others' bad luck.
+	if crowd := float64(areas) / float64(r.Settings.Offers.MostAreas); crowd > 1 {
+		patience = math.Floor(patience / (crowd * crowd * crowd))
 	}
 	return float64(r.Attempts-r.LastGainAt) < patience && r.Budget.mayImprove()
 }

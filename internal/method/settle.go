@@ -71,6 +71,7 @@ func (s *settling) step(b *branch) event {
 	s.Residual = m.primalResidual()
 	settings, rounds := r.Settings.Settle, b.StageRounds
 	near := m.estimatedGap(called) <= settings.Tolerance*math.Pow(max(r.Budget.haste(), float64(rounds-1)), 2)*r.Equilibrium.ValueTraded
+	near = near && s.Residual <= r.Settings.Price.MismatchTolerance/r.Settings.Price.MostLeniency*r.Equilibrium.ValueTraded // To confirm more is dear.
 	stalled := s.Residual > settings.StalledShare*was
 	// Fixing ended with every unit fixed, so where calls are dear its last round may count as the first of these.
 	judged := rounds > 0 || r.Budget.dear() && !b.Attempt.SettledAgain && m.every(called) && !r.Coupling.Meshed()
