@@ -84,11 +84,20 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 	if b.Attempt.Number > 0 { // Haste may be why the first attempt was not good enough.
 		tolerance = s.CalmTolerance / r.Settings.Price.MostLeniency
 	}
+	if hasRoom(b) {
+		tolerance = s.CalmTolerance * r.Settings.Price.MostLeniency * float64(1+f.Repriced)
+	}
 	if b.Attempt.Move != nil {
 		most = r.Settings.Improve.MostRepricing
 	}
 	calm := unrest <= tolerance && !b.Market.anywhere((*area).shortIn)
 	return f.Rung <= len(s.RungsMW) && !calm && f.Repriced < most && r.Budget.affords(s.RoundsPerRepricing*(f.Repriced+1))
+}
+
+// hasRoom reports whether the first attempt's gap is so narrow that a round is worth more than what it would gain.
+func hasRoom(b *branch) bool {
+	r := b.run
+	return b.Attempt.Number == 0 && !r.Coupling.Meshed() && r.within(b.Market.optimalityResidual(), min(r.Settings.Improve.NarrowGap*r.Budget.haste(), r.Settings.Improve.WideGap))
 }
 
 // askForBetterPlan is for when a slow area's plan strains the others although they have fixed no unit. Their prices
@@ -110,7 +119,7 @@ func (f *fixing) askForBetterPlan(b *branch) bool {
 
 // climb goes on to a further rung. When time is short it goes as far as the remaining rounds demand.
 func (f *fixing) climb(b *branch) {
-	if f.Stride++; f.Repriced > 0 || f.Turns.Taken > 0 || b.Attempt.Number > 0 && b.Attempt.Move == nil {
+	if f.Stride++; f.Repriced > 0 && !hasRoom(b) || f.Turns.Taken > 0 || b.Attempt.Number > 0 && b.Attempt.Move == nil {
 		f.Stride = 1
 	}
 	s := b.run.Settings.Fix

@@ -88,7 +88,7 @@ func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
 		}
 	}
 	if moved && b.StageRounds >= b.run.Settings.Confirm.RoundsPerTry {
-		p.LeastMisses += 2
+		p.LeastMisses = min(p.LeastMisses+2, b.StageRounds-2)
 	}
 	if open < p.Fewest {
 		p.Fewest, p.NarrowedAt = open, b.StageRounds

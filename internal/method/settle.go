@@ -76,6 +76,10 @@ func (s *settling) step(b *branch) event {
 	// Fixing ended with every unit fixed, so where calls are dear its last round may count as the first of these.
 	judged := rounds > 0 || r.Budget.dear() && !b.Attempt.SettledAgain && m.every(called) && !r.Coupling.Meshed()
 	done := judged && near || rounds > 1 && stalled || rounds >= settings.MostRounds
+	// Rounds of confirming cost ten of these, and lose more. So a first attempt that has no room for that goes on a little.
+	if b.Attempt.Number == 0 && rounds < r.Settings.Confirm.ExactRounds && m.estimatedGap(called) > settings.Tolerance*r.Equilibrium.ValueTraded {
+		done = done && (r.Budget.roundsAreLong() || r.within(m.with(b.Attempt.Fixed).optimalityResidual(), r.Settings.Improve.NarrowGap))
+	}
 	if done && m.stillSteering(rounds, b.Attempt.Resumed) {
 		done = false
 		m.stiffen(r.Settings.Kirchhoff.SettleGrowth)

@@ -88,15 +88,15 @@ func (p *pricing) worthTesting(b *branch) bool {
 	return p.Rounds >= s.PatientRounds || m.estimatedGap(called) <= tolerance
 }
 
-// leniency widens the tolerances when calls are dear, and more when time is short or ties are many. It also grows in a
-// very long run, where the solvers' own accuracy may be all that is left. Beyond its largest value the
+// leniency widens the tolerances when calls are dear, and more when time is short or ties are many. It also grows with each
+// failed test and in a very long run, where the solvers' own accuracy may be all that is left. Beyond its largest value the
 // prices have not converged, and the run goes on. The gap bound holds whatever is accepted here.
 func (p *pricing) leniency(b *branch) float64 {
 	s := b.run.Settings.Price
 	if b.run.Budget.hurried() || b.run.Budget.ManyTies {
 		return s.MostLeniency
 	}
-	return min(max(math.Sqrt(b.run.Budget.haste()), float64(p.Rounds)/float64(2*s.PatientRounds)), s.MostLeniency)
+	return min(max(math.Sqrt(b.run.Budget.haste()), float64(1+p.FailedTests), float64(p.Rounds)/float64(2*s.PatientRounds)), s.MostLeniency)
 }
 
 // askForBounds opens a test. A slow area whose last call proved a bound is not called.
