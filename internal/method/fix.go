@@ -97,7 +97,7 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 // hasRoom reports whether the first attempt's gap is so narrow that a round is worth more than what it would gain.
 func hasRoom(b *branch) bool {
 	r := b.run
-	return b.Attempt.Number == 0 && !r.Coupling.Meshed() && r.within(b.Market.optimalityResidual(), min(r.Settings.Improve.NarrowGap*r.Budget.haste(), r.Settings.Improve.WideGap))
+	return b.Attempt.Number == 0 && !r.Coupling.Meshed() && r.within(max(b.Market.optimalityResidual(), b.Market.gap()), min(r.Settings.Improve.NarrowGap*r.Budget.haste(), r.Settings.Improve.WideGap))
 }
 
 // askForBetterPlan is for when a slow area's plan strains the others although they have fixed no unit. Their prices
@@ -162,6 +162,8 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 		task.Share = float64(f.Rung-f.RungBelow) / float64(len(s.RungsMW)+1-f.RungBelow)
 		if f.Turns.Taken > 0 {
 			task.Rounding = f.Turns.Rounding
+		} else if move == nil && f.RungBelow > 0 && slices.Contains(a.Shortfall, true) { // No price has mended that, so it decides afresh.
+			task.Release, task.Seed = true, task.Seed+uint32(f.Rung)
 		}
 	}
 	// The areas take turns, or they would all answer the same price with the same correction.

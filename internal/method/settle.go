@@ -78,7 +78,7 @@ func (s *settling) step(b *branch) event {
 	done := judged && near || rounds > 1 && stalled || rounds >= settings.MostRounds
 	// Rounds of confirming cost ten of these, and lose more. So a first attempt that has no room for that goes on a little.
 	if b.Attempt.Number == 0 && rounds < r.Settings.Confirm.ExactRounds && m.estimatedGap(called) > settings.Tolerance*r.Equilibrium.ValueTraded {
-		done = done && (r.Budget.roundsAreLong() || r.within(m.with(b.Attempt.Fixed).optimalityResidual(), r.Settings.Improve.NarrowGap))
+		done = done && (r.Budget.roundsAreLong() || r.within(m.with(b.Attempt.Fixed).gap(), r.Settings.Improve.NarrowGap))
 	}
 	if done && m.stillSteering(rounds, b.Attempt.Resumed) {
 		done = false
