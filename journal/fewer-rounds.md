@@ -30,3 +30,21 @@ tolerances did not show it (79 and 118 rounds). Comparing single answers with th
 
 The method's own work at 60 areas, 150 ties and 192 periods is 43 ms and 19 MB of allocations a round on four busy cores, a third of it in the
 clearing (`BenchmarkAContinentalRun`). That is 3% of a round, so it was left.
+
+## Fixing, at continental size
+
+Once pricing was quick, the rounds of fixing were three quarters of the wait, at a gap of 0.03%.
+
+| Change | Result |
+|---|---|
+| While the gap has room, rungs are repriced less and taken faster | An ordinary day fixes in 3 rounds instead of 6, 0.002% dearer. Judged by the residuals alone, a scarce day's gap went from 0.038 to 0.068%. With the mismatch's value counted it is 0.045%, in 7 rounds instead of 9. |
+| Without room, at least five rounds of settling | Fourteen took a scarce day from 0.074 to 0.052%, for 2.8 s. Five were not measured alone. |
+| Each failed stopping test widens the next | A solar day of 60 areas spent 27 rounds on three more tests. A tolerance 3.5 times as wide did a scarce day no harm. |
+| An area that stays short decides afresh | A solar day fixes in 17 rounds instead of 50. |
+| Few moves among many areas | 900 s of attempts at 60 small areas found nothing better than the first. |
+
+Still open: that solar day (60 areas, 48 periods, 100 buses, before these changes) had no agreement after 110 rounds. Confirming took its gap from
+0.56 to 0.88% of the value traded, with hundreds of small misses between congested networks.
+
+Seventeen settings went: five switches, and others that were merged with a near twin or removed with their rule.
+That is far from half. Relief now acts in 4 of 400 runs of the day that was made for it, and is the next candidate.

@@ -97,7 +97,7 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 // hasRoom reports whether the first attempt's gap is so narrow that a round is worth more than what it would gain.
 func hasRoom(b *branch) bool {
 	r := b.run
-	return b.Attempt.Number == 0 && !r.Coupling.Meshed() && r.within(max(b.Market.optimalityResidual(), b.Market.gap()), min(r.Settings.Improve.NarrowGap*r.Budget.haste(), r.Settings.Improve.WideGap))
+	return b.Attempt.Number == 0 && b.Market.every(called) && !r.Coupling.Meshed() && r.within(max(b.Market.optimalityResidual(), b.Market.gap()), min(r.Settings.Improve.NarrowGap*r.Budget.haste(), r.Settings.Improve.WideGap))
 }
 
 // askForBetterPlan is for when a slow area's plan strains the others although they have fixed no unit. Their prices
