@@ -21,6 +21,9 @@ func (m *market) valueTraded() float64 {
 	for _, a := range m.Areas {
 		capacityMW += a.CapacityMW
 	}
+	if len(m.coupling.Limits) > 0 { // Those shrink the trade, but not the costs that it stands for.
+		capacityMW *= m.settings.Price.MostLeniency
+	}
 	return max(m.valueOfExports(), m.settings.Price.LeastTradedShare*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice/2)
 }
 
