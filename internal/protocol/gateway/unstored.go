@@ -16,7 +16,7 @@ import (
 // were answered, so a write counts some in advance, and the next one gives back those that were not used.
 const (
 	callsInAdvance = 32
-	// unstoredFor bounds the work that a failover can cost a what-if.
+	// After unstoredFor, new results are stored. The earlier ones stay in memory alone.
 	unstoredFor = 20 * time.Second
 	// mostUnstoredBytes bounds the memory of a run's states.
 	mostUnstoredBytes = 8 << 20

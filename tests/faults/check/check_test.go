@@ -125,6 +125,15 @@ func (s *story) priceAgainWithoutEnd(start float64) {
 	s.report("3", start+5, "price", 45, false)
 }
 
+// startOver adds a run that returns to pricing some times between seconds 31 and 32, and is then refused.
+func (s *story) startOver(whatIf bool, times uint32) {
+	s.run(record.Request{Key: "3", Deadline: 3 * time.Second, WhatIf: whatIf}, 30, refused("deadline", 2))
+	for i := range times {
+		s.report("3", 31.2+0.4*float64(i), "price", 21+2*i, false)
+		s.report("3", 31.4+0.4*float64(i), "fix", 22+2*i, false)
+	}
+}
+
 // hurry gives run "2" a shorter deadline.
 func (s *story) hurry(deadline time.Duration) {
 	for i := range s.Calls {
@@ -246,6 +255,12 @@ var doctorings = []doctoring{
 	{"a run prices again", func(s *story) { s.again(1, span(21.5, 21.6)).Run.Stage = "price" }, []string{"resumes"}},
 	{"a cold run prices again, counting on", func(s *story) { s.report("1", 11.2, "price", 25, false) }, []string{"resumes"}},
 	{"a warm run prices again, counting on", func(s *story) { s.report("2", 21.2, "price", 25, true) }, []string{"resumes"}},
+	{"a gateway's fault restarts a what-if", func(s *story) { s.startOver(true, 1); s.fault(span(31, 32), "n") }, nil},
+	{"it does so twice", func(s *story) { s.startOver(true, 2); s.fault(span(31, 32), "n") }, []string{"resumes"}},
+	{"it restarts a publishing run", func(s *story) { s.startOver(false, 1); s.fault(span(31, 32), "n") }, []string{"resumes"}},
+	{"it was over before the what-if", func(s *story) { s.startOver(true, 1); s.fault(span(28, 29), "n") }, []string{"resumes"}},
+	{"the coordinator's restarts a what-if", func(s *story) { s.startOver(true, 1); s.fault(span(31, 32), "c") }, []string{"resumes"}},
+	{"a worker's restarts a what-if", func(s *story) { s.startOver(true, 1); s.fault(span(31, 32), "north-worker") }, []string{"resumes"}},
 	{"a run gets its warm start back", func(s *story) { s.report("2", 21.2, "price", 25, false) }, []string{"resumes"}},
 	{"a run forgets a solve", func(s *story) { s.again(1, span(21.5, 21.6)).Run.Solves-- }, []string{"resumes"}},
 	{"an overtaken run counts afresh", func(s *story) { s.overlap(); s.report("2", 21.2, "price", 1, true) }, []string{"resumes"}},

@@ -171,6 +171,7 @@ func resumes(h *history, complain complain) {
 		// So has one whose files have been revised. A what-if stays with its base.
 		hasPast := r.request.FromPeriod > 0 || !r.Start.IsZero()
 		var furthest record.Call
+		freshStarts := 0
 		for _, call := range r.calls {
 			if call.Run.ID == "" || call.Op == record.Command {
 				continue
@@ -179,6 +180,10 @@ func resumes(h *history, complain complain) {
 			countsBack := after.Round < before.Round || after.Solves < before.Solves
 			lostWork := startedOver(before, after) && !h.mayHaveHeld(r, call.End) &&
 				(r.request.WhatIf || !(h.overtaken(r, call.End) && (hasPast || h.revised(record.Span{Start: r.known.Start, End: call.End}))))
+			if lostWork && r.request.WhatIf && before.Warm == after.Warm && after.Round > before.Round {
+				freshStarts++
+				lostWork = freshStarts > h.gatewaysStruck(record.Span{Start: r.known.Start, End: call.End})
+			}
 			if call.Start.After(furthest.End) && (countsBack || lostWork) {
 				complain("%s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
 				break
@@ -197,6 +202,18 @@ func startedOver(before, after record.Progress) bool {
 		return after.Warm && before.Round > 0
 	}
 	return before.PastPricing() && !after.PastPricing()
+}
+
+// gatewaysStruck counts the areas whose gateways may have changed their leaders in the span. Each can make a what-if
+// start over once, since only its first leader keeps results in memory alone.
+func (h *history) gatewaysStruck(span record.Span) (count int) {
+	for _, area := range h.areas {
+		ofArea := func(node string) bool { return h.Setup.Groups[node] == area }
+		if h.faulty(span, func(f record.Fault) bool { return slices.ContainsFunc(f.Nodes, ofArea) }) {
+			count++
+		}
+	}
+	return count
 }
 
 // overtaken reports whether another run may have committed while this one was open, by some time. A run
