@@ -16,7 +16,7 @@ the simplex with about six free units. We had believed that so few were harmless
 [The equilibrium](equilibrium.md) cannot replace the first-order method there: its calls took 3 to 6 s against 0.5 s.
 
 The run then agreed after 227 s, with a gap bound of 19%. On a replicated cluster with three cores it committed after 207 s, with a gap bound of 30% and a cost 14% above the rehearsal's.
-So its commitments are poor, and much depends on luck.
+With the longer dives described below, a rehearsal took 521 s for 26%, because one area searched in each of 30 rounds of settling. So its commitments are poor, and much depends on luck.
 
 That left the compact master nothing to do but the areas that the first-order method could not take: those with stores, load shapes, line outages or priced overloads. It now takes them,
 and e898f3a3 deleted that master. A load shape adds only a multiple of the total injection to a row, so one dense matrix still serves all periods.
