@@ -199,8 +199,9 @@ class Diver:
         is short, or off its targets, ends no run, and later rounds can mend it."""
         if node.is_rough and rounding.integral and not rounding.is_rough:
             return True  # Any leap in cost was mostly hidden in the node.
-        is_exhausted = self._impatience == 2**_MOST_DOUBLINGS
-        if is_exhausted and (rounding.has_shortfall or self._strays(rounding)):
+        if self._impatience == 2**_MOST_DOUBLINGS and self._strays(rounding):
+            return True
+        if rounding.has_shortfall and self._work > self.settings.shortfall_at * self._patience:
             return True
         haste = self._impatience if root.is_near(rounding, WIDEST_GAP) else 1
         return node.is_near(rounding, self.settings.class_share * haste)

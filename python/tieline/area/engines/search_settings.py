@@ -61,6 +61,7 @@ class SearchSettings:
     patient_work: float = 600_000
     doubling_work_share: float = 0.2
     last_search_at: float = 2
+    shortfall_at: float = 6  # from this multiple it takes a rounding that leaves it short
     work_of_later_tries: float = 2
     work_of_smaller_areas: float = 8
     # So has a dive in a large network, whose pockets need their units decided one by one.
