@@ -6,6 +6,8 @@ from dataclasses import replace
 from functools import cached_property
 from typing import Self
 
+import numpy as np
+
 from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
@@ -13,7 +15,6 @@ from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.hybrid import HybridRelaxation
 from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.plain import PlainRelaxation
-from tieline.solvers.probing import Probing
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
     FREE,
@@ -26,6 +27,7 @@ from tieline.solvers.relaxation import (
 
 log = logging.getLogger(__name__)
 
+_REMEMBERED_SOLVES = 3
 _EXACT_PERIODS, _EXACT_BUSES = 48, 60  # up to here a wholly exact dive is as quick, and cheaper
 _FEW_UNITS = 24  # with no more that are free, exact solves are quick
 _STRICTNESS = 10  # against pricing, whose errors the next round mends. A fixed unit stays fixed.
@@ -89,13 +91,15 @@ class BackedRelaxation:
 
 
 class BackedDispatcher:
-    """The same for the solvers of dives and plans, behind which stands column generation."""
+    """The same for the solver of dives and plans, behind which stands column generation."""
 
     def __init__(
         self, problem: AreaProblem, origin: Coupling | None = None, rough: Equilibrium | None = None
     ) -> None:
-        self._problem, self._exact = problem, Probing(Dispatcher(problem, origin))
-        self._rough = Probing(rough.twin()) if rough else None
+        self._problem, self._fast = problem, Dispatcher(problem, origin)
+        self._rough = rough and rough.twin()
+        self._terms: Terms | None = None  # of the last exact solve
+        self._ends: list[tuple[Fixings, Dispatcher]] = []  # of the last ones under those
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
         """Moves are slow to find the optimum of many free units from afar. But they do well near
@@ -105,27 +109,39 @@ class BackedDispatcher:
         strictness = _STRICTNESS_THERE if is_large else _STRICTNESS
         try:
             if self._rough and has_many and not (terms.pin_prices.any() or terms.exact_prices):
-                with self._rough.nearest(terms, fixings) as rough:
-                    solution = rough.solve(terms, fixings, strictness)
-                self._exact.latest.origin = rough.last_coupling
+                solution = self._rough.solve(terms, fixings, strictness)
+                self._fast.origin = self._rough.last_coupling
                 return solution
-            with self._exact.nearest(terms, fixings) as exact:
-                return exact.solve(terms, fixings)
+            return self._exactly(terms, fixings)
         except ImpossibleFixingsError:
             raise
         except Exception:
             log.exception("the dispatch failed, and the column solver takes this call")
-            self._exact, self._rough = Probing(Dispatcher(self._problem)), None
+            self._fast, self._rough, self._terms = Dispatcher(self._problem), None, None
             return ColumnRelaxation(self._problem).solve(replace(terms, exact_prices=True), fixings)
 
     def twin(self) -> Self:
         twin = copy(self)
-        twin._exact = Probing(self._exact.latest.twin())
-        twin._rough = self._rough and Probing(self._rough.latest.twin())
+        twin._fast, twin._ends = self._fast.twin(), []
+        twin._rough = self._rough and self._rough.twin()
         return twin
 
     def with_ties(self, problem: AreaProblem) -> Self:
         twin = copy(self)
-        twin._problem, twin._rough = problem, None
-        twin._exact = Probing(self._exact.latest.with_ties(problem))
+        twin._problem, twin._fast = problem, self._fast.with_ties(problem)
+        twin._rough, twin._ends = None, []
         return twin
+
+    def _exactly(self, terms: Terms, fixings: Fixings) -> Solution:
+        """Start from the recent solve with the nearest fixings, so that undoing a probe is free."""
+        ends = self._ends if terms is self._terms else []
+        ends = sorted(ends, key=lambda end: _distance(end[0], fixings))[: _REMEMBERED_SOLVES - 1]
+        solver = ends[0][1].twin() if ends else self._fast
+        solution = solver.solve(terms, fixings)
+        self._fast, self._terms, self._ends = solver, terms, [(fixings.copy(), solver), *ends]
+        return solution
+
+
+def _distance(old: Fixings, new: Fixings) -> int:
+    """Count the fixings to undo. To add one costs next to nothing."""
+    return int(np.count_nonzero((old != new) & (old != FREE)))
