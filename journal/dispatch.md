@@ -95,8 +95,14 @@ a solar study unconfirmed after 196 calls, against 75.
 A solve takes 5 ms in one area and 2 s in another, so a count of solves bounds nothing. Each solver now counts its work,
 at 55 to 130 ns a unit where we calibrated it, and results repeat. Beyond its allowance a dive returns to its best rounding
 of the class. It refuses one that is 2% above the relaxation, as [from any solver that gave up](a-solver-that-gave-up.md),
-unless that rounding is short or off its targets and so cannot end a run. On a solar day that took the slowest call in
+unless that rounding is off its targets, or after six allowances short, and so cannot end a run. On a solar day that took the slowest call in
 confirming from 15 s to 2 s.
+
+Halving the allowance of later tries in confirming halved the slowest call, but widened one solar study's first gap from
+0.13% to 0.38%. Snapshots of the rough solver, to undo a probe, saved nothing.
+
+In the continental study with stores and contingencies, the slowest call that fixed units took 37 s. A cap on each rough
+solve, and backtracking only after a short dive, took it to 6 s, and those of four other slow areas from 8 to 12 s to under 3 s.
 
 A large area no longer searches for a small miss in its first three rounds of confirming, and gives HiGHS only a
 shortfall. On two hourly studies of twelve areas, searching at once saved 0.002% and 0.004% of the cost, and took 0.13 to

@@ -48,13 +48,14 @@ def test_a_large_fleet_is_rounded_in_few_solves_and_at_little_cost(tmp_path: Pat
 
 @pytest.fixture(scope="module")
 def areas(tmp_path_factory: pytest.TempPathFactory) -> list[AreaProblem]:
-    folder = tmp_path_factory.mktemp("areas") / "study"
-    settings = Settings(
-        2, (200, 200), periods=12, seed=4, fleet=Fleet.RTS_GMLC, networks=Networks.NONE
-    )
-    FEASIBLE["plain"](settings).write(folder)
-    study = load_study(folder)
-    return [build_problem(AreaInputs.from_study(study, name)) for name in study.areas]
+    problems = []
+    for seed, fleet in ((3, Fleet.CA), (4, Fleet.RTS_GMLC)):
+        folder = tmp_path_factory.mktemp("areas") / "study"
+        settings = Settings(2, (200, 200), periods=12, seed=seed, fleet=fleet)
+        FEASIBLE["plain"](replace(settings, networks=Networks.NONE)).write(folder)
+        study = load_study(folder)
+        problems += [build_problem(AreaInputs.from_study(study, name)) for name in study.areas]
+    return problems
 
 
 def solves_to_commit(problem: AreaProblem, buses: int, *without: str) -> int:
@@ -75,7 +76,7 @@ def solves_to_commit(problem: AreaProblem, buses: int, *without: str) -> int:
 @pytest.mark.heuristic
 @pytest.mark.parametrize(
     ("name", "area", "buses"),
-    [("size-classes", 0, 1), ("rounding-up", 0, 1), ("impatient-dives", 1, 10_000)],
+    [("size-classes", 0, 1), ("rounding-up", 0, 1), ("impatient-dives", 2, 10_000)],
 )
 def test_a_heuristic_saves_a_quarter_of_a_dives_solves(
     name: str, area: int, buses: int, areas: list[AreaProblem]

@@ -30,7 +30,12 @@ def advance_and_mend(diver: Diver, node: Node, least_mw: float, *, backtracks: b
         released = to_release(is_tight, settings.mended_margin_periods)
         found = diver.advance(recommit(diver.afresh(exact=True), found, released, thorough=False))
     share = settings.backtrack_share
-    if not backtracks or node.is_near(found, share) or diver.has_large_network or not diver.may_search:
+    if (
+        not backtracks
+        or node.is_near(found, share)
+        or diver.has_large_network
+        or not diver.may_search
+    ):
         return found
     diver = diver.afresh()
     root, cutoff = (
