@@ -284,7 +284,7 @@ func TestARunIsRefusedWhenTheHorizonRollsPastIt(t *testing.T) {
 	s.wantCommitted(s.submit(at(0)), 1)
 	rolling := s.submit(at(1))
 	s.until(ordersRound(3), carryOn)
-	overtaken := s.submit(intraday(time.Minute))
+	overtaken := s.submit(intraday(2 * time.Minute)) // The roll would wait for a more urgent run.
 	s.wantCommitted(rolling, 2)
 	s.wantRefused(overtaken, pb.Run_REFUSAL_HORIZON_MOVED, 2)
 	if run := s.wantCommitted(s.submit(dayAhead(time.Minute)), 3); !proto.Equal(run.Start, rolling.run.Start) {
