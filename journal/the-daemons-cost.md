@@ -75,3 +75,58 @@ have not been shown. Nothing was measured with 60 areas.
 
 `make faults-held-bids`'s 62 faults and 16 of `make faults-partitions`'s kind broke no promise. A coordinator's leader
 handed over 4.3 s after it became lossy, and 3.9 s after it became slow. Those were not timed before the change.
+
+## A second reader
+
+### Attempts to break it
+
+Three areas with three replicas in each group, on three cores that were also compiling and testing.
+
+| Attempt | Outcome |
+|---|---|
+| A gateway's leader is killed, or paused, during two young what-ifs | All four were evaluated. The next term began after 2.8 and 1.5 s. |
+| A gateway's or the coordinator's leader is paused as an idle cluster gets a run | Both runs committed. The next term began after 1.4 and 0.8 s. |
+| A follower is paused through two runs, and the leader is killed as it wakes | The next term began after 1.9 s, and the next run committed. |
+| Twenty leaders each are stalled for 0.5, 0.7 and 0.9 s | 0, 0 and 2 elections. |
+| Sixteen faults of `make faults-partitions`'s kind | No promise broke. A lossy leader handed over after 5.1 s, and a slow one after 2.7 s. |
+| `up`, `down` and restarts, now that the daemon executes itself | The recorded ids stayed right. systemd was not tried. |
+
+Reading found two faults.
+
+- **A what-if's count could stay 32 too high without any failover.** The correction was dropped if more than eight errands
+  were out, if the run ended during a write, or if its own write failed. It is now queued and tried again. After a failover
+  the true count is unknowable without a write for each call, so the list now gives a range.
+- **An archive did not keep a store of large versions from filling.** By arithmetic, a version with 150 ties, 192 periods and
+  120 limits has about 4 MB, and 16 MiB is allowed. A day's 96 fit the quota either way, but the 1,000 that an archive leaves
+  need not. It now leaves fewer while the store is over half full.
+
+The simulator's check of lost states had become weaker than it needed to be: it let a new leader lose a state that was on its
+disk. It now excuses only one that was never stored.
+
+The coordinator's 1 GB over such a day was not measured, and is tight: up to 512 MB of the database are locked in memory, beside
+raft's 150 MB and the run.
+
+### What a waiting cluster does
+
+It sends no flows, and the method takes under 2% of the coordinator's time. About half went into the gateways' probes, eleven
+calls a second from each area. Those now share a lasting stream. With that, etcd looks for lagging watches once a second
+instead of ten times, three more polls keep to the beat, an unchanged key is not parsed again, and an idle follower probes a worker
+half as often. They were measured only together, alternately, with twelve areas.
+
+| | Before | After |
+|---|---|---|
+| An idle gateway replica's switches a second | 152, 152 | 109, 108 |
+| Idle gateways, cores | 0.39, 0.35 | 0.37, 0.36 |
+| Idle coordinator | 0.074, 0.066 | 0.063, 0.063 |
+| Idle workers | 0.17, 0.15 | 0.17, 0.17 |
+| Gateways while a run waits | 0.39, 0.38 | 0.39, 0.50 |
+| Coordinator while a run waits | 0.097, 0.092 | 0.079, 0.100 |
+| Workers while a run waits | 0.22, 0.21 | 0.23, 0.30 |
+
+The workers hardly changed, so they show the machine's drift. Relative to them, the waiting coordinator gained a fifth and the
+gateways a twentieth. The guess that time follows the number of switches was wrong: the empty wakes were the cheap ones. What
+remains is a third in Go's scheduler and monitor, and the rest spread over heartbeats and probes that run with cold caches. The
+idle target is still missed by more than twice.
+
+A worker's time goes mostly into gRPC's sixteen pool threads. Switching its event engine off by `GRPC_EXPERIMENTS` took an idle
+worker from 10.7 to 8.8 ms a second, which does not justify relying on an experiment's flag.

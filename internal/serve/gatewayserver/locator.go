@@ -9,7 +9,7 @@ import (
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
 )
 
-// locator sends the probes for one replica of the coordinator on a lasting stream. As separate calls they were most of
+// locator sends the probes for one replica of the coordinator on a lasting stream. As separate calls they were about half of
 // what a waiting coordinator did.
 type locator struct {
 	replica api.BorderServiceClient
