@@ -133,6 +133,8 @@ func (f *fixing) climb(b *branch) {
 func (f *fixing) worthPolishing(b *branch) bool {
 	r, s := b.run, b.run.Settings.Fix
 	pays := f.Polished == 0 || f.Polished%2 == 1 || b.Market.optimalityResidual() < (1-r.Settings.Improve.WorthwhileGain)*f.Unpolished
+	// The residuals cannot show a gain while the flows are far apart.
+	pays = pays || b.Market.primalResidual() > r.Equilibrium.ValueTraded/2
 	return pays && b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(s.RoundsPerRepricing) &&
 		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
 }
