@@ -6,7 +6,10 @@ import numpy as np
 import pytest
 from tieline.solvers.columns import ColumnRelaxation, descent
 from tieline.solvers.columns.equilibrium import Equilibrium
+from tieline.solvers.columns.fleet import Prices
+from tieline.solvers.columns.flows import MOST_ARCS
 from tieline.solvers.columns.reach import least_exports
+from tieline.solvers.columns.unit_dp import any_schedules
 from tieline.solvers.money import typical_price
 from tieline.solvers.problem import without_costs
 from tieline.solvers.relaxation import FREE, ImpossibleFixingsError, prices_only
@@ -80,6 +83,20 @@ def test_a_schedule_on_offer_is_withdrawn_when_fixings_forbid_it(seed, monkeypat
     _, solver, terms, free = case(seed)
     fixings = solver.solve(terms, free).on.astype(np.int8)
     assert (solver.solve(terms, fixings).on == fixings).all()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_unit_whose_cells_are_full_still_finds_better_schedules(seed):
+    problem, solver, terms, free = case(seed)
+    solver.solve(terms, free)
+    flows, wanted = solver._flows, np.ones(len(free), bool)
+    nothing = Prices(np.zeros((len(problem.load_share), problem.periods)), 0 * problem.demand_mw)
+    flows.replace(solver._fleet, any_schedules(solver._fleet, nothing, solver._masks, wanted))
+    flows.arcs[:], flows.counts[:] = flows.arcs[:, :1], MOST_ARCS
+    flows.arcs["flow"] = 1 / MOST_ARCS
+    expected = ColumnRelaxation(problem).solve(terms, free)
+    found = solver.solve(terms, free, strictness=100)
+    assert found.objective == pytest.approx(expected.objective, abs=1e-3 * expected.cost)
 
 
 def test_a_twin_and_impossible_fixings_leave_a_solver_as_it_was():

@@ -18,7 +18,7 @@ from tieline.solvers.columns.flows import Flows
 from tieline.solvers.columns.predictor import clear
 from tieline.solvers.columns.separable import Separable
 from tieline.solvers.columns.stiffness import Stiffness
-from tieline.solvers.columns.unit_dp import cheapest_schedules
+from tieline.solvers.columns.unit_dp import any_schedules, cheapest_schedules
 from tieline.solvers.relaxation import Terms
 
 # The error allowed, as a share of the money at stake plus a share of what the weights charge. The
@@ -60,6 +60,7 @@ class Descent:
         )
         self._gains = np.zeros(len(fleet.bus))  # of each unit's last offer
         self._count_supply()
+        self._is_crowded = flows.crowded()
         self.bound = -np.inf  # on the objective
         self.work = 0
 
@@ -72,7 +73,7 @@ class Descent:
         for passes in count(1):
             if self._coupling.problem.components and passes % _PASSES_A_CLEARING == 0:
                 self._move_sources()
-            objective, error = self._balance(_LEAST_MOVE * allowed)
+            objective, error = self._balance(masks, _LEAST_MOVE * allowed)
             allowed = self._allowed(self._coupling) / strictness
             is_last = passes == _MOST_PASSES or self.work > most_work
             if self._gains.sum() / 2 + error > allowed and not is_last:  # a pass about halves them
@@ -88,14 +89,21 @@ class Descent:
                 break
         return cleared
 
-    def _balance(self, least_gain: float) -> tuple[float, float]:
+    def _balance(self, masks: Masks, least_gain: float) -> tuple[float, float]:
         """Return an estimate of the objective, and of the error that is due to the rows."""
         coupling, stiffness = self._coupling, self._stiffness
+        if self._is_crowded.any():  # Such a unit would stall for good, so it begins afresh.
+            prices = coupling.prices(coupling.vertex.duals)
+            self._flows.replace(
+                self._fleet, any_schedules(self._fleet, prices, masks, self._is_crowded)
+            )
+            self._count_supply()
         lack_mw, turnover_mw = balance(
             coupling, self._flows, self._fleet.bus, self.supply_mw, stiffness.by_row(), least_gain
         )
         self.work += _WORK_A_PASS + int(self._flows.counts.sum()) + len(coupling.feed.value) // 2
         self._flows.follow(_IDLE_PASSES)
+        self._is_crowded = self._flows.crowded()
         self._count_supply()
         seen, error = coupling.cost(), stiffness.error(lack_mw, turnover_mw)
         objective = self._costs.sum() + seen + lack_mw @ coupling.vertex.duals

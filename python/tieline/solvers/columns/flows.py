@@ -6,13 +6,13 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from tieline.common.arrays import Ints
+from tieline.common.arrays import Bools, Ints
 from tieline.solvers.columns.arcs import Arcs, cut_into_arcs
 from tieline.solvers.columns.compiled import compiled, helper
 from tieline.solvers.columns.fleet import Fleet, Schedules
 from tieline.solvers.columns.mixture import Mixture
 
-MOST_ARCS = 16  # in one cell
+MOST_ARCS = 32  # in one cell
 _SAME_MW = 1e-7
 _ARC = np.dtype(
     [("tail", np.int64), ("head", np.int64), ("on", np.int32), ("idle", np.int32)]
@@ -50,6 +50,10 @@ class Flows(NamedTuple):
     def add(self, fleet: Fleet, schedules: Schedules) -> None:
         """Open the way for at most one schedule of each unit."""
         _add(self, schedules.unit, cut_into_arcs(fleet, schedules))
+
+    def crowded(self) -> Bools:
+        """Mark the units that have no room for another schedule."""
+        return np.asarray(self.counts.max(axis=1) == MOST_ARCS)
 
     def follow(self, idle_passes: int) -> None:
         """Bring the mixture up to date, and drop arcs that have had no flow for longer."""
