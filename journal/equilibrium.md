@@ -28,6 +28,10 @@ It lost on `case3022_goc`, whose areas have few units and many full lines: 3 to 
 passes. So the first-order method stays for those. Small areas keep the exact solver: on random areas of a dozen units
 with extreme weights, one objective in a hundred was 4% off.
 
+What counts as small depends on the horizon. At 192 periods, pricing took 6.2 s an area of 30 to 48 units exactly, and
+0.75 s by descent. With 5 to 11 units, stores and 100 buses, the slowest call fell from 11 s to 0.65 s. Dives in such
+areas still take 6 to 25 s a call.
+
 ## Each change by itself
 
 | Change | Gain |
@@ -53,6 +57,8 @@ with extreme weights, one objective in a hundred was 4% off.
 - **Remembering the stiffness** from call to call changed nothing. Nor did skipping the DP while the rows' error dominates.
 - **In the simplex**, refactorising after 50 or 300 pivots instead of 100, and a coarser drop tolerance, gained nothing.
   Without the steepest edge's update, a dispatch with stores that takes 10 s was unfinished after about a minute.
+- **At most 16 arcs in a cell**, with no way to make room. A full cell blocked all of a unit's offers for good, which left
+  a small area 1% off and took 39 rounds. With 32, and a fresh start for a unit that fills them, it takes 19 (exactly: 13).
 - **Offered arcs outlived new fixings** at first, so a fixed unit could become fractional again.
 
 ## The roofline

@@ -205,6 +205,13 @@ class AreaProblem:
     components: tuple[Component, ...] = ()
 
     @property
+    def size(self) -> float:
+        """Units times periods. Many periods count for more, as ramps and stores link them."""
+        stretch = max(self.periods / 48, 1)
+        units = len(self.units) and len(self.units) + 2 * (stretch - 1) * len(self.components)
+        return units * self.periods * stretch
+
+    @property
     def load_shares(self) -> Floats:
         """[bus, period], or [bus, 1] if they do not vary."""
         return self.load_share.reshape(len(self.load_share), -1)

@@ -68,7 +68,7 @@ class BuiltinEngine:
         self._problem = with_outlets(self._build())
         self.terms = TermsReader.of(self._problem, settings)
         self.decisions = len(self._problem.units)
-        self._is_large = self.decisions * self._problem.periods >= settings.dispatched_unit_periods
+        self._is_large = self._problem.size >= settings.dispatched_unit_periods
         self.can_ignore_costs = True
         consents = not inputs.own and inputs.file.share_offers
         self.makes_offers = consents and makes_offers(self._problem, settings)

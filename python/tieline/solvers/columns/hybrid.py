@@ -29,7 +29,7 @@ class HybridRelaxation:
         self._rough: FirstOrderRelaxation | None = None
         self._dispatcher: Dispatcher | None = None  # of its integral commitments
         self._has_chosen = False
-        is_large = len(problem.units) * problem.periods >= _LARGE_UNIT_PERIODS
+        is_large = problem.size >= _LARGE_UNIT_PERIODS
         most_buses = max(_LARGE_NETWORK_BUSES, _BUSES_A_UNIT * len(problem.units))
         suits = is_large and len(problem.load_share) < most_buses
         price = typical_price(problem.units) if suits else None
