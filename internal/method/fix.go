@@ -164,7 +164,7 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 		task.Share = float64(f.Rung-f.RungBelow) / float64(len(s.RungsMW)+1-f.RungBelow)
 		if f.Turns.Taken > 0 {
 			task.Rounding = f.Turns.Rounding
-		} else if move == nil && f.RungBelow > 0 && slices.Contains(a.Shortfall, true) { // No price has mended that, so it decides afresh.
+		} else if move == nil && f.RungBelow > 0 && slices.Contains(a.Shortfall, true) && f.RungBelow <= len(s.RungsMW)/4 { // No price has mended its first rungs, so it decides afresh.
 			task.Release, task.Seed = true, task.Seed+uint32(f.Rung)
 		}
 	}
