@@ -20,6 +20,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.area.validator import validate
 from tieline.area.validator.cost import shortage_cost
+from tieline.study import AreaFile, parse_area
 from tieline.v1.gateway_pb2 import GetPlanResponse
 
 if TYPE_CHECKING:
@@ -42,6 +43,7 @@ class Report:
 
     def __init__(self, schedule: Schedule, held: GetPlanResponse) -> None:
         self._inputs = AreaInputs.from_message(held.inputs, stored=True)
+        self._sources = held.inputs
         self.area = self._inputs.name
         self.from_period = self._inputs.brief.from_period
         self.schedule = schedule.of_area(self.area)
@@ -60,6 +62,19 @@ class Report:
         """MWh by store, at the end of each period."""
         levels = {name: store.level_mwh.tolist() for name, store in self.plan.storage.items()}
         return self.schedule.table(levels, "store")
+
+    @cached_property
+    def missed_final_mwh(self) -> dict[str, float]:
+        """How far each store ends below its final level, if events have put that out of reach."""
+        sources = self._sources
+        file = parse_area(
+            self.area, sources.brief, sources.area_json, sources.patch_json, stored=True
+        )
+        missed_mwh = {
+            name: store.least_final_mwh - float(self.plan.storage[name].level_mwh[-1])
+            for name, store in (file.storage if isinstance(file, AreaFile) else {}).items()
+        }
+        return {name: mwh for name, mwh in missed_mwh.items() if round(mwh, 1) > 0}
 
     def to_csv(self) -> str:
         return plan_csv(self.plan, self.schedule)

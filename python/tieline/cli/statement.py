@@ -53,6 +53,8 @@ def _show_stores(report: Report) -> None:
         moved_mwh = (hours * mw[start:].sum() for mw in (store.charge_mw, store.discharge_mw))
         rows.append((name, *map(_whole, (*moved_mwh, store.level_mwh[-1]))))
     screen.show_figures(["store"], ["charged MWh", "discharged MWh", "final MWh"], rows)
+    for name, mwh in report.missed_final_mwh.items():
+        print(f"{name} cannot reach its final level, and ends {mwh:,.1f} MWh below it.")
 
 
 def _show_gain(report: Report) -> None:

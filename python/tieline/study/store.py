@@ -9,6 +9,7 @@ from tieline.study.fields import Amount, AmountSeries, Flag, Model, Moment, Numb
 
 Efficiency = Annotated[float, Field(gt=0, le=1)]
 _ZEROS: Any = Field(default=0, validate_default=True)
+_OVERFULL = 1.05  # a gauge may read a little above the stated capacity
 
 
 class Measurement(Model):
@@ -39,7 +40,12 @@ class Store(Model):
         forbid(self.minimum_mwh > self.capacity_mwh, "is above capacity_mwh", "minimum_mwh")
         if self.final_mwh is not None and self.final_mwh > self.capacity_mwh.max():
             raise FieldError("is above capacity_mwh", "final_mwh")
+        if self.measured and not self.could_hold(self.measured.level_mwh):
+            raise FieldError("is over 5% above the highest capacity_mwh", "measured", "level_mwh")
         return self
+
+    def could_hold(self, level_mwh: float) -> bool:
+        return bool(level_mwh <= _OVERFULL * self.capacity_mwh.max())
 
     @property
     def least_final_mwh(self) -> float:

@@ -3,9 +3,11 @@
 import json
 from dataclasses import replace
 from datetime import UTC, datetime
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from tieline.api.report import Report
 from tieline.area.alone import Finding, go_alone
 from tieline.area.engines.own.pglib_view import PglibView
 from tieline.area.model.assemble import assemble_plan
@@ -20,9 +22,12 @@ from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import prices_only
 from tieline.study import InputError, parse_area
 from tieline.v1.border_pb2 import Brief, Tie
+from tieline.v1.gateway_pb2 import GetPlanResponse
+from tieline.v1.worker_pb2 import GetInputsResponse
 
 PERIODS = 6
 PRICES = np.array([50.0, 40, 10, 5, 20, 30])
+AREA = {"time_periods": PERIODS, "demand": 0, "reserves": 0, "thermal_generators": {}}
 STORE = {"discharge_mw": 20, "charge_mw": 20, "capacity_mwh": 100, "initial_mwh": 50}
 SOLVERS = pytest.mark.parametrize("solver", [ColumnRelaxation, PlainRelaxation])
 
@@ -32,8 +37,7 @@ def time(hour):
 
 
 def inputs(store=None, base=None, first=0, hour=None, losses=(0,), **area):
-    document = {"time_periods": PERIODS, "demand": 0, "reserves": 0, "thermal_generators": {}}
-    document |= {"storage": {"s": STORE | (store or {})}} | area
+    document = AREA | {"storage": {"s": STORE | (store or {})}} | area
     brief = Brief(periods=PERIODS, period_ms=3_600_000, from_period=first)
     for number, loss in enumerate(losses):
         tie = Tie(name=f"t{number}", from_area="a", to_area="b", loss_factor=loss)
@@ -114,6 +118,7 @@ def test_a_store_at_full_output_can_do_nothing_else(field, rule):
         ({"inflow_mw": -1}, "storage.s.inflow_mw: is negative"),
         ({"capacity": 1}, "did you mean 'capacity_mwh'"),
         ({"measured": {"at": time(1), "level_mwh": 1}}, "storage.s.measured.at: is a time"),
+        ({"measured": {"at": 1, "level_mwh": 50_000}}, "storage.s.measured.level_mwh: is over 5%"),
     ],
 )
 def test_a_bad_store_is_named(change, message):
@@ -124,6 +129,23 @@ def test_a_bad_store_is_named(change, message):
 def test_a_level_that_the_file_itself_puts_out_of_reach_is_infeasible():
     with pytest.raises(InfeasibleAreaError, match="store s cannot reach"):
         build_problem(inputs({"charge_mw": 1, "final_mwh": 90}))
+
+
+def test_a_new_store_cannot_bring_more_than_it_holds():
+    given = inputs({"initial_mwh": 50_000, "final_mwh": 50}, planned(inputs(storage={})), 2)
+    with pytest.raises(InfeasibleAreaError, match="store s cannot reach"):
+        build_problem(given)
+
+
+@pytest.mark.parametrize(("level_mwh", "missed"), [(20, {"s": 30}), (103, {})])
+def test_the_report_says_by_how_much_a_final_level_is_missed(level_mwh, missed):
+    store = STORE | {"charge_mw": 0, "measured": {"at": 0, "level_mwh": level_mwh}}
+    given, file = inputs(store), json.dumps(AREA | {"storage": {"s": store}}).encode()
+    sources = GetInputsResponse(area="a", brief=given.brief, area_json=file)
+    report = Report(
+        Mock(periods=PERIODS), GetPlanResponse(inputs=sources, json=planned(given).to_json())
+    )
+    assert report.missed_final_mwh == pytest.approx(missed)
 
 
 def test_the_final_level_does_not_drift_as_the_horizon_rolls():

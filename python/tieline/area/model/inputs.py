@@ -80,9 +80,11 @@ class AreaInputs:
         if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
             file = carry_units(file, record, brief.from_period)
         if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and file.storage:
-            levels = planned_levels(base, record, brief.from_period)
-            levels |= measured_levels(name, stated, brief, base)
-            file = carry_stores(file, brief, levels, follows_on=rolled or brief.from_period > 0)
+            measured = measured_levels(name, stated, brief, base)
+            levels = planned_levels(base, record, brief.from_period) | measured
+            follows_on = rolled or brief.from_period > 0
+            known = measured | (initial.storage if initial and follows_on else {})
+            file = carry_stores(file, brief, levels, known, follows_on=follows_on)
         return cls(name, file, carry_ties(brief, record), base, record)
 
     @classmethod

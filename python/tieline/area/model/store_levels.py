@@ -4,6 +4,7 @@ The level comes from the base version, or from a measurement and what was planne
 level always comes from the file, so it cannot drift down as the horizon rolls.
 """
 
+from collections.abc import Collection
 from dataclasses import replace
 
 import numpy as np
@@ -64,14 +65,24 @@ def planned_levels(base: Plan | None, record: Initial, from_period: int) -> dict
 
 
 def carry_stores(
-    file: AreaFile, brief: Brief, levels_mwh: dict[str, float], *, follows_on: bool
+    file: AreaFile,
+    brief: Brief,
+    levels_mwh: dict[str, float],
+    known: Collection[str],
+    *,
+    follows_on: bool,
 ) -> AreaFile:
-    """Return a working copy, in which `initial_mwh` is the level before the first open period."""
+    """Return a working copy, in which `initial_mwh` is the level before the first open period.
+
+    The `known` stores' levels were planned or measured. Where another's does not fit into it, the
+    file is wrong, and to ease its capacity would sell energy that does not exist.
+    """
     stores = {}
     for name, store in file.storage.items():
         levels = {"initial_mwh": levels_mwh[name], "final_mwh": store.least_final_mwh}
         stores[name] = store.model_copy(update=levels)
-        if follows_on or store.measured or file.out(name).any():
+        is_credible = name in known or store.could_hold(levels_mwh[name])
+        if is_credible and (follows_on or store.measured or file.out(name).any()):
             stores[name] = _within_reach(stores[name], brief)
     return file.model_copy(update={"storage": stores})
 
