@@ -107,3 +107,11 @@ solve, and backtracking only after a short dive, took it to 6 s, and those of fo
 A large area no longer searches for a small miss in its first three rounds of confirming, and gives HiGHS only a
 shortfall. On two hourly studies of twelve areas, searching at once saved 0.002% and 0.004% of the cost, and took 0.13 to
 0.17 s more an area. Ten times the allowance saved nothing and 0.004%.
+
+## What is still hard
+
+One solar study (four areas, 192q, eight ties, seed 503) is slow to confirm: over 20 rounds, at up to 8 s a call. In one or
+two periods every area has a surplus of about 30 MW, which even its relaxation can seldom remove within 16 periods. Neither
+flipping single units, nor freeing only those that gain most, nor a search for each window did better on a like hourly
+study, and margins four times as wide did not close this one. The pump's random jumps make such days worse: without them,
+that hourly study's first gap was 0.13%, against 2.1%.

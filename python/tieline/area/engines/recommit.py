@@ -28,7 +28,9 @@ def advance_and_mend(diver: Diver, node: Node, least_mw: float, *, backtracks: b
         is_tight = surprise > np.quantile(surprise, 1 - settings.mended_share)
         is_tight |= found.solution.shortfall_mw > NOISE_MW
         released = to_release(is_tight, settings.mended_margin_periods)
-        found = diver.advance(recommit(diver.afresh(exact=True), found, released, thorough=False))
+        mender = diver.afresh(exact=True)
+        found = diver.advance(recommit(mender, found, released, thorough=False))
+        backtracks &= mender.may_search
     share = settings.backtrack_share
     if (
         not backtracks
