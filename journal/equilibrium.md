@@ -52,6 +52,8 @@ areas still take 6 to 25 s a call.
   dearness, and those rows stiffer from the start, it takes 20.
 - **Stiffening every row whose lack persists.** Factors reached 100,000, units could no longer trade, and the error grew.
 - **Clearing the sources in every pass** took two to three times the passes. The staircase of the virtual supply disturbs the duals.
+- **Stricter answers** did not end the pricing of a scarce day with ten areas and 100 buses (seed 31001). Five stopping tests
+  failed either way, for 40% more work. The last bounds were within 1,400 an area, against residuals of over 120,000 in all.
 - **A looser tolerance** saved nothing: passes fell, but rounds rose from 25 to 30.
 - **Searching only the present commitments** between surveys took 12 to 28% more passes.
 - **Remembering the stiffness** from call to call changed nothing. Nor did skipping the DP while the rows' error dominates.
