@@ -116,7 +116,7 @@ func (b *branch) withdrawOverdueCalls() {
 		} else if task.GetTransit() != nil && open.Left != 0 && r.Budget.overdue(i, taken) { // Its plan serves as it is.
 			delete(b.Calls, i)
 			b.Market.Areas[i].stopTransits(func(int) bool { return true })
-		} else if tightens(task) && open.Left != 0 && taken > r.Settings.SlowAreas.LongCall {
+		} else if tightens(task) && open.Left != 0 && taken > r.Settings.SlowAreas.OverdueCall {
 			delete(b.Calls, i)
 		} else if task.GetQuote() != nil && open.Left != 0 && r.standInsAllowed() && r.Budget.lagging(i, taken) {
 			// It is too soon to call the area slow, but not for the others to begin pricing.

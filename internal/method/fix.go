@@ -37,7 +37,7 @@ func (f *fixing) step(b *branch) event {
 	}
 	r, s := b.run, b.run.Settings.Fix
 	b.Market.clear()
-	before, unrest := f.stiffness(s), b.Market.estimatedGap(called)/r.Equilibrium.ValueTraded
+	before, unrest := f.stiffness(s), b.Market.estimatedGap(called)/(r.Equilibrium.ValueTraded+r.Equilibrium.Spikes)
 	unitsAreFree, again := f.Rung <= len(s.RungsMW), f.worthRepricing(b, unrest)
 	switch {
 	case b.StageRounds == 0 && b.Attempt.Move != nil: // The first round only makes that move.
@@ -136,7 +136,7 @@ func (f *fixing) worthPolishing(b *branch) bool {
 	// The residuals cannot show a gain while the flows are far apart.
 	pays = pays || b.Market.primalResidual() > r.Equilibrium.ValueTraded/2
 	return pays && b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(s.RoundsPerRepricing) &&
-		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
+		!r.within(b.Market.optimalityResidual(), r.narrowGap())
 }
 
 // stiffness is the factor by which the penalties have grown in this stage.

@@ -37,6 +37,7 @@ func (p *pricing) step(b *branch) event {
 	case test != nil && (p.converged(b) || p.onlyTheBoundIsLoose(b)):
 		loose := !p.converged(b)
 		e := test.equilibrium(m)
+		e.Spikes = p.spikes(m)
 		if e.LooseBound = loose; m.every(called) && (b.run.Budget.ManyTies || loose) {
 			e.SlowGap = m.optimalityResidual()
 		}

@@ -42,6 +42,18 @@ func (m *market) valueOfExports() float64 {
 	return value / 2
 }
 
+// valueOfSpikes is what valueTraded leaves out where prices are over a hundred times the typical one. A quarter-hour at such a
+// price can be worth more than the rest of the day, and the solvers' own errors grow with it.
+func (m *market) valueOfSpikes() (value float64) {
+	spike := math.Pow(m.settings.Price.ValuationRange, 2) * m.TypicalPrice
+	for _, a := range m.Areas {
+		for t := range m.coupling.Periods {
+			value += max(m.usualPrice(a, a.Terms.Multipliers, t)-spike, 0) * m.tradedMW(a, t) / 2
+		}
+	}
+	return value
+}
+
 // primalResidual is how far the areas are from their targets, in money.
 func (m *market) primalResidual() float64 {
 	return m.sumOverEnds(func(a *area, i, t int) float64 {

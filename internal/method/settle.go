@@ -29,7 +29,7 @@ func worthSettlingAgain(b *branch) bool {
 	}
 	lost := b.Market.gap() > (1+r.Settings.Improve.WorthwhileGain)*b.Market.with(b.Attempt.Fixed).optimalityResidual()
 	return (b.StageRounds > 1 && lost || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
-		!r.within(r.Best.GapBound, r.Settings.Improve.NarrowGap) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
+		!r.within(r.Best.GapBound, r.narrowGap()) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
 }
 
 // startSettlingAgain keeps the unit commitments with which the areas have just confirmed.

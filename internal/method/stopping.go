@@ -48,7 +48,15 @@ func (p *pricing) converged(b *branch) bool {
 	if !m.every(called) { // To fail may cost a slow call.
 		leniency = m.settings.Price.MostLeniency
 	}
-	return residual <= m.settings.Price.ResidualTolerance*leniency*m.valueTraded()
+	return residual <= m.settings.Price.ResidualTolerance*leniency*(m.valueTraded()+p.spikes(m))
+}
+
+// spikes counts only once a long run has failed the test without them, and never a shortfall's price.
+func (p *pricing) spikes(m *market) float64 {
+	if p.FailedTests == 0 || p.Rounds < m.settings.Price.PatientRounds || m.anywhere((*area).shortIn) {
+		return 0
+	}
+	return m.valueOfSpikes()
 }
 
 // onlyTheBoundIsLoose is the classical test on both residuals (Boyd et al. 2011, section 3.3), for a run whose areas

@@ -9,7 +9,7 @@ import pb "tieline/internal/gen/tieline/v1"
 // tightensBounds asks the areas that have more than their share of a wide gap, once each. It reports whether it has opened a round.
 func (b *branch) tightensBounds(m *market) bool {
 	r, e, sum := b.run, b.run.Equilibrium, m.optimalityResidual()
-	if !b.isMain() || r.Budget.late() || r.Budget.roundsAreLong() || r.within(sum, r.Settings.Improve.NarrowGap) || sum <= r.Settings.Improve.GoodEnoughMoney {
+	if !b.isMain() || r.Budget.late() || r.Budget.roundsAreLong() || r.within(sum, r.narrowGap()) || sum <= r.Settings.Improve.GoodEnoughMoney {
 		return false
 	}
 	b.askAside(func(a *area) *pb.Task {
@@ -19,11 +19,20 @@ func (b *branch) tightensBounds(m *market) bool {
 		}
 		r.noteUnavoidable(a.Index, 0)
 		return &pb.Task{
-			SearchSeconds: r.Settings.Time.AmpleSearch.Seconds(),
+			SearchSeconds: r.Settings.SlowAreas.BriefCall.Seconds(),
 			Kind:          &pb.Task_Bound{Bound: &pb.BoundTask{Multipliers: a.BoundMultipliers.Flatten(), AttainedResidual: residual}},
 		}
 	})
 	return len(b.Calls) > 0
+}
+
+// narrowGap is the one that needs no tighter bounds, polishing or second settling. Among many areas those are too dear
+// for any gap that is good enough.
+func (r *Run) narrowGap() float64 {
+	if len(r.Names) > r.Settings.Offers.MostAreas {
+		return r.Settings.Improve.WideGap
+	}
+	return r.Settings.Improve.NarrowGap
 }
 
 // agreed ends a stage that has reached an agreement, unless its bounds are to be tightened first.
