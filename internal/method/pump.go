@@ -62,11 +62,17 @@ func (p *pump) stroke(b *branch) {
 			return
 		}
 	}
+	// Areas follow a long jump at any cost, and keep the units that it took. So the first attempt begins with short ones.
+	gentle := b.Attempt.Number == 0 && b.StageRounds <= b.run.Settings.Confirm.Patience && !b.run.Budget.roundsAreLong() && m.every(called)
 	p.moveFlows(b, func(k, t int) float64 {
 		if sides := m.coupling.Ties[k].Sides; b.StageRounds <= p.HeldUntil && (pinned(m.Areas[sides[0].Area]) || pinned(m.Areas[sides[1].Area])) {
 			return m.shiftToEndMW(k, t, pinned)
 		}
-		return m.shiftToEndMW(k, t, func(*area) bool { return true }) + p.jumpMW(m, k, t, math.Abs(mismatchesMW[k][t]), random)
+		mismatchMW, mostMW := math.Abs(mismatchesMW[k][t]), math.Inf(1)
+		if gentle {
+			mostMW = 2 * mismatchMW
+		}
+		return m.shiftToEndMW(k, t, func(*area) bool { return true }) + table.Clamp(p.jumpMW(m, k, t, mismatchMW, random), -mostMW, mostMW)
 	})
 	m.setFlows(m.withoutLoops(func(a *area) bool { return !a.Pinned && !holding(b) }))
 }
