@@ -108,10 +108,14 @@ A large area no longer searches for a small miss in its first three rounds of co
 shortfall. On two hourly studies of twelve areas, searching at once saved 0.002% and 0.004% of the cost, and took 0.13 to
 0.17 s more an area. Ten times the allowance saved nothing and 0.004%.
 
+The coordinator counts the margin around a miss in periods, so an area now widens it with the horizon. With that, and
+with shorter early jumps of the pump, one scarce study confirmed in 14 calls at a gap of 0.027%. It had taken 15 rounds, and
+ended about 0.4% off.
+
 ## What is still hard
 
-One solar study (four areas, 192q, eight ties, seed 503) is slow to confirm: over 20 rounds, at up to 8 s a call. In one or
-two periods every area has a surplus of about 30 MW, which even its relaxation can seldom remove within 16 periods. Neither
+Two solar studies of four (192q, eight ties, seeds 503 and 804) are slow to confirm: over 20 rounds, at up to 8 s a call. In one or
+two periods of the first, every area has a surplus of about 30 MW, which even its relaxation can seldom remove within 16 periods. Neither
 flipping single units, nor freeing only those that gain most, nor a search for each window did better on a like hourly
-study, and margins four times as wide did not close this one. The pump's random jumps make such days worse: without them,
+study, and margins four times as wide closed neither. The pump's random jumps make such days worse: without them,
 that hourly study's first gap was 0.13%, against 2.1%.

@@ -154,15 +154,16 @@ class Diver:
         """Find an integral commitment below `cutoff`, by branch and bound.
 
         It dives from the most promising open node again and again, and starts no new dive once it
-        has used `solves`, or its time.
+        has used `solves`, its time or its work. At twice that work it gives up the dive under way.
         """
         best, open_nodes, limit = None, [root], self.solves + solves
+        most_work = 2 * self.settings.last_search_at * self._patience
         while open_nodes and open_nodes[0].objective < cutoff:
             node = heapq.heappop(open_nodes)
             for node, sibling in self._descend(node, self.sizes_mw >= least_mw):  # noqa: B020
                 if sibling:
                     heapq.heappush(open_nodes, sibling)
-                if node.objective >= cutoff:
+                if node.objective >= cutoff or self._work > most_work:
                     break
             else:
                 best, cutoff = node, node.objective - node.share(self.settings.search_gap_share)

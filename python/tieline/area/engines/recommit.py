@@ -13,6 +13,8 @@ from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem, Renewable
 from tieline.solvers.relaxation import FREE, OFF, ON, Fixings, Solution
 
+_USUAL_PERIODS, _WIDEST_SCALED_MARGIN = 48, 32
+
 
 def advance_and_mend(diver: Diver, node: Node, least_mw: float, *, backtracks: bool) -> Node:
     """Dive, and have second thoughts if that was dear.
@@ -27,7 +29,7 @@ def advance_and_mend(diver: Diver, node: Node, least_mw: float, *, backtracks: b
         surprise = surprise.max(axis=0, initial=0)
         is_tight = surprise > np.quantile(surprise, 1 - settings.mended_share)
         is_tight |= found.solution.shortfall_mw > NOISE_MW
-        released = to_release(is_tight, settings.mended_margin_periods)
+        released = _around(is_tight, settings.mended_margin_periods)
         mender = diver.afresh(exact=True)
         found = diver.advance(recommit(mender, found, released, thorough=False))
         backtracks &= mender.may_search
@@ -146,7 +148,13 @@ def _worthwhile_solves(diver: Diver, best: Node, free: Node) -> int:
 
 
 def to_release(missed: Bools, margin_periods: int) -> Bools:
-    """Minimum times tie a period to its neighbours, so those are released with it."""
+    """Minimum times tie a period to its neighbours, so those are released with it. A long
+    horizon mostly has short periods, and so needs more of them."""
+    scaled = min(margin_periods * (len(missed) // _USUAL_PERIODS), _WIDEST_SCALED_MARGIN)
+    return _around(missed, max(margin_periods, scaled))
+
+
+def _around(missed: Bools, margin_periods: int) -> Bools:
     periods = np.arange(len(missed))
     return np.asarray((np.abs(periods[:, None] - periods[missed]) <= margin_periods).any(axis=1))
 
