@@ -56,3 +56,5 @@ prices, but the solvers' errors there count in full, so the residuals stayed at 
 Counting the spike after a failed test ends it in round 32. The run commits in 69 rounds, but with a gap of 0.21%, over half of which was there when pricing ended.
 
 Long jumps of the pump left a solar day's first agreement 2.1% off. Limited to twice the mismatch for the first attempt's first 24 rounds, they leave 0.14%.
+
+As a last way out, pricing ends after four failed tests if the residuals have stopped falling and the prices stand still. Only a unit test has shown that rule so far.

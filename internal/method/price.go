@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
 )
 
 // pricing is ADMM on the areas' convex relaxations. After a round it may apply the stopping test, try
@@ -21,6 +22,9 @@ type pricing struct {
 	// Setbacks counts all those that have taken the flows further apart.
 	Stalls, Setbacks int
 	Residual         float64
+	// LastResidual is the sum of the optimality residuals in the last failed test, and LastPrices are that test's.
+	LastResidual float64
+	LastPrices   table.Table
 	// Test or Certificate is set while the areas are answering for it.
 	Test        *stoppingTest
 	Certificate *certificate
@@ -34,7 +38,7 @@ func (p *pricing) step(b *branch) event {
 	m, s, test, certificate := b.Market, b.run.Settings.Price, p.Test, p.Certificate
 	p.Test, p.Certificate = nil, nil
 	switch {
-	case test != nil && (p.converged(b) || p.onlyTheBoundIsLoose(b)):
+	case test != nil && (p.converged(b) || p.onlyTheBoundIsLoose(b) || p.pricesStandStill(b, test)):
 		loose := !p.converged(b)
 		e := test.equilibrium(m)
 		e.Spikes = p.spikes(m)
@@ -56,6 +60,7 @@ func (p *pricing) step(b *branch) event {
 		return needsPlans
 	case test != nil:
 		m.stiffen(s.Softening)
+		p.LastResidual, p.LastPrices = m.optimalityResidual(), test.Prices
 		p.NextTest, p.FailedTests = p.Rounds+max(s.TestPause, p.Rounds/s.TestPauseDivisor), p.FailedTests+1
 	case certificate.proves(b):
 		return infeasible
@@ -84,6 +89,9 @@ func (p *pricing) step(b *branch) event {
 	// A proof can cost as much as all of pricing, and a scarce hour has high prices too. But those stay bounded, and its flows come together.
 	stalled := !m.every(called) || p.Stalls >= 2 && (m.pricesExceed(stalledPrices) || p.Rounds >= stalledRounds/3)
 	suspect := testable && m.anywhere((*area).shortIn) || !testable && (cheap && stalled && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
+	if suspect && len(m.Areas) > m.settings.Offers.MostAreas && !m.pricesExceed(rescaledPrices) && !m.anywhere((*area).shortIn) && p.flowsMeet(b) {
+		suspect = false // That is mostly a price spike. A small lack is proved after confirming, which spares many areas a dear call.
+	}
 	switch {
 	case priced && suspect && p.Rounds >= p.NextCertificate:
 		p.Certificate, p.NextCertificate = askForCertificate(b), p.Rounds+max(s.TestPause, p.Rounds/2)
