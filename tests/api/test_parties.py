@@ -51,14 +51,16 @@ def test_the_areas_accounts_add_up_to_the_whole(rig: Rig, version: int) -> None:
     reports = [client.report(schedule, area) for area in (NORTH, BASIN)]
     assert sum(report.cost for report in reports) == pytest.approx(check.json()["cost"])
     assert reports[0].income == pytest.approx(-reports[1].income)
-    # At the right prices trade pays each side, to within what whole units cost it.
+    assert schedule.gap_bound is not None
     for report in reports:
-        assert schedule.gap_bound is not None
         assert abs(report.income) > 2 * schedule.gap_bound
         if report.gain is None:  # its past counted on imports
             assert (version, report.alone.finding) == (2, "impossible")
         else:
-            assert report.gain >= -schedule.gap_bound
+            assert report.gain + report.cost - report.income == pytest.approx(report.alone.cost)
+    # Marginal prices may leave one side with its start-ups. Together they can always go alone.
+    if version == 1:
+        assert sum(report.gain or 0 for report in reports) > schedule.gap_bound
 
 
 def test_a_report_keeps_to_the_files_that_its_version_was_made_from(

@@ -17,7 +17,7 @@ def test_the_benchmark_reports_a_checked_run_and_stops_its_cluster(tmp_path: Pat
     command = [sys.executable, str(BENCH), *size, *more, f"--checker={checker}", "--json"]
     figures = json.loads(subprocess.check_output(command))
     assert figures["valid"]
-    assert (tmp_path / "asked").read_text().splitlines() == ["", "wind-forecast", ""]
+    assert (tmp_path / "asked").read_text().splitlines() == ["wind-forecast", ""]
     assert 0 < figures["intraday"]["wind-forecast"]["cost"] != figures["cost"]
     assert all(figures[name] > 0 for name in ("seconds", "rounds", "solves", "cost"))
     assert 0 < figures["solving_seconds"] < figures["seconds"] < figures["command_seconds"]
