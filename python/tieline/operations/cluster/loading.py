@@ -23,7 +23,6 @@ from tieline.operations.cluster.folder_load import (
 )
 from tieline.operations.cluster.layout import Cluster
 from tieline.operations.cluster.study_files import StudyFiles, digest_of
-from tieline.study.documents import Source
 from tieline.v1.coordinator_pb2 import CheckInputRequest
 
 
@@ -159,6 +158,8 @@ def _carry_out(cluster: Cluster, study: StudyFiles, load: FolderLoad) -> None:
 
 def _check_unpatched(check: Callable[[], object], patch: Path) -> None:
     """The check sees the grid without the patch, so it cannot judge what the patch changes."""
+    from tieline.study.documents import Source  # slow to import
+
     try:
         check()
     except BadRequestError as error:
