@@ -51,3 +51,34 @@ A measurement could have been applied once, with a record in the plan that it ha
 each have needed a rule for that record. Instead every run follows the planned powers from the measurement on, which gives the same level however often it is done.
 
 A limit that events have put out of reach is eased to what the store can do, as a unit trips. The alternative was to refuse every area's run for one pump's outage.
+
+## A second reader
+
+These trials ran on real processes with one replica, on three cores of a busy machine. Most had three areas of 100 to 230 units, with
+the features edited into generated files. An independent checker judged the plans, and `check --prices` the prices.
+
+| Trial | Result |
+|---|---|
+| 15 studies: negative prices, solar and scarce days, hydro alone, reactances, overloads, and slow or bids-only areas under limits | No invalid plan and no wrong price. At negative prices in quarter-hours, one proven gap was 0.68% of the net cost. |
+| 35 scenarios at the edges of the fields' ranges | 33 valid results and two right refusals. With a `cost_factor` of 1, 1,000 and 0 in turn, the proven gap was 0.93%. |
+| Three daily rolls, outages, holds, restores, an operator's own credentials, 68 variants of the files | No drift, leak or crash. |
+| A level measured in kWh | **Accepted:** a store of 1,378 MWh held 689,000, and sold from that for days. That is now an error, and a new store's initial level is not eased either. |
+| A final level out of reach | Missed by 16,000 MWh without a word. The report now says so. |
+| 60 tight flow-based rows with hourly weights | 28 and 30 s, against about 1 s without. The tolerances shrank with the value traded. Since they no longer do, it is 2.5 and 8.8 s. |
+
+RTS-GMLC with its storage in quarter-hours has a target of 60 s. Each figure is one run:
+
+| Day and solver | Without reactances | With |
+|---|---|---|
+| 6 July, column generation | 75 s, gap 0.45% | stopped after 165 s |
+| The same, with the dispatch but not the equilibrium, rehearsed | over 100 s | over 100 s |
+| 6 July, with the horizon and the stores counted in an area's size | 30 s, gap 0.60% | 53 s, gap 0.68% |
+| The same, with rough dives throughout and the stores cleared in every 20th pass | | 74 s |
+| 27 January, as in the third row | **94 s, gap 3.8%** | **refused at 120 s** |
+
+On the windy day, three dives of one area take 80 of the 94 s.
+
+Two changes to checks were read. The chains' `_expect_rejection` is as strict as before: it still demands status 2 and the reason, and
+loads first only because a command that has changed something exits with 4. The price check's retry is sound: it restricts only ties
+that it does not judge, and the others' prices must still be marginal costs. But the published price's own sign decides which those
+are, so a wrong negative price on an idle lossy tie would pass.
