@@ -53,7 +53,11 @@ func (p *pricing) converged(b *branch) bool {
 
 // spikes counts only once a long run has failed the test without them, and never a shortfall's price.
 func (p *pricing) spikes(m *market) float64 {
-	if p.FailedTests == 0 || p.Rounds < m.settings.Price.PatientRounds || m.anywhere((*area).shortIn) {
+	tests := m.settings.Price.TestsForABound
+	if len(m.Areas) > m.settings.Offers.MostAreas { // Their rounds are dear.
+		tests = 1
+	}
+	if p.FailedTests < tests || p.Rounds < m.settings.Price.PatientRounds || m.anywhere((*area).shortIn) {
 		return 0
 	}
 	return m.valueOfSpikes()
