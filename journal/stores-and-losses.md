@@ -55,18 +55,18 @@ A limit that events have put out of reach is eased to what the store can do, as 
 ## A second reader
 
 These trials ran on real processes with one replica, on three cores of a busy machine. Most had three areas of 100 to 230 units, with
-the features edited into generated files. An independent checker judged the plans, and `check --prices` the prices.
+the features edited into generated files. An independent checker judged the plans, and `check --prices` the prices and overloads.
 
 | Trial | Result |
 |---|---|
 | 15 studies: negative prices, solar and scarce days, hydro alone, reactances, overloads, and slow or bids-only areas under limits | No invalid plan and no wrong price. At negative prices in quarter-hours, one proven gap was 0.68% of the net cost. |
-| 35 scenarios at the edges of the fields' ranges | 33 valid results and two right refusals. With a `cost_factor` of 1, 1,000 and 0 in turn, the proven gap was 0.93%. |
+| 36 scenarios at the edges of the fields' ranges | 34 valid results and two right refusals. With a `cost_factor` of 1, 1,000 and 0 in turn, the proven gap was 0.93%. |
 | Three daily rolls, outages, holds, restores, an operator's own credentials, 68 variants of the files | No drift, leak or crash. |
 | A level measured in kWh | **Accepted:** a store of 1,378 MWh held 689,000, and sold from that for days. That is now an error, and a new store's initial level is not eased either. |
 | A final level out of reach | Missed by 16,000 MWh without a word. The report now says so. |
 | 60 tight flow-based rows with hourly weights | 28 and 30 s, against about 1 s without. The tolerances shrank with the value traded. Since they no longer do, it is 2.5 and 8.8 s. |
 
-RTS-GMLC with its storage in quarter-hours has a target of 60 s. Each figure is one run:
+RTS-GMLC with its storage in quarter-hours has a target of 60 s. Each figure is one run, and the first two rows shared their cores with other trials:
 
 | Day and solver | Without reactances | With |
 |---|---|---|
