@@ -57,5 +57,6 @@ Counting the spike after a failed test ends it in round 32. The run commits in 6
 
 Long jumps of the pump left a solar day's first agreement 2.1% off. Limited to twice the mismatch for the first attempt's first 24 rounds, they leave 0.14%.
 
-As a last way out, pricing ends after four failed tests if the residuals have stopped falling and the prices stand still. Only a unit test has shown that rule so far.
+Commit 4f110900 also ended pricing after four failed tests if the residuals had stopped falling and the prices stood still. We removed that again.
+It set no limit on the residuals, so a run could publish without having converged, and no study had shown such runs to be cheap.
 Up to 16 areas, spikes too count only after four: after one, an own solver's plant at 10¹¹ an hour was priced too roughly, and its run was refused.

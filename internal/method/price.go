@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/method/table"
 )
 
 // pricing is ADMM on the areas' convex relaxations. After a round it may apply the stopping test, try
@@ -22,9 +21,6 @@ type pricing struct {
 	// Setbacks counts all those that have taken the flows further apart.
 	Stalls, Setbacks int
 	Residual         float64
-	// LastResidual is the sum of the optimality residuals in the last failed test, and LastPrices are that test's.
-	LastResidual float64
-	LastPrices   table.Table
 	// Test or Certificate is set while the areas are answering for it.
 	Test        *stoppingTest
 	Certificate *certificate
@@ -38,7 +34,7 @@ func (p *pricing) step(b *branch) event {
 	m, s, test, certificate := b.Market, b.run.Settings.Price, p.Test, p.Certificate
 	p.Test, p.Certificate = nil, nil
 	switch {
-	case test != nil && (p.converged(b) || p.onlyTheBoundIsLoose(b) || p.pricesStandStill(b, test)):
+	case test != nil && (p.converged(b) || p.onlyTheBoundIsLoose(b)):
 		loose := !p.converged(b)
 		e := test.equilibrium(m)
 		e.Spikes = p.spikes(m)
@@ -60,7 +56,6 @@ func (p *pricing) step(b *branch) event {
 		return needsPlans
 	case test != nil:
 		m.stiffen(s.Softening)
-		p.LastResidual, p.LastPrices = m.optimalityResidual(), test.Prices
 		p.NextTest, p.FailedTests = p.Rounds+max(s.TestPause, p.Rounds/s.TestPauseDivisor), p.FailedTests+1
 	case certificate.proves(b):
 		return infeasible

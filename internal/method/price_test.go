@@ -176,19 +176,3 @@ func TestFlowsAreNotKeptOnALooseBound(t *testing.T) {
 	m.traders["east"].price = 30
 	m.agree(150, 100, 10)
 }
-
-func TestPricingThatGainsNoMoreEndsOnlyIfItsPricesStandStill(t *testing.T) {
-	m := newTrial(t, 1)
-	m.play()
-	b, prices := &branch{run: m.run, Market: m.run.Equilibrium.Market}, m.run.Equilibrium.Prices
-	b.Market.Areas[0].Residual = 1e4
-	for _, c := range []struct {
-		factor, lastResidual float64
-		ends                 bool
-	}{{1.01, 1e4, true}, {1.2, 1e4, false}, {1.01, 2e4, false}} {
-		p := &pricing{FailedTests: 4, LastResidual: c.lastResidual, LastPrices: prices.Map(func(k, t int) float64 { return c.factor * prices[k][t] })}
-		if p.pricesStandStill(b, &stoppingTest{Prices: prices}) != c.ends {
-			t.Errorf("%+v does not hold", c)
-		}
-	}
-}

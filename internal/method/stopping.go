@@ -81,22 +81,6 @@ func (p *pricing) onlyTheBoundIsLoose(b *branch) bool {
 	return p.FailedTests >= s.TestsForABound && offPrices+m.distance()/2 <= tolerance
 }
 
-// pricesStandStill is for residuals that have come down to the solvers' own noise. The flows have met, and since the last
-// test the residuals have hardly fallen and the prices have hardly moved. The run goes on as with a loose bound.
-func (p *pricing) pricesStandStill(b *branch, test *stoppingTest) bool {
-	m, s := b.Market, b.run.Settings
-	if p.FailedTests < s.Price.TestsForABound || p.LastPrices == nil || !m.every(called) || m.optimalityResidual() < s.Settle.StalledShare*p.LastResidual {
-		return false
-	}
-	moved, size := 0.0, 0.0
-	for k := range m.coupling.Ties {
-		for t, price := range test.Prices[k] {
-			moved, size = moved+math.Abs(price-p.LastPrices[k][t]), size+m.TypicalPrice+math.Abs(price)
-		}
-	}
-	return moved <= s.IntegerOnly.DualTolerance*size
-}
-
 // forgoneRent is the part of an area's residual that says nothing of the prices. Its bound is proven at
 // multipliers that include half the congestion rent of each full tie, but the terms that it answered leave that
 // out. So it has no reason to fill the tie to the last MW, and where prices differ a thousandfold, a fraction
