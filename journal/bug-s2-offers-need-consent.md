@@ -50,7 +50,7 @@ A second reader, who did not write `border.proto`, went through every field that
 
 ## Cost
 
-We rehearsed the 50 small studies of [the performance page](../docs/performance.md#small-areas) again without consent. None was refused or invalid. Of the 47 with a central
+We rehearsed the 50 small studies of [the earlier figures](earlier-figures.md#fifty-small-studies) again without consent. None was refused or invalid. Of the 47 with a central
 reference, four were over 0.5% too dear where one had been, and the worst went from 0.52% to 2.8%. All four have 5 to 15 units in an area. With consent, on the same code, those four were
 within 0.57%. The median run of that kind now uses its whole two minutes.
 

@@ -1,7 +1,7 @@
 # Earlier figures
 
 This was the page on performance until the method was rebuilt. Each section names the commit that it measured, and none is for the present code.
-[docs/performance.md](../docs/performance.md) has the current figures.
+[docs/performance.md](../docs/performance.md) has the current figures. The [last section](#before-continental-size) has those of the commits in between.
 
 What was measured, the misses included. Unless it says otherwise, a figure is from the replicated
 cluster with TLS and one worker an area, on one 32-core machine, and a second checker that shares no
@@ -629,3 +629,175 @@ schedules came from several runs of each study, so the count of dear runs is str
 | The same, intraday | 95, **513** | 360 | 0.07, 4.5 | **2, to 4.5%** | 44, 50, 270 |
 | One area at 40 s, solar | 139, 472 | 540 | 0.11, 2.5 | **2, to 2.4%** | 105, 293, 339 |
 | The same, intraday | 57, **365** | 360 | 0.06, 0.32 | **1, at 0.11%** | 44, 67, 302 |
+
+## Before continental size
+
+This was the page on performance until the solver was rebuilt for continental size. Its figures are for commit b0c2792 unless a section names
+another, and so predate the corrections that followed 5489f1a. The generated studies use seeds that were kept apart from tuning, except
+where a section says otherwise. The method was tuned on the public grids and on Egret's days.
+
+A full-size study has twelve areas of 300 to 800 units, 30 ties and 48 periods. A *rehearsal* runs the real method and
+solvers on a simulated clock, on which a call takes at least 0.25 s. A pair of figures is the median and the worst.
+
+The figures below leave out [the appraisal](../docs/method.md#6-appraise), which adds up to three rounds of the quick areas and no call to a slow one.
+With it, three ordinary full-size rehearsals took 24 to 28 rounds. Runs with several integer-only areas may take about three calls more than is shown.
+
+### Fewer rounds, on a real cluster
+
+```sh
+python bench/main_job.py --seed 4207 --intraday wind-forecast
+```
+
+This ran alternately on the two commits, three times each, with three replicas in each group, on 32 cores of an AMD EPYC that
+ran nothing else. The times are the median and the range. A second checker accepted the cold schedules, and all 1,440 prices of the later commit.
+
+| | 8262d353 | 1b5634d5 |
+|---|---|---|
+| Cold run | 5.9 s (5.6 to 6.3), 54 rounds | **4.2 s** (4.0 to 4.9), 28 rounds |
+| Intraday run | 4.1 s (4.1 to 4.2), 49 rounds | **2.4 s** (2.2 to 2.4), 20 rounds |
+
+### The main job
+
+```sh
+python -m bench suite KIND --size full --seeds reporting --skip 100 --count 20     # add --cluster for real processes
+```
+
+Each row is 20 rehearsals, and a second checker that shares no code with Tieline accepted every schedule. **None was
+refused.** A run is *too dear* if it costs 0.1% more than the best schedule that we know. With nobody slow we mostly know
+no other schedule, so a run whose gap bound is over 0.1% is counted as *unknown*. The gap bound is the proven limit on how
+much more a schedule costs than the central optimum. The last column has single runs on a replicated cluster
+with six workers in each area.
+
+| Kind of day | Seconds | Target | Gap bound, % of cost | Too dear | Real cluster, s |
+|---|---|---|---|---|---|
+| Ordinary | 8, 11 | | 0.02, 0.04 | 0 | |
+| Every call takes 2 s (15501c5, `--skip 200`) | 17, **38** rounds | 20 rounds (**two were over**) | 0.02, 0.08 | 0 | |
+| The same, intraday | 4, 5 rounds | 14 rounds | 0.03, 0.09 | 0 | |
+| Scarce | 16, 34 | 180 | 0.02, 0.22 | 1 unknown | 7 |
+| Solar | 10, 69 | 180 | 0.03, 0.16 | 1 unknown | 98 |
+| Negative prices | 8, 14 | 180 | 0.02, 0.08 | 0 | |
+| Open borders | 8, 13 | 180 | 0.02, 0.03 | 0 | 10 |
+| Priced shortage | 11, 46 | 180 | 0.01, 0.04 | 0 | 13 |
+| Price steps | 19, 43 | 180 | 0.02, 0.17 | 1 unknown | 66 |
+| A few large units | 29, 39 | 180 | 0.15, 0.57 | 18 unknown | |
+| Rival stations | 36, 44 | 180 | 0.34, 0.76 | 20 unknown | 120 |
+
+To save processor time, a rehearsal that had a schedule was made to publish once its solvers had used 200 s. That ended the search
+early in many runs, among them all those with rival stations. A real cluster goes on until [the search's time is up](../docs/method.md#5-improve).
+
+One more MW of load moved no flow in any of 20 studies. Of 60 small forecast updates, 59 moved at most 42 MWh in at most
+five rounds, and one moved **12,854 MWh** in 17.
+
+Three chains of 96 updates ran at 15501c5, with `suite updates --updates 96 --size full --seeds reporting --skip 200`. The second
+checker accepted all 288 schedules. No gap bound was over 0.07%, which proves each within 0.1% of a fresh solve. The updates
+add up, so **35** of them moved more than 1,000 MWh, by up to 399,000 MWh in up to 24 rounds. The first such move came at the
+3rd, 9th and 43rd update. Four more updates kept the flows, but took six or seven rounds.
+
+### With a slow area
+
+```sh
+python -m bench suite slow-area slow-scarce slow-solar --size full --seeds reporting --skip 200 --count 20
+```
+
+One area takes 40 s for each call, and the others take 2 s. Each row is 20 rehearsals at 8012bd7. None was refused, and the
+second checker accepted all. Where the gap bound was over 0.1%, we compared the schedule with one from a run with nobody slow,
+which searched for 20 s. None was more than 0.09% dearer than that, but a longer search might find cheaper schedules.
+The last column has three of the studies at 2f0f393, on a replicated cluster with six workers in each area, on a busy host.
+
+| Kind of day | Seconds | Target | Gap bound, % of cost | Real cluster, s |
+|---|---|---|---|---|
+| Ordinary | 119, 141 | 135, or 240 with networks, which the slowest had | 0.05, 0.11 | 78, 120, 123 |
+| The same, intraday | 48, 64 | 75, 170 | 0.05, 0.10 | 62, 50, 46 |
+| Scarce | 183, 473 | 540 | 0.07, 0.16 | 132, 142, 247 |
+| The same, intraday | 70, 306 | 360 | 0.05, 0.22 | 44, 70, 79 |
+| Solar | 128, 265 | 540 | 0.10, 0.46 | 96, 120, 138 |
+| The same, intraday | 60, **434** | 360 (**one was over**) | 0.05, 0.18 | 64, 48, 70 |
+
+These seeds do not show the worst case that we know. Of 17 ordinary
+[tuning studies](plan-first.md#transits-and-plans-that-the-others-cannot-follow) with a network in every area, two took **303 and 464 s**, and the second was **0.27%** too dear.
+
+### Fifty small studies
+
+```sh
+python -m bench suite KIND --seeds reporting --skip 220 --count 5      # 20 of tiny-areas, 15 of medium-areas
+python -m bench suite KIND --seeds reporting --skip 220 --count 5 --share-offers
+python -m bench central KIND --seeds reporting --skip 220 --count 5 --time-limit 70
+```
+
+These are rehearsals of 50 studies, with three or four areas of 5 to 99 units, on ordinary, scarce and solar days. The
+reference is the best known schedule, after 70 s of a central search by HiGHS. None was refused. The target is that 49 in 50 are within
+0.5%, and none is over 2%. The result depends on whether the areas [consent to offers](../docs/guarantees.md#with-offers).
+
+- **By default they do not, and the target is missed.** Of the 47 studies that have a recorded central search, 43 were within 0.5%, and the others were
+  0.71, 0.75, 1.2 and **2.8%** too dear. The gap bounds of the other three were 0.7, 1.2 and 9%. This was measured on the method of 5489f1a with offers
+  off, on cores that other programs were using too.
+- **With consent,** at 461d2fe, 47 of the 48 that had a reference were within 0.5%, and one was at 0.52%. The gap bounds of the other two were 0.8 and 1.2%.
+
+Each pair is the median and the worst.
+
+| Kind | Units in an area | Studies | Excess cost by default, % | Seconds | With consent, % | Seconds |
+|---|---|---|---|---|---|---|
+| `tiny-areas` | 5 to 15 | 20 | 0.05, **2.77** | 120, 120 | 0.01, **0.52** | 80, 120 |
+| `small-areas` | 5 to 40 | 5 | 0.01, 0.20 | 40, 120 | 0.01, 0.07 | 55, 85 |
+| `small-scarce` | 5 to 40 | 5 | 0.02, 0.19 | 120, 120 | 0.01, 0.02 | 75, 120 |
+| `small-solar` | 5 to 40 | 5 | 0.04, 0.22 | 120, 120 | 0.06, 0.09 | 78, 120 |
+| `medium-areas` | 40 to 99 | 15 | 0.01, 0.21 | 19, 120 | 0.01, 0.05 | 22, 120 |
+
+A scarce study from [an earlier batch](offers.md#on-unseen-studies) is **1.5%** too dear with offers, and was 3.0% without. Eight studies of that
+batch also ran at ba4f1fe, with offers, on a replicated cluster with six workers in each area. They took 1 to 75 s, and all but that one were
+within 0.03%.
+
+### Rival stations and large units
+
+These figures are from tuning seeds, and [the journal](improving.md#rival-stations-and-a-few-large-units) has
+the details. With rival stations at full size, the first agreement was within 0.054% of a hand-made rota in all eight
+studies. With a few large units among 100 to 140 small ones, four runs were within 0.012% of 300 s of a central search. At
+full size **we have no independent reference** for that kind of day. Searching for 300 s gained 0.011% in each of two studies.
+
+### Against the earlier method
+
+`python bench/main_job.py --workers 1 --intraday wind-forecast` ran alternately on eb95a54 and f238b75, on a machine with
+32 cores that ran nothing else. The cold runs were 0.002% cheaper. The new forecast's runs were 0.02% dearer in the first
+study, and 0.04% cheaper in the second.
+
+| Study | Cold at eb95a54, s | At f238b75 | New forecast at eb95a54, s | At f238b75 |
+|---|---|---|---|---|
+| `--fleet ferc --networks all --seed 20201` | 4.0, 3.5, 3.6 | **4.2, 4.0, 4.0** | 2.3, 2.0, 2.0 | 2.2, 2.0, **2.5** |
+| `--fleet pglib --networks some --seed 20202` | 4.1, 3.9, 5.0 | 4.7, 3.9, 4.1 | 1.9, 1.9, 2.2 | **2.4, 2.4, 2.3** |
+
+**The target of being no slower is missed.** By the medians, the cold runs take 12% and 0% longer, and the new forecasts
+11% and 26%. That is at most half a second. The whole benchmark uses 17% more processor time, and the coordinator
+uses 71 to 89 ms in each round against 35 to 54.
+
+The same trials ran `python -m bench load throughput --workers 2 --batches 2`, and its forerunner at eb95a54. The first
+batch also pays for starting the solvers. **The target of 300 what-ifs an hour for each core is missed.**
+
+| | eb95a54 | f238b75 |
+|---|---|---|
+| What-ifs an hour for each core, first batch | 89, 123, 119 | **179, 173, 175** |
+| The same, second batch | 115, 129, 126 | **226, 230, 191** |
+| The coordinator's memory, MB | 272 to 292 | 310 to 320 |
+| A worker's memory, MB | 604 to 610 | 660 to 664 |
+
+The rest are single trials of 5161e39 on a busy host. On eight cores, publishing runs took 1.03 times as long beside 40
+what-ifs, and all of those finished. On two cores, a full-size cluster took 48 s to start and 27 s for a run, against 27
+and 19 s at eb95a54. While idle it used 1.0 cores, against 0.7. [The journal](processor-time.md) says where the
+time goes.
+
+### Real grids and operators' engines
+
+These figures are from the commits named in the linked pages.
+
+| Case | Result |
+|---|---|
+| RTS-GMLC with reactances, four days, real cluster, at 804a558 | 20 to 50 s, against a target of 60. The gap bound was 0.20 to 0.74%, and over its target on one day: **0.58%** against 0.5. |
+| Full size with reactances, two seeds, rehearsed at 1174952 | Single buses: 6 s and 0.01%. Networks: 33 s and 0.04%. One area at 40 s: 198 s and 0.03%. |
+| Three to twelve small areas with reactances, the same | Seven of eight runs took 8 to 110 s. The eighth had an agreement after 13 s, with a gap bound of **6.6%**, and we stopped its search. A cost within 0.5% of the best central schedule is **not shown** for nine to twelve areas. |
+| [Six public grids of 800 to 2,900 buses](../docs/real-grids.md#large-networks) with reactances, real cluster | 39 to 225 s. Four had gap bounds under 0.5%, and two of about **6%**. `case3022_goc`, rehearsed, had **no agreement** after 770 s. |
+| [`case4661_sdet` and `case793_goc`](../docs/real-grids.md#large-networks) with scheduled exchanges, real cluster | 182 s with a gap bound of 0.23%, and 120 s with one of **5.8%**. |
+| [10,000 buses](../docs/real-grids.md#large-networks), two grids, real cluster | 29 and 120 s. The target of three times the speed of eb95a54 is **not shown**. Earlier rehearsals gave 2.3 and 1.9 times, and only the second grid has become faster since. |
+| [1, 4 and 12 integer-only areas](integer-only.md#figures-after-these-changes) at 40 s, 20 rehearsals each, cold | 117, **402** s; 282, **652** s; 400, **560** s. The targets of 180, 390 and 480 s were met by 19, 18 and 18 runs. One run was too dear, at **0.82%**, and none was refused. |
+| The same, intraday | 66, 76 s; 152, **758** s; 140, **481** s. The targets of 130, 210 and 320 s were met by 20, 19 and 18 runs. One run was too dear, at **0.11%**. |
+| 4 and 12 such areas, two studies each, real cluster | Cold 245 and 283 s; 321 and 361 s. Intraday 144 and 151 s; 120 and 121 s. |
+| 4 and 12 such areas, eight scarce days each, rehearsed | 448, 638 s; 605, **850** s. None was refused, but **four** were too dear, by up to 0.37%. |
+| [Egret in one RTS-GMLC area](connecting-engines.md), four days, rehearsed | Two days met the aim of 4 calls and 0.5%. The winter day was **0.91%** too dear, and we stopped the autumn one after **6 calls**. Without its prices only one day met the aim. The method had been tuned on these days. |

@@ -62,7 +62,7 @@ so a hard small study uses two to three times as much as before, although it end
 
 Of 60 studies at ba4f1fe, 58 were within 0.5%, which is short of the target. Afterwards we ran the two misses with moves alone, so they are no longer unseen. `tiny-areas` 20203 went from 1.5% to 3.0%.
 But `medium-areas` 20204, a solar day with networks, went from 5.8% to 0.07%. Its first dive was very poor, an offer knows nothing of a network, and moves had only 15% of the later attempts.
-The share of trading now falls to nothing as attempts fail. That study then ended 0.48% too dear, and the other stayed at 1.5%. [Fifty further studies](../docs/performance.md#small-areas) had none over 0.52%.
+The share of trading now falls to nothing as attempts fail. That study then ended 0.48% too dear, and the other stayed at 1.5%. [Fifty further studies](earlier-figures.md#fifty-small-studies) had none over 0.52%.
 
 Twelve areas of 8 to 30 units with 48 periods ran once on real processes. The coordinator took 50 ms a round and 402 MB, and a worker up to 727 MB.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 At 1dc32ce ordinary days were up to 13% slower than at eb95a54, and the coordinator used twice the processor time for a round.
-On two cores a full-size run took 123 s. The [current figures](../docs/performance.md#against-the-earlier-method) are on another page.
+On two cores a full-size run took 123 s. The [later figures](earlier-figures.md#against-the-earlier-method) are on another page.
 Those below are single trials on eight cores of a busy machine, unless they say otherwise.
 
 Rounds had not become dearer. An idle full-size cluster used 1.7 cores, against 0.9 at eb95a54, and that time was being divided by the number of
