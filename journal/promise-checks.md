@@ -476,6 +476,45 @@ No price was wrong or unknown. Another 101 were not judged, because one end was 
 
 These runs had no restore, upgrade, own solver, conflict of loads or cut link, and nothing at full size. So of the new promises they judged only P252, part of P253 and part of P265.
 
+## The eleventh check
+
+An eleventh reader, who wrote none of the code, repeated the check on the quieter daemons, the what-ifs' lane, stores, N-1 security, losses and shared limits, and added P273 to P288.
+The runs were made one at a time on three cores of a busy machine, with three small areas. One small Go test ran beside run 135. **The harness's runs were shortened** for want of time, and had no witness.
+
+The recorder's studies came from `generate --storage --contingencies --losses --flow-based --networks all`. It starts each store from its level in the chain of versions, and demands the file's final level.
+It compares every read of a version whole, shadow prices included. In runs 137 and 140 it takes stores out too. Unlike the tenth check it did not judge whether prices are right, since that checker does not model these features.
+
+| | Commit | Command | Faults | Versions | What-ifs | Calls | Verdict |
+|---|---|---|---|---|---|---|---|
+| 134 | 2dd522ee | `make faults-disks ARGS="--storm 0 --faults 1 --versions 1"` | 6 | 56 | 7 | 17,210 | **Failed:** *resumes*, for two what-ifs. |
+| 135 | 950fc0ed | `recorder --events --seconds 180 --seed 901` | 165 | 25 | 9 | 7,873 | All kept. A shared limit had a price in 17 results. |
+| 136 | de440cc9 | `make faults-pool ARGS="--storm 1 --faults 50 --versions 10"` | 239 | 114 | 257 | 118,363 | All kept, in all 15 stories. |
+| 137 | 42828883 | `recorder --timed --events --period-seconds 15 --seconds 150 --seed 902` | 118 | 37 | 11 | 6,381 | All kept. |
+| 138 | 42828883 | `make faults-storage ARGS="--faults 8 --versions 6 --stories every-leader,no-workers"` | 36 | 14 | 6 | 13,484 | All kept. |
+| 139 | 7cce0057 | As run 134 | 6 | 60 | 10 | 17,690 | All kept. |
+| 140 | 7cce0057 | `recorder --events --seconds 180 --seed 903` | 159 | 37 | 6 | 7,742 | All kept. |
+
+A first start of run 135 was given a folder that was not empty, and began no cluster. No run had a restore, a hold, a line's outage, a measured level, a final level out of reach, or a state of over 3 MiB.
+
+**Run 134.** Each what-if returned to pricing within 3.5 s after the disk of a gateway's leader hung. That is the intended cost of [keeping its results off the disk](the-daemons-cost.md), and the check still had the former promise.
+So the check was changed and the system was not: a what-if may start over once for each area whose gateway had a fault while it was open. **That is weaker for what-ifs,** and unchanged for publishing runs.
+Runs 136, 138 and 139 were judged by it, and the record of run 134 passes it. A second reader accepted it, and noted that a fault at a mere follower excuses a start too.
+
+**A missed slot.** A run of 138's kind, which an author of the stores made, **failed** *resumes* by that author's report, and missed a slot of 4 s before its first fault. Every group was slow at once, and the median read took 1 s instead of 0.02 s.
+The six workers were then loading twelve solvers, at niceness 5, and the groups recovered as those became ready. A worker now has three solvers, where it had two and one of them got only idle time. The harness's replicas also share one session,
+and so one share of the processors, whereas those of `tieline up` have one each. That is the likely cause, but it is **not proven, and not fixed.** Run 138 did not show it.
+
+**Promises that are weaker than at 533e6c7e:**
+
+| Promise | Change | Was it needed? |
+|---|---|---|
+| P66 | A gateway's failover may make a what-if start over. | Yes, to save its writes. The manual said that only one under 20 s old could. But early results are never stored later, so an older one can too, and it now says so. |
+| P81 | What-ifs may cost a publishing run a tenth, and not a twelfth. | A tenth is the new aim. Three saturated cores gave a quarter, and no fault run judges it. The manual had lost the figure altogether. |
+| P89 | A what-if's count of calls may be a range. | Yes, for the same writes. It is never too low. |
+| P200, P219, P236 | A what-if gets about a fifteenth of a contested processor, and no ration. | They described the mechanism that has gone. |
+
+P65's wording is unchanged, its known issue's test now passes, and every run here kept it. The recorder's kind with [one worker that is mostly down](#one-worker-that-is-mostly-down), which has always broken it, was not run.
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
