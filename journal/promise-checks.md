@@ -481,7 +481,7 @@ These runs had no restore, upgrade, own solver, conflict of loads or cut link, a
 An eleventh reader, who wrote none of the code, repeated the check on the quieter daemons, the what-ifs' lane, stores, N-1 security, losses and shared limits, and added P273 to P288.
 The runs were made one at a time on three cores of a busy machine, with three small areas. One small Go test ran beside run 135. **The harness's runs were shortened** for want of time, and had no witness.
 
-The recorder's studies came from `generate --storage --contingencies --losses --flow-based --networks all`. It starts each store from its level in the chain of versions, and demands the file's final level.
+The recorder's studies came from `generate --storage --contingencies --losses --flow-based --networks all`. It starts each store from its level in the chain of versions, and demands the file's final level. With those levels lowered by 1 MWh, it rejected 22 of run 140's 43 results.
 It compares every read of a version whole, shadow prices included. In runs 137 and 140 it takes stores out too. Unlike the tenth check it did not judge whether prices are right, since that checker does not model these features.
 
 | | Commit | Command | Faults | Versions | What-ifs | Calls | Verdict |
