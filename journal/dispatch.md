@@ -112,10 +112,34 @@ The coordinator counts the margin around a miss in periods, so an area now widen
 with shorter early jumps of the pump, one scarce study confirmed in 14 calls at a gap of 0.027%. It had taken 15 rounds, and
 ended about 0.4% off.
 
+## A surplus that no margin reaches
+
+Two solar studies (192q, eight ties, seeds 503 and 804) were stopped unconfirmed after 20 to 40 rounds. A surplus of 30
+to 40 MW at noon went from area to area, with every unit at its minimum. We blamed the bound on the search's work, but
+the cause was its window. The units that could stop need changes far from noon. With 8 periods freed on each side, no
+area's relaxation removed the surplus. With all freed, two areas of each study did, for 4,000 to 53,000.
+
+So from its fourth round, a large area whose surplus in one period costs 0.5% of its cost in premiums solves that whole
+relaxation. It stops the units that the relaxation stops most, and dives only in that period and where the two differ.
+
+The table gives the confirming calls of all four areas, the slowest of them, and the gap at the first agreement. The rule
+was designed on the first two seeds. All six were used to choose its round.
+
+| Seed | Without | From the fourth round (chosen) | From the seventh |
+|---|---|---|---|
+| 503 | Unconfirmed | 35, 11 s, 0.138% | 46, 10 s, 0.122% |
+| 804 | Unconfirmed | 32, 9 s, 0.139% | 30, 5 s, 0.139% |
+| 912 | 26, 4 s, 0.114% | 22, 6 s, 0.122% | 26, 4 s, 0.114% |
+| 913 | 36, 3 s, 0.125% | 36, 4 s, 0.127% | 36, 5 s, 0.127% |
+| 914 | 30, 7 s, 0.122% | 33, 15 s, 0.118% | 34, 8 s, 0.181% |
+| 915 | 43, 4 s, 0.195% | 36, 6 s, 0.202% | 43, 4 s, 0.195% |
+
+Switching single units to their best responses, the smallest first, failed in replayed calls. Under an exact penalty the
+prices are degenerate, so hundreds of units want to change and few of them help. On a like hourly study, neither freeing
+only the units that gain most, nor a search for each window, nor margins four times as wide did better.
+
 ## What is still hard
 
-Two solar studies of four (192q, eight ties, seeds 503 and 804) are slow to confirm: over 20 rounds, at up to 8 s a call. In one or
-two periods of the first, every area has a surplus of about 30 MW, which even its relaxation can seldom remove within 16 periods. Neither
-flipping single units, nor freeing only those that gain most, nor a search for each window did better on a like hourly
-study, and margins four times as wide closed neither. The pump's random jumps make such days worse: without them,
+Such days still spend 4 to 14 s an area in confirming, and their first gap is above 0.1%. Where every period has a high
+premium, moves can stall before they find the unit to stop. The pump's random jumps make such days worse: without them,
 that hourly study's first gap was 0.13%, against 2.1%.

@@ -21,6 +21,7 @@ from tieline.area.engines.recommit import (
     recommit_exactly,
     relieve,
     reverse_one,
+    stop_slow_units,
     to_release,
 )
 from tieline.area.engines.search_settings import SearchSettings
@@ -260,6 +261,8 @@ def _hopeless(diver: Diver, node: Node, converged: Floats) -> Bools:
 def _search(diver: Diver, node: Node, missed: Bools, task: ConfirmTask) -> Node:
     released, thorough = to_release(missed, task.margin_periods), task.thorough or not diver.large
     node = recommit(diver, node, released, thorough=thorough)
+    if diver.large and task.seed >= diver.settings.local_tries:
+        node = stop_slow_units(diver.afresh(), node)
     if diver.left_s and (node.has_shortfall or (task.exact and not diver.large)):
         on = recommit_exactly(diver, node.solution, released, task.seed)
         node = diver.solve(on.astype(np.int8))

@@ -92,6 +92,9 @@ class SearchSettings:
     good_dive_share: float = 1e-3
     # Otherwise each window of periods gets so many solves of branch and bound.
     window_solves: int = 40
+    # After so many tries, a large area looks at all periods if a surplus in one costs this share.
+    local_tries: int = 1
+    dear_surplus_share: float = 5e-3
     # HiGHS gets so long, and so many units. With 800 it has not begun to search when time is up.
     exact_search_s: float = 5
     exact_units: int = 150
