@@ -134,12 +134,14 @@ was designed on the first two seeds. All six were used to choose its round.
 | 914 | 30, 7 s, 0.122% | 33, 15 s, 0.118% | 34, 8 s, 0.181% |
 | 915 | 43, 4 s, 0.195% | 36, 6 s, 0.202% | 43, 4 s, 0.195% |
 
+Seed 931, run only afterwards, confirmed at a gap of 0.233%, with a slowest call of 14 s.
+
 Switching single units to their best responses, the smallest first, failed in replayed calls. Under an exact penalty the
 prices are degenerate, so hundreds of units want to change and few of them help. On a like hourly study, neither freeing
 only the units that gain most, nor a search for each window, nor margins four times as wide did better.
 
 ## What is still hard
 
-Such days still spend 4 to 14 s an area in confirming, and their first gap is above 0.1%. Where every period has a high
+Such days still spend 4 to 16 s an area in confirming, and their first gap is above 0.1%. Where every period has a high
 premium, moves can stall before they find the unit to stop. The pump's random jumps make such days worse: without them,
 that hourly study's first gap was 0.13%, against 2.1%.
