@@ -82,3 +82,10 @@ Two changes to checks were read. The chains' `_expect_rejection` is as strict as
 loads first only because a command that has changed something exits with 4. The price check's retry is sound: it restricts only ties
 that it does not judge, and the others' prices must still be marginal costs. But the published price's own sign decides which those
 are, so a wrong negative price on an idle lossy tie would pass.
+
+## Fresh seeds on the merged code
+
+At d5569cf4, seeds 5000 to 5999 of the differential check gave 1,785 published runs and 106 proofs, with no invalid result, false bound or false proof.
+One feasible and four infeasible runs reached the limit of processor time. **Two prices were rejected** (seeds 5410 and 5517), and so was one in
+**chain 123**, of chains 100 to 149. All three are negative prices in an area whose lossy tie is within 0.5 MW of idle. The loss is concave there, so a
+one-sided marginal cost does not support the plan, which is what both checks test. We changed neither the checks nor the appraisal.
