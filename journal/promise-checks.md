@@ -515,6 +515,11 @@ and so one share of the processors, whereas those of `tieline up` have one each.
 
 P65's wording is unchanged, its known issue's test now passes, and every run here kept it. The recorder's kind with [one worker that is mostly down](#one-worker-that-is-mostly-down), which has always broken it, was not run.
 
+Two more runs at d5569cf4 were no part of the independent check. `make faults-loops` kept every promise through 91 faults, on four cores.
+`make faults-storage`, in full on three cores, had 376 faults and 993 runs. It kept 32 checks and **failed** *prompt*: 13 to 20 s after all nodes had been killed,
+reads took over 5 s, and a refusal came 2.2 s late. Every worker was then starting its solvers, and an installation was writing to the same disk.
+The leader logged slow applies. We have not shown which was the cause, and have not run it again.
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
