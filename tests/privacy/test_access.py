@@ -40,6 +40,7 @@ AT_COORDINATOR = {
     "CoordinatorService/CheckInput": DISPATCHERS,
     "CoordinatorService/LoadScenario": DISPATCHERS,
     "CoordinatorService/DeleteScenario": DISPATCHERS,
+    "CoordinatorService/RevokeStandingVote": DISPATCHERS,
     "CoordinatorService/ListScenarios": VIEWERS,
     "CoordinatorService/ChangeTieOutages": DISPATCHERS,
     "CoordinatorService/ListTieOutages": VIEWERS,

@@ -63,6 +63,11 @@ func (s *Service) SetTimetable(ctx context.Context, request *pb.SetTimetableRequ
 	return &pb.SetTimetableResponse{}, s.change(ctx, request, set, "the timetable")
 }
 
+func (s *Service) RevokeStandingVote(ctx context.Context, request *pb.RevokeStandingVoteRequest) (*pb.RevokeStandingVoteResponse, error) {
+	revoke := func(ctx context.Context) error { return s.frontend.Ledger.RevokeFor(ctx, request.Area) }
+	return &pb.RevokeStandingVoteResponse{}, s.change(ctx, request, revoke)
+}
+
 func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
 	mark, err := once.Mark(ctx, s.frontend.Ledger.Store)
 	if err != nil {

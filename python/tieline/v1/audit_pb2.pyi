@@ -38,6 +38,7 @@ class AuditEntry(_message.Message):
         SUBJECT_OUTAGES: AuditEntry._Subject.ValueType  # 2
         SUBJECT_TIMETABLE: AuditEntry._Subject.ValueType  # 3
         SUBJECT_TRUST: AuditEntry._Subject.ValueType  # 4
+        SUBJECT_VOTES: AuditEntry._Subject.ValueType  # 5
 
     class Subject(_Subject, metaclass=_SubjectEnumTypeWrapper): ...
     SUBJECT_UNSPECIFIED: AuditEntry.Subject.ValueType  # 0
@@ -46,6 +47,7 @@ class AuditEntry(_message.Message):
     SUBJECT_OUTAGES: AuditEntry.Subject.ValueType  # 2
     SUBJECT_TIMETABLE: AuditEntry.Subject.ValueType  # 3
     SUBJECT_TRUST: AuditEntry.Subject.ValueType  # 4
+    SUBJECT_VOTES: AuditEntry.Subject.ValueType  # 5
 
     NUMBER_FIELD_NUMBER: _builtins.int
     AT_FIELD_NUMBER: _builtins.int

@@ -34,6 +34,11 @@ class _VoteEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[_Vote.ValueType],
     VOTE_UNSPECIFIED: _Vote.ValueType  # 0
     VOTE_PREPARED: _Vote.ValueType  # 1
     """A majority of the area's replicas has the plan on disk."""
+    VOTE_STANDING: _Vote.ValueType  # 5
+    """So it has, and if that version commits, the vote stands for any of the next 96 on this horizon that leaves the
+    area's flows as they are. With the tail it also has a plan for the next roll, and stands on that horizon too.
+    """
+    VOTE_STANDING_WITH_TAIL: _Vote.ValueType  # 6
     VOTE_PLAN_LOST: _Vote.ValueType  # 2
     """The area no longer has the plan, and must confirm another."""
     VOTE_PLAN_DIFFERS: _Vote.ValueType  # 3
@@ -54,6 +59,11 @@ class Vote(_Vote, metaclass=_VoteEnumTypeWrapper):
 VOTE_UNSPECIFIED: Vote.ValueType  # 0
 VOTE_PREPARED: Vote.ValueType  # 1
 """A majority of the area's replicas has the plan on disk."""
+VOTE_STANDING: Vote.ValueType  # 5
+"""So it has, and if that version commits, the vote stands for any of the next 96 on this horizon that leaves the
+area's flows as they are. With the tail it also has a plan for the next roll, and stands on that horizon too.
+"""
+VOTE_STANDING_WITH_TAIL: Vote.ValueType  # 6
 VOTE_PLAN_LOST: Vote.ValueType  # 2
 """The area no longer has the plan, and must confirm another."""
 VOTE_PLAN_DIFFERS: Vote.ValueType  # 3
@@ -157,6 +167,7 @@ class Flow(_message.Message):
     TIE_FIELD_NUMBER: _builtins.int
     MW_FIELD_NUMBER: _builtins.int
     PRICES_FIELD_NUMBER: _builtins.int
+    TAIL_MW_FIELD_NUMBER: _builtins.int
     tie: _builtins.str
     @_builtins.property
     def mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
@@ -164,16 +175,23 @@ class Flow(_message.Message):
     def prices(self) -> Global___EndPrices:
         """Only in a version or a proposal for one, and unset if that was stored without them."""
 
+    @_builtins.property
+    def tail_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
+        """The tail: the flow in the periods that the next roll adds, should one of the tie's ends be absent or held then.
+        Only in a version or a proposal for one, and empty if the grid has no data for those periods.
+        """
+
     def __init__(
         self,
         *,
         tie: _builtins.str = ...,
         mw: _abc.Iterable[_builtins.float] | None = ...,
         prices: Global___EndPrices | None = ...,
+        tail_mw: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["prices", b"prices"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["mw", b"mw", "prices", b"prices", "tie", b"tie"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["mw", b"mw", "prices", b"prices", "tail_mw", b"tail_mw", "tie", b"tie"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -258,7 +276,7 @@ class Brief(_message.Message):
 
     @_builtins.property
     def held(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """The areas that keep their plans of that version, sorted. Their ties keep their flows."""
+        """The areas that are held or absent, sorted. They keep their plans, and their ties keep their flows."""
 
     @_builtins.property
     def starting_flows(self) -> _containers.RepeatedCompositeFieldContainer[Global___Flow]:
@@ -1127,6 +1145,7 @@ class PlanKey(_message.Message):
     PERIOD_MS_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
     BACK_TO_VERSION_FIELD_NUMBER: _builtins.int
+    ABSENT_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     epoch: _builtins.int
     """The leader's epoch, plus 2^40 for each proposal that it has made for the run before. It only tells keys apart."""
@@ -1138,9 +1157,14 @@ class PlanKey(_message.Message):
     """The horizon that the flows are for, as in the Brief."""
     period_ms: _builtins.int
     back_to_version: _builtins.int
+    """As in the Brief."""
     @_builtins.property
     def held(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """As in the Brief."""
+        """The areas that vote for the plans that they had, sorted."""
+
+    @_builtins.property
+    def absent(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The areas that prepare nothing, because their standing votes count instead. They are sorted."""
 
     def __init__(
         self,
@@ -1153,10 +1177,11 @@ class PlanKey(_message.Message):
         period_ms: _builtins.int = ...,
         held: _abc.Iterable[_builtins.str] | None = ...,
         back_to_version: _builtins.int = ...,
+        absent: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["back_to_version", b"back_to_version", "base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "held", b"held", "period_ms", b"period_ms", "run", b"run", "start_unix_ms", b"start_unix_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "back_to_version", b"back_to_version", "base_version", b"base_version", "digest", b"digest", "epoch", b"epoch", "held", b"held", "period_ms", b"period_ms", "run", b"run", "start_unix_ms", b"start_unix_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1434,8 +1459,13 @@ class Prepare(_message.Message):
     STATE_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
     SALTS_FIELD_NUMBER: _builtins.int
+    TAIL_PERIODS_FIELD_NUMBER: _builtins.int
+    TAIL_SECONDS_FIELD_NUMBER: _builtins.int
     state: _builtins.int
     """The `state` of the Answer that confirmed the plan."""
+    tail_periods: _builtins.int
+    """How many periods the next roll adds, or 0 if there is no tail. The area may take so long to confirm it."""
+    tail_seconds: _builtins.float
     @_builtins.property
     def key(self) -> Global___PlanKey: ...
     @_builtins.property
@@ -1453,10 +1483,12 @@ class Prepare(_message.Message):
         state: _builtins.int = ...,
         flows: _abc.Iterable[Global___Flow] | None = ...,
         salts: _abc.Iterable[Global___Token] | None = ...,
+        tail_periods: _builtins.int = ...,
+        tail_seconds: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["key", b"key"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "salts", b"salts", "state", b"state"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "key", b"key", "salts", b"salts", "state", b"state", "tail_periods", b"tail_periods", "tail_seconds", b"tail_seconds"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1637,6 +1669,7 @@ class Receipt(_message.Message):
     FILES_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     UPGRADE_FIELD_NUMBER: _builtins.int
     INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
+    REVOKED_THROUGH_FIELD_NUMBER: _builtins.int
     ahead: _builtins.bool
     """The area has seen a later epoch than the agenda's, or has a version that the ledger lacks. It
     learnt both from a coordinator, so this says nothing of its own.
@@ -1651,6 +1684,8 @@ class Receipt(_message.Message):
     """
     installed_version: _builtins.int
     """The area has installed at least so many versions."""
+    revoked_through: _builtins.int
+    """The area revokes the standing votes that it gave with the versions up to this one. It never says why."""
     @_builtins.property
     def orders_in_hand(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
     def __init__(
@@ -1662,10 +1697,11 @@ class Receipt(_message.Message):
         files_unconfirmed: _builtins.bool = ...,
         upgrade: Global___Receipt.Upgrade.ValueType = ...,
         installed_version: _builtins.int = ...,
+        revoked_through: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "upgrade", b"upgrade"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "revoked_through", b"revoked_through", "upgrade", b"upgrade"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1890,6 +1926,7 @@ class Version(_message.Message):
     TIES_FIELD_NUMBER: _builtins.int
     SALTS_FIELD_NUMBER: _builtins.int
     CERTIFICATE_FIELD_NUMBER: _builtins.int
+    STANDING_THROUGH_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     void: _builtins.bool
     """The number may have been used before the coordinator was restored. It has no content."""
@@ -1901,6 +1938,8 @@ class Version(_message.Message):
     """The coordinator passed over this version, which is in its archive, and has given only its number.
     `absent` is set too. The area asks again whenever somebody wants the version.
     """
+    standing_through: _builtins.int
+    """Only in an area's part, if the version lists a standing vote of that area: the last that may commit without it."""
     @_builtins.property
     def key(self) -> Global___PlanKey: ...
     @_builtins.property
@@ -1935,10 +1974,11 @@ class Version(_message.Message):
         ties: _abc.Iterable[Global___Tie] | None = ...,
         salts: _abc.Iterable[Global___Token] | None = ...,
         certificate: Global___Certificate | None = ...,
+        standing_through: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "key", b"key", "origin", b"origin"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "certificate", b"certificate", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "repeats", b"repeats", "salts", b"salts", "ties", b"ties", "unread", b"unread", "void", b"void"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "certificate", b"certificate", "flows", b"flows", "key", b"key", "number", b"number", "origin", b"origin", "repeats", b"repeats", "salts", b"salts", "standing_through", b"standing_through", "ties", b"ties", "unread", b"unread", "void", b"void"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2095,12 +2135,15 @@ class Recollection(_message.Message):
     EARLIER_FIELD_NUMBER: _builtins.int
     SERVICE_FIELD_NUMBER: _builtins.int
     LAST_FIELD_NUMBER: _builtins.int
+    STANDING_THROUGH_FIELD_NUMBER: _builtins.int
     highest_epoch: _builtins.int
     installed_version: _builtins.int
     restored: _builtins.bool
     """The area has been restored from a backup too, and may have forgotten some."""
     leaving: _builtins.bool
     """Versions may have committed without the area. It has agreed to leave, or its store is too new to know."""
+    standing_through: _builtins.int
+    """As in its last version."""
     @_builtins.property
     def installed(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]:
         """The first few versions after the one asked for."""
@@ -2135,10 +2178,11 @@ class Recollection(_message.Message):
         earlier: _abc.Iterable[Global___Version] | None = ...,
         service: Global___Token | None = ...,
         last: Global___Version | None = ...,
+        standing_through: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["last", b"last", "service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "last", b"last", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored", "service", b"service"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "last", b"last", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored", "service", b"service", "standing_through", b"standing_through"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

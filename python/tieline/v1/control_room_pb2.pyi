@@ -523,6 +523,8 @@ class GetHealthResponse(_message.Message):
         STORE_FILLING_FIELD_NUMBER: _builtins.int
         STORE_FULL_FIELD_NUMBER: _builtins.int
         HELD_FIELD_NUMBER: _builtins.int
+        ABSENT_FIELD_NUMBER: _builtins.int
+        STANDING_VOTE_FIELD_NUMBER: _builtins.int
         name: _builtins.str
         state: Global___GetHealthResponse.Area.State.ValueType
         replica: _builtins.str
@@ -541,11 +543,17 @@ class GetHealthResponse(_message.Message):
         """Its store is full, so it joins no run."""
         held: _builtins.bool
         """The latest version holds it at an earlier plan."""
+        absent: _builtins.bool
+        """The latest version went on without it."""
         @_builtins.property
         def last_heard(self) -> _timestamp_pb2.Timestamp: ...
         @_builtins.property
         def gateways(self) -> _containers.RepeatedCompositeFieldContainer[Global___GetHealthResponse.Area.Gateway]:
             """Only the area's own operator is shown these."""
+
+        @_builtins.property
+        def standing_vote(self) -> _coordinator_pb2.StandingVote:
+            """The one that the latest version lists. Other areas are not shown this."""
 
         def __init__(
             self,
@@ -561,10 +569,12 @@ class GetHealthResponse(_message.Message):
             store_filling: _builtins.bool = ...,
             store_full: _builtins.bool = ...,
             held: _builtins.bool = ...,
+            absent: _builtins.bool = ...,
+            standing_vote: _coordinator_pb2.StandingVote | None = ...,
         ) -> None: ...
-        _HasFieldArgType: _TypeAlias = _typing.Literal["last_heard", b"last_heard"]  # noqa: Y015
+        _HasFieldArgType: _TypeAlias = _typing.Literal["last_heard", b"last_heard", "standing_vote", b"standing_vote"]  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate_expiring", b"certificate_expiring", "gateways", b"gateways", "held", b"held", "last_heard", b"last_heard", "mismatch", b"mismatch", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "state", b"state", "store_filling", b"store_filling", "store_full", b"store_full"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "certificate_expiring", b"certificate_expiring", "gateways", b"gateways", "held", b"held", "last_heard", b"last_heard", "mismatch", b"mismatch", "name", b"name", "relayed_by", b"relayed_by", "replica", b"replica", "standing_vote", b"standing_vote", "state", b"state", "store_filling", b"store_filling", "store_full", b"store_full"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 

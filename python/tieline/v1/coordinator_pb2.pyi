@@ -439,6 +439,7 @@ class Schedule(_message.Message):
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     ABSENT_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
+    ABSENT_AREAS_FIELD_NUMBER: _builtins.int
     SHADOW_PRICES_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     period_minutes: _builtins.float
@@ -455,6 +456,10 @@ class Schedule(_message.Message):
         """The areas whose solvers were down, and which kept their plans and flows of the version before."""
 
     @_builtins.property
+    def absent_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The areas that were out of reach, and whose standing votes counted. Their ties kept their flows."""
+
+    @_builtins.property
     def shadow_prices(self) -> _containers.RepeatedCompositeFieldContainer[Global___ShadowPrice]:
         """Only at the coordinator. An area gets those of the limits on nothing but its own ties and net export."""
 
@@ -467,15 +472,68 @@ class Schedule(_message.Message):
         period_minutes: _builtins.float = ...,
         absent: _builtins.bool = ...,
         held: _abc.Iterable[_builtins.str] | None = ...,
+        absent_areas: _abc.Iterable[_builtins.str] | None = ...,
         shadow_prices: _abc.Iterable[Global___ShadowPrice] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "flows", b"flows", "held", b"held", "period_minutes", b"period_minutes", "shadow_prices", b"shadow_prices", "start", b"start", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent", b"absent", "absent_areas", b"absent_areas", "flows", b"flows", "held", b"held", "period_minutes", b"period_minutes", "shadow_prices", b"shadow_prices", "start", b"start", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Schedule: _TypeAlias = Schedule  # noqa: Y015
+
+@_typing.final
+class StandingVote(_message.Message):
+    """StandingVote lets runs with `allow_hold` go on without an area, at flows that it has confirmed."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    AREA_FIELD_NUMBER: _builtins.int
+    VERSION_FIELD_NUMBER: _builtins.int
+    LAST_VERSION_FIELD_NUMBER: _builtins.int
+    ROLLED_START_FIELD_NUMBER: _builtins.int
+    UNTIL_FIELD_NUMBER: _builtins.int
+    REVOKED_FIELD_NUMBER: _builtins.int
+    TROUBLE_FIELD_NUMBER: _builtins.int
+    REPLANNING_FIELD_NUMBER: _builtins.int
+    area: _builtins.str
+    version: _builtins.int
+    """The version with which the area gave it, and the last that it can count for."""
+    last_version: _builtins.int
+    revoked: _builtins.bool
+    """At a gateway this means that the area has revoked it, which counts only once the coordinator has heard."""
+    trouble: _builtins.str
+    """Only at a gateway: why the area has revoked it, or has not confirmed the tail."""
+    replanning: _builtins.bool
+    """Only at a gateway: the files have changed since its plan was confirmed, and the area has yet to plan again."""
+    @_builtins.property
+    def rolled_start(self) -> _timestamp_pb2.Timestamp:
+        """If the area has confirmed the tail: when the horizon of the next roll begins. No other roll is covered."""
+
+    @_builtins.property
+    def until(self) -> _timestamp_pb2.Timestamp:
+        """When the last period that it covers ends. Unset in a study without times."""
+
+    def __init__(
+        self,
+        *,
+        area: _builtins.str = ...,
+        version: _builtins.int = ...,
+        last_version: _builtins.int = ...,
+        rolled_start: _timestamp_pb2.Timestamp | None = ...,
+        until: _timestamp_pb2.Timestamp | None = ...,
+        revoked: _builtins.bool = ...,
+        trouble: _builtins.str = ...,
+        replanning: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["rolled_start", b"rolled_start", "until", b"until"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "trouble", b"trouble", "until", b"until", "version", b"version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___StandingVote: _TypeAlias = StandingVote  # noqa: Y015
 
 @_typing.final
 class Progress(_message.Message):
@@ -727,6 +785,8 @@ class Run(_message.Message):
     NO_GAP_BOUND_FIELD_NUMBER: _builtins.int
     WIDE_GAP_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
+    ABSENT_FIELD_NUMBER: _builtins.int
+    FROZEN_GAP_BOUND_FIELD_NUMBER: _builtins.int
     FLOWS_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
@@ -757,6 +817,10 @@ class Run(_message.Message):
     no_gap_bound: _builtins.str
     wide_gap: _builtins.bool
     """The run ended with its `gap_bound` still above the gap that would have been good enough."""
+    frozen_gap_bound: _builtins.float
+    """With held or absent areas: the schedule costs at most this much more than the best one in which those areas keep
+    their plans, and their ties their flows. Unset if nothing is proven.
+    """
     period_minutes: _builtins.float
     from_period_chosen: _builtins.bool
     """The coordinator chose `request.from_period`, so as to keep the periods that had begun."""
@@ -781,6 +845,10 @@ class Run(_message.Message):
     @_builtins.property
     def held(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """The areas that kept their plans and flows of the version before. Empty unless the run has a schedule."""
+
+    @_builtins.property
+    def absent(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The areas that were out of reach, and whose standing votes counted. Empty unless the run has a schedule."""
 
     @_builtins.property
     def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]:
@@ -824,6 +892,8 @@ class Run(_message.Message):
         no_gap_bound: _builtins.str = ...,
         wide_gap: _builtins.bool = ...,
         held: _abc.Iterable[_builtins.str] | None = ...,
+        absent: _abc.Iterable[_builtins.str] | None = ...,
+        frozen_gap_bound: _builtins.float | None = ...,
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         start: _timestamp_pb2.Timestamp | None = ...,
         period_minutes: _builtins.float = ...,
@@ -835,11 +905,13 @@ class Run(_message.Message):
         grid_revision: _builtins.int = ...,
         shadow_prices: _abc.Iterable[Global___ShadowPrice] | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["deadline", b"deadline", "decided", b"decided", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "deadline", b"deadline", "decided", b"decided", "frozen_gap_bound", b"frozen_gap_bound", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "shadow_prices", b"shadow_prices", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "absent", b"absent", "areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "frozen_gap_bound", b"frozen_gap_bound", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "shadow_prices", b"shadow_prices", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__frozen_gap_bound: _TypeAlias = _typing.Literal["frozen_gap_bound"]  # noqa: Y015
+    _WhichOneofArgType__frozen_gap_bound: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__frozen_gap_bound) -> _WhichOneofReturnType__frozen_gap_bound | None: ...
 
 Global___Run: _TypeAlias = Run  # noqa: Y015
 
@@ -1488,7 +1560,8 @@ class SubmitRunRequest(_message.Message):
     a mistake. See journal/clocks.md.
     """
     allow_hold: _builtins.bool
-    """Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands.
+    """Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands, and
+    without one that is out of reach, if it has a standing vote.
     Otherwise one such area stops all the others. In one trial with twelve areas of 300 to 800
     units, a run just after a worker was killed committed in 4.0 s, and a version with one area
     held cost 0.018% more than one with none. It is off because such a version has no gap bound,
@@ -1734,16 +1807,22 @@ class GetScheduleRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     VERSION_FIELD_NUMBER: _builtins.int
+    IN_FORCE_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     """0 asks for the latest."""
+    in_force: _builtins.bool
+    """At a gateway, in place of the latest: the area's flows in force, which it knows even while it is cut off with a standing
+    vote. They come with their tails, and with the number of its last version, which may no longer be the latest.
+    """
     def __init__(
         self,
         *,
         version: _builtins.int = ...,
+        in_force: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["in_force", b"in_force", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1768,6 +1847,44 @@ class GetScheduleResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___GetScheduleResponse: _TypeAlias = GetScheduleResponse  # noqa: Y015
+
+@_typing.final
+class RevokeStandingVoteRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    AREA_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
+    area: _builtins.str
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
+    def __init__(
+        self,
+        *,
+        area: _builtins.str = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "ticket", b"ticket"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___RevokeStandingVoteRequest: _TypeAlias = RevokeStandingVoteRequest  # noqa: Y015
+
+@_typing.final
+class RevokeStandingVoteResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___RevokeStandingVoteResponse: _TypeAlias = RevokeStandingVoteResponse  # noqa: Y015
 
 @_typing.final
 class SetTimetableRequest(_message.Message):
@@ -1923,6 +2040,9 @@ class GetStatusResponse(_message.Message):
     STORE_FIELD_NUMBER: _builtins.int
     NO_FILE_FIELD_NUMBER: _builtins.int
     NO_ACCEPTED_TIES_FIELD_NUMBER: _builtins.int
+    STANDING_VOTES_FIELD_NUMBER: _builtins.int
+    ABSENT_AREAS_FIELD_NUMBER: _builtins.int
+    LATEST_VERSION_FIELD_NUMBER: _builtins.int
     node: _builtins.str
     leader: _builtins.str
     """The replica that leads this group, and its epoch."""
@@ -1932,6 +2052,7 @@ class GetStatusResponse(_message.Message):
     no_file: _builtins.bool
     """At a gateway: the area has loaded no file, or has accepted no grid's ties, and so can answer no run."""
     no_accepted_ties: _builtins.bool
+    latest_version: _builtins.int
     @_builtins.property
     def attending_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """At the coordinator: the areas that have replied to its leader in the last 2 s, and can answer a task."""
@@ -1952,6 +2073,14 @@ class GetStatusResponse(_message.Message):
 
     @_builtins.property
     def store(self) -> Global___StoreHealth: ...
+    @_builtins.property
+    def standing_votes(self) -> _containers.RepeatedCompositeFieldContainer[Global___StandingVote]:
+        """Those that the latest version lists, by area. A gateway has only its own."""
+
+    @_builtins.property
+    def absent_areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """At the coordinator: the areas without which the latest version went on, and that version's number."""
+
     def __init__(
         self,
         *,
@@ -1967,10 +2096,13 @@ class GetStatusResponse(_message.Message):
         store: Global___StoreHealth | None = ...,
         no_file: _builtins.bool = ...,
         no_accepted_ties: _builtins.bool = ...,
+        standing_votes: _abc.Iterable[Global___StandingVote] | None = ...,
+        absent_areas: _abc.Iterable[_builtins.str] | None = ...,
+        latest_version: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["store", b"store"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "leader", b"leader", "links", b"links", "mismatches", b"mismatches", "no_accepted_ties", b"no_accepted_ties", "no_file", b"no_file", "node", b"node", "store", b"store", "workers", b"workers"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["absent_areas", b"absent_areas", "attending_areas", b"attending_areas", "epoch", b"epoch", "expiries", b"expiries", "files_unconfirmed", b"files_unconfirmed", "latest_version", b"latest_version", "leader", b"leader", "links", b"links", "mismatches", b"mismatches", "no_accepted_ties", b"no_accepted_ties", "no_file", b"no_file", "node", b"node", "standing_votes", b"standing_votes", "store", b"store", "workers", b"workers"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -116,6 +116,11 @@ class CoordinatorServiceStub:
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableResponse.FromString,
                 _registered_method=True)
+        self.RevokeStandingVote = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/RevokeStandingVote',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.RevokeStandingVoteRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.RevokeStandingVoteResponse.FromString,
+                _registered_method=True)
         self.ListAudit = channel.unary_unary(
                 '/tieline.v1.CoordinatorService/ListAudit',
                 request_serializer=tieline_dot_v1_dot_audit__pb2.ListAuditRequest.SerializeToString,
@@ -243,6 +248,13 @@ class CoordinatorServiceServicer:
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def RevokeStandingVote(self, request, context):
+        """RevokeStandingVote ends an area's standing vote, and any that it gives in a run that is open now.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
     def ListAudit(self, request, context):
         """ListAudit lists who changed the public files, the ties' outages, the timetable and the trust.
         """
@@ -340,6 +352,11 @@ def add_CoordinatorServiceServicer_to_server(servicer, server):
                     servicer.GetTimetable,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.GetTimetableResponse.SerializeToString,
+            ),
+            'RevokeStandingVote': grpc.unary_unary_rpc_method_handler(
+                    servicer.RevokeStandingVote,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.RevokeStandingVoteRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.RevokeStandingVoteResponse.SerializeToString,
             ),
             'ListAudit': grpc.unary_unary_rpc_method_handler(
                     servicer.ListAudit,
@@ -785,6 +802,33 @@ class CoordinatorService:
             '/tieline.v1.CoordinatorService/GetTimetable',
             tieline_dot_v1_dot_coordinator__pb2.GetTimetableRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.GetTimetableResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def RevokeStandingVote(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/RevokeStandingVote',
+            tieline_dot_v1_dot_coordinator__pb2.RevokeStandingVoteRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.RevokeStandingVoteResponse.FromString,
             options,
             channel_credentials,
             insecure,

@@ -67,6 +67,8 @@ class CoordinatorServiceStub:
     """SetTimetable replaces the timetable, from its next slot on."""
     GetTimetable: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetTimetableRequest, _coordinator_pb2.GetTimetableResponse]
     """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
+    RevokeStandingVote: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.RevokeStandingVoteRequest, _coordinator_pb2.RevokeStandingVoteResponse]
+    """RevokeStandingVote ends an area's standing vote, and any that it gives in a run that is open now."""
     ListAudit: _grpc.UnaryUnaryMultiCallable[_audit_pb2.ListAuditRequest, _audit_pb2.ListAuditResponse]
     """ListAudit lists who changed the public files, the ties' outages, the timetable and the trust."""
     GetStatus: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]
@@ -112,6 +114,8 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     """SetTimetable replaces the timetable, from its next slot on."""
     GetTimetable: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetTimetableRequest, _coordinator_pb2.GetTimetableResponse]  # type: ignore[assignment]
     """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
+    RevokeStandingVote: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.RevokeStandingVoteRequest, _coordinator_pb2.RevokeStandingVoteResponse]  # type: ignore[assignment]
+    """RevokeStandingVote ends an area's standing vote, and any that it gives in a run that is open now."""
     ListAudit: _aio.UnaryUnaryMultiCallable[_audit_pb2.ListAuditRequest, _audit_pb2.ListAuditResponse]  # type: ignore[assignment]
     """ListAudit lists who changed the public files, the ties' outages, the timetable and the trust."""
     GetStatus: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetStatusRequest, _coordinator_pb2.GetStatusResponse]  # type: ignore[assignment]
@@ -250,6 +254,14 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.GetTimetableResponse, _abc.Awaitable[_coordinator_pb2.GetTimetableResponse]]:
         """GetTimetable reads the timetable, its next slot, and what became of the earlier ones."""
+
+    @_abc_1.abstractmethod
+    def RevokeStandingVote(
+        self,
+        request: _coordinator_pb2.RevokeStandingVoteRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.RevokeStandingVoteResponse, _abc.Awaitable[_coordinator_pb2.RevokeStandingVoteResponse]]:
+        """RevokeStandingVote ends an area's standing vote, and any that it gives in a run that is open now."""
 
     @_abc_1.abstractmethod
     def ListAudit(

@@ -140,21 +140,25 @@ class GetPlanRequest(_message.Message):
     VERSION_FIELD_NUMBER: _builtins.int
     WHAT_IF_RUN_FIELD_NUMBER: _builtins.int
     WITH_INPUTS_FIELD_NUMBER: _builtins.int
+    IN_FORCE_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     """0 asks for the latest."""
     what_if_run: _builtins.str
     with_inputs: _builtins.bool
     """Also read what the plan was made from, which is kept for the last 200 of each kind."""
+    in_force: _builtins.bool
+    """As in GetScheduleRequest. After a change of files this is the plan that the area has made again at the same flows."""
     def __init__(
         self,
         *,
         version: _builtins.int = ...,
         what_if_run: _builtins.str = ...,
         with_inputs: _builtins.bool = ...,
+        in_force: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["of", b"of", "version", b"version", "what_if_run", b"what_if_run"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["of", b"of", "version", b"version", "what_if_run", b"what_if_run", "with_inputs", b"with_inputs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["in_force", b"in_force", "of", b"of", "version", b"version", "what_if_run", b"what_if_run", "with_inputs", b"with_inputs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_of: _TypeAlias = _typing.Literal["version", "what_if_run"]  # noqa: Y015
     _WhichOneofArgType_of: _TypeAlias = _typing.Literal["of", b"of"]  # noqa: Y015

@@ -31,6 +31,7 @@ class Job(_message.Message):
     INPUTS_FIELD_NUMBER: _builtins.int
     TASK_FIELD_NUMBER: _builtins.int
     STATE_FIELD_NUMBER: _builtins.int
+    FROZEN_FIELD_NUMBER: _builtins.int
     id: _builtins.str
     run: _builtins.str
     inputs: _builtins.str
@@ -39,6 +40,10 @@ class Job(_message.Message):
     """What the worker returned with `task.from_state`. The gateway never looks inside."""
     @_builtins.property
     def task(self) -> _border_pb2.Task: ...
+    @_builtins.property
+    def frozen(self) -> Global___FrozenTask:
+        """In place of `task`. Only the area's name and files are then taken from the inputs."""
+
     def __init__(
         self,
         *,
@@ -47,14 +52,55 @@ class Job(_message.Message):
         inputs: _builtins.str = ...,
         task: _border_pb2.Task | None = ...,
         state: _builtins.bytes = ...,
+        frozen: Global___FrozenTask | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["task", b"task"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["frozen", b"frozen", "task", b"task"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["id", b"id", "inputs", b"inputs", "run", b"run", "state", b"state", "task", b"task"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["frozen", b"frozen", "id", b"id", "inputs", b"inputs", "run", b"run", "state", b"state", "task", b"task"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Job: _TypeAlias = Job  # noqa: Y015
+
+@_typing.final
+class FrozenTask(_message.Message):
+    """FrozenTask asks for a validated plan with given flows on every tie, for a standing vote: that of the next roll, or a
+    new one after the files have changed. It is answered with STATUS_SOLVED and a whole plan, or with a failure's text.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    BRIEF_FIELD_NUMBER: _builtins.int
+    BASE_PLAN_JSON_FIELD_NUMBER: _builtins.int
+    FLOWS_FIELD_NUMBER: _builtins.int
+    HINT_PLAN_JSON_FIELD_NUMBER: _builtins.int
+    base_plan_json: _builtins.bytes
+    """The plan to continue, whose periods before `brief.from_period` are kept."""
+    hint_plan_json: _builtins.bytes
+    """An earlier plan for that horizon, if there is one, which may still serve."""
+    @_builtins.property
+    def brief(self) -> _border_pb2.Brief:
+        """The horizon to plan. Its ties' limits allow only `flows`, and they have no ramps."""
+
+    @_builtins.property
+    def flows(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Flow]:
+        """For each of the brief's ties, over its whole horizon. They may have prices, for as far as any are known."""
+
+    def __init__(
+        self,
+        *,
+        brief: _border_pb2.Brief | None = ...,
+        base_plan_json: _builtins.bytes = ...,
+        flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
+        hint_plan_json: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["base_plan_json", b"base_plan_json", "brief", b"brief", "flows", b"flows", "hint_plan_json", b"hint_plan_json"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___FrozenTask: _TypeAlias = FrozenTask  # noqa: Y015
 
 @_typing.final
 class TakeJobRequest(_message.Message):

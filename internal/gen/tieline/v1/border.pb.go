@@ -35,6 +35,10 @@ const (
 	Vote_VOTE_UNSPECIFIED Vote = 0
 	// A majority of the area's replicas has the plan on disk.
 	Vote_VOTE_PREPARED Vote = 1
+	// So it has, and if that version commits, the vote stands for any of the next 96 on this horizon that leaves the
+	// area's flows as they are. With the tail it also has a plan for the next roll, and stands on that horizon too.
+	Vote_VOTE_STANDING           Vote = 5
+	Vote_VOTE_STANDING_WITH_TAIL Vote = 6
 	// The area no longer has the plan, and must confirm another.
 	Vote_VOTE_PLAN_LOST Vote = 2
 	// The plan's flows are not the agreed flows.
@@ -54,6 +58,8 @@ var (
 	Vote_name = map[int32]string{
 		0:  "VOTE_UNSPECIFIED",
 		1:  "VOTE_PREPARED",
+		5:  "VOTE_STANDING",
+		6:  "VOTE_STANDING_WITH_TAIL",
 		2:  "VOTE_PLAN_LOST",
 		3:  "VOTE_PLAN_DIFFERS",
 		4:  "VOTE_FILES_REVISED",
@@ -62,14 +68,16 @@ var (
 		22: "VOTE_OTHER_TIES",
 	}
 	Vote_value = map[string]int32{
-		"VOTE_UNSPECIFIED":   0,
-		"VOTE_PREPARED":      1,
-		"VOTE_PLAN_LOST":     2,
-		"VOTE_PLAN_DIFFERS":  3,
-		"VOTE_FILES_REVISED": 4,
-		"VOTE_PLAN_STANDS":   20,
-		"VOTE_OTHER_PERIODS": 21,
-		"VOTE_OTHER_TIES":    22,
+		"VOTE_UNSPECIFIED":        0,
+		"VOTE_PREPARED":           1,
+		"VOTE_STANDING":           5,
+		"VOTE_STANDING_WITH_TAIL": 6,
+		"VOTE_PLAN_LOST":          2,
+		"VOTE_PLAN_DIFFERS":       3,
+		"VOTE_FILES_REVISED":      4,
+		"VOTE_PLAN_STANDS":        20,
+		"VOTE_OTHER_PERIODS":      21,
+		"VOTE_OTHER_TIES":         22,
 	}
 )
 
@@ -575,7 +583,10 @@ type Flow struct {
 	Tie   string                 `protobuf:"bytes,1,opt,name=tie,proto3" json:"tie,omitempty"`
 	Mw    []float64              `protobuf:"fixed64,2,rep,packed,name=mw,proto3" json:"mw,omitempty"`
 	// Only in a version or a proposal for one, and unset if that was stored without them.
-	Prices        *EndPrices `protobuf:"bytes,3,opt,name=prices,proto3" json:"prices,omitempty"`
+	Prices *EndPrices `protobuf:"bytes,3,opt,name=prices,proto3" json:"prices,omitempty"`
+	// The tail: the flow in the periods that the next roll adds, should one of the tie's ends be absent or held then.
+	// Only in a version or a proposal for one, and empty if the grid has no data for those periods.
+	TailMw        []float64 `protobuf:"fixed64,4,rep,packed,name=tail_mw,json=tailMw,proto3" json:"tail_mw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +638,13 @@ func (x *Flow) GetMw() []float64 {
 func (x *Flow) GetPrices() *EndPrices {
 	if x != nil {
 		return x.Prices
+	}
+	return nil
+}
+
+func (x *Flow) GetTailMw() []float64 {
+	if x != nil {
+		return x.TailMw
 	}
 	return nil
 }
@@ -710,7 +728,7 @@ type Brief struct {
 	PeriodMs    int64 `protobuf:"varint,9,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
 	// Unless 0, the run takes its past from this earlier version instead of `base_version`.
 	BackToVersion uint64 `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
-	// The areas that keep their plans of that version, sorted. Their ties keep their flows.
+	// The areas that are held or absent, sorted. They keep their plans, and their ties keep their flows.
 	Held []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
 	// For each tie, one number: its published flow in the period before `from_period`, where its ramp starts.
 	// There are none if no version covered that period.
@@ -2411,9 +2429,12 @@ type PlanKey struct {
 	// The horizon that the flows are for, as in the Brief.
 	StartUnixMs int64 `protobuf:"varint,5,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
 	PeriodMs    int64 `protobuf:"varint,6,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	// The areas that vote for the plans that they had, sorted.
+	Held []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
 	// As in the Brief.
-	Held          []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
-	BackToVersion uint64   `protobuf:"varint,21,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
+	BackToVersion uint64 `protobuf:"varint,21,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
+	// The areas that prepare nothing, because their standing votes count instead. They are sorted.
+	Absent        []string `protobuf:"bytes,22,rep,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2502,6 +2523,13 @@ func (x *PlanKey) GetBackToVersion() uint64 {
 		return x.BackToVersion
 	}
 	return 0
+}
+
+func (x *PlanKey) GetAbsent() []string {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
 }
 
 // Instruction is a message from the coordinator's leader.
@@ -3055,7 +3083,10 @@ type Prepare struct {
 	// The agreed flows on the area's own ties.
 	Flows []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
 	// As in the Version.
-	Salts         []*Token `protobuf:"bytes,4,rep,name=salts,proto3" json:"salts,omitempty"`
+	Salts []*Token `protobuf:"bytes,4,rep,name=salts,proto3" json:"salts,omitempty"`
+	// How many periods the next roll adds, or 0 if there is no tail. The area may take so long to confirm it.
+	TailPeriods   uint32  `protobuf:"varint,5,opt,name=tail_periods,json=tailPeriods,proto3" json:"tail_periods,omitempty"`
+	TailSeconds   float64 `protobuf:"fixed64,6,opt,name=tail_seconds,json=tailSeconds,proto3" json:"tail_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3116,6 +3147,20 @@ func (x *Prepare) GetSalts() []*Token {
 		return x.Salts
 	}
 	return nil
+}
+
+func (x *Prepare) GetTailPeriods() uint32 {
+	if x != nil {
+		return x.TailPeriods
+	}
+	return 0
+}
+
+func (x *Prepare) GetTailSeconds() float64 {
+	if x != nil {
+		return x.TailSeconds
+	}
+	return 0
 }
 
 // Token is 128 bits that the coordinator has chosen.
@@ -3406,8 +3451,10 @@ type Receipt struct {
 	Upgrade Receipt_Upgrade `protobuf:"varint,10,opt,name=upgrade,proto3,enum=tieline.v1.Receipt_Upgrade" json:"upgrade,omitempty"`
 	// The area has installed at least so many versions.
 	InstalledVersion uint64 `protobuf:"varint,21,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The area revokes the standing votes that it gave with the versions up to this one. It never says why.
+	RevokedThrough uint64 `protobuf:"varint,22,opt,name=revoked_through,json=revokedThrough,proto3" json:"revoked_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -3478,6 +3525,13 @@ func (x *Receipt) GetUpgrade() Receipt_Upgrade {
 func (x *Receipt) GetInstalledVersion() uint64 {
 	if x != nil {
 		return x.InstalledVersion
+	}
+	return 0
+}
+
+func (x *Receipt) GetRevokedThrough() uint64 {
+	if x != nil {
+		return x.RevokedThrough
 	}
 	return 0
 }
@@ -3835,9 +3889,11 @@ type Version struct {
 	// One for each of `flows`. Only a tie's two ends are told its salt, so no other area can test a guess against its hash.
 	Salts []*Token `protobuf:"bytes,27,rep,name=salts,proto3" json:"salts,omitempty"`
 	// Unset in a version from before protocol 5.
-	Certificate   *Certificate `protobuf:"bytes,28,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Certificate *Certificate `protobuf:"bytes,28,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// Only in an area's part, if the version lists a standing vote of that area: the last that may commit without it.
+	StandingThrough uint64 `protobuf:"varint,29,opt,name=standing_through,json=standingThrough,proto3" json:"standing_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -3945,6 +4001,13 @@ func (x *Version) GetCertificate() *Certificate {
 		return x.Certificate
 	}
 	return nil
+}
+
+func (x *Version) GetStandingThrough() uint64 {
+	if x != nil {
+		return x.StandingThrough
+	}
+	return 0
 }
 
 // Certificate is the coordinator's proof of a version. It is the same in every area, and with the ties that match
@@ -4233,9 +4296,11 @@ type Recollection struct {
 	// The service that the area belongs to, if it has ever heard from one.
 	Service *Token `protobuf:"bytes,22,opt,name=service,proto3" json:"service,omitempty"`
 	// Its last version, without ties, if that is not among the others.
-	Last          *Version `protobuf:"bytes,23,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Last *Version `protobuf:"bytes,23,opt,name=last,proto3" json:"last,omitempty"`
+	// As in its last version.
+	StandingThrough uint64 `protobuf:"varint,24,opt,name=standing_through,json=standingThrough,proto3" json:"standing_through,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Recollection) Reset() {
@@ -4329,6 +4394,13 @@ func (x *Recollection) GetLast() *Version {
 		return x.Last
 	}
 	return nil
+}
+
+func (x *Recollection) GetStandingThrough() uint64 {
+	if x != nil {
+		return x.StandingThrough
+	}
+	return 0
 }
 
 // Holding is the public side of a plan that an area has stored.
@@ -4517,11 +4589,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tKIND_HVDC\x10\x02B\r\n" +
 	"\v_flow_t0_mwB\f\n" +
 	"\n" +
-	"_reactance\"W\n" +
+	"_reactance\"p\n" +
 	"\x04Flow\x12\x10\n" +
 	"\x03tie\x18\x01 \x01(\tR\x03tie\x12\x0e\n" +
 	"\x02mw\x18\x02 \x03(\x01R\x02mw\x12-\n" +
-	"\x06prices\x18\x03 \x01(\v2\x15.tieline.v1.EndPricesR\x06prices\"c\n" +
+	"\x06prices\x18\x03 \x01(\v2\x15.tieline.v1.EndPricesR\x06prices\x12\x17\n" +
+	"\atail_mw\x18\x04 \x03(\x01R\x06tailMw\"c\n" +
 	"\tEndPrices\x12 \n" +
 	"\ffrom_per_mwh\x18\x01 \x03(\x01R\n" +
 	"fromPerMwh\x12\x1c\n" +
@@ -4680,7 +4753,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11STATUS_INFEASIBLE\x10\x06\x12\x15\n" +
 	"\x11STATUS_PLANS_ONLY\x10\aB\x12\n" +
 	"\x10_residual_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
-	"J\x04\b\x18\x10\x19\"\xe9\x01\n" +
+	"J\x04\b\x18\x10\x19\"\x81\x02\n" +
 	"\aPlanKey\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -4689,7 +4762,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\rstart_unix_ms\x18\x05 \x01(\x03R\vstartUnixMs\x12\x1b\n" +
 	"\tperiod_ms\x18\x06 \x01(\x03R\bperiodMs\x12\x12\n" +
 	"\x04held\x18\x14 \x03(\tR\x04held\x12&\n" +
-	"\x0fback_to_version\x18\x15 \x01(\x04R\rbackToVersion\"\xc6\x02\n" +
+	"\x0fback_to_version\x18\x15 \x01(\x04R\rbackToVersion\x12\x16\n" +
+	"\x06absent\x18\x16 \x03(\tR\x06absent\"\xc6\x02\n" +
 	"\vInstruction\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12,\n" +
@@ -4729,12 +4803,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aprepare\x18\x05 \x01(\v2\x13.tieline.v1.PrepareH\x00R\aprepare\x12.\n" +
 	"\x04hold\x18\x14 \x01(\v2\x18.tieline.v1.HoldQuestionH\x00R\x04holdB\x06\n" +
 	"\x04want\"\x0e\n" +
-	"\fHoldQuestion\"\x97\x01\n" +
+	"\fHoldQuestion\"\xdd\x01\n" +
 	"\aPrepare\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12'\n" +
-	"\x05salts\x18\x04 \x03(\v2\x11.tieline.v1.TokenR\x05salts\"-\n" +
+	"\x05salts\x18\x04 \x03(\v2\x11.tieline.v1.TokenR\x05salts\x12!\n" +
+	"\ftail_periods\x18\x05 \x01(\rR\vtailPeriods\x12!\n" +
+	"\ftail_seconds\x18\x06 \x01(\x01R\vtailSeconds\"-\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
 	"\x03low\x18\x02 \x01(\x06R\x03low\"\xf8\x02\n" +
@@ -4762,7 +4838,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\x12\x14\n" +
 	"\x10CAUSE_STORE_FULL\x10\n" +
 	"\x12\x14\n" +
-	"\x10CAUSE_NO_CONSENT\x10\x1e\"\xc1\x02\n" +
+	"\x10CAUSE_NO_CONSENT\x10\x1e\"\xea\x02\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
@@ -4770,7 +4846,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11files_unconfirmed\x18\x04 \x01(\bR\x10filesUnconfirmed\x125\n" +
 	"\aupgrade\x18\n" +
 	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\x12+\n" +
-	"\x11installed_version\x18\x15 \x01(\x04R\x10installedVersion\"L\n" +
+	"\x11installed_version\x18\x15 \x01(\x04R\x10installedVersion\x12'\n" +
+	"\x0frevoked_through\x18\x16 \x01(\x04R\x0erevokedThrough\"L\n" +
 	"\aUpgrade\x12\x17\n" +
 	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fUPGRADE_WORKERS\x10\x01\x12\x13\n" +
@@ -4808,7 +4885,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aservice\x18\x17 \x01(\v2\x11.tieline.v1.TokenR\aservice\x1aM\n" +
 	"\x06Ending\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x121\n" +
-	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\x89\x03\n" +
+	"\tevaluated\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\tevaluated\"\xb4\x03\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
@@ -4820,7 +4897,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06origin\x18\x16 \x01(\v2\x12.tieline.v1.OriginR\x06origin\x12#\n" +
 	"\x04ties\x18\x1a \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12'\n" +
 	"\x05salts\x18\x1b \x03(\v2\x11.tieline.v1.TokenR\x05salts\x129\n" +
-	"\vcertificate\x18\x1c \x01(\v2\x17.tieline.v1.CertificateR\vcertificateJ\x04\b\x17\x10\x1a\"\xd1\x02\n" +
+	"\vcertificate\x18\x1c \x01(\v2\x17.tieline.v1.CertificateR\vcertificate\x12)\n" +
+	"\x10standing_through\x18\x1d \x01(\x04R\x0fstandingThroughJ\x04\b\x17\x10\x1a\"\xd1\x02\n" +
 	"\vCertificate\x12+\n" +
 	"\aservice\x18\x01 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12-\n" +
 	"\bprevious\x18\x02 \x01(\v2\x11.tieline.v1.TokenR\bprevious\x12\x1f\n" +
@@ -4845,7 +4923,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"slotUnixMs\x12$\n" +
 	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\"-\n" +
 	"\x06Recall\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xff\x02\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xaa\x03\n" +
 	"\fRecollection\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +
@@ -4855,13 +4933,16 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12-\n" +
 	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\x12+\n" +
 	"\aservice\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12'\n" +
-	"\x04last\x18\x17 \x01(\v2\x13.tieline.v1.VersionR\x04last\"i\n" +
+	"\x04last\x18\x17 \x01(\v2\x13.tieline.v1.VersionR\x04last\x12)\n" +
+	"\x10standing_through\x18\x18 \x01(\x04R\x0fstandingThrough\"i\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17*\xb5\x01\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17*\xe5\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
-	"\rVOTE_PREPARED\x10\x01\x12\x12\n" +
+	"\rVOTE_PREPARED\x10\x01\x12\x11\n" +
+	"\rVOTE_STANDING\x10\x05\x12\x1b\n" +
+	"\x17VOTE_STANDING_WITH_TAIL\x10\x06\x12\x12\n" +
 	"\x0eVOTE_PLAN_LOST\x10\x02\x12\x15\n" +
 	"\x11VOTE_PLAN_DIFFERS\x10\x03\x12\x16\n" +
 	"\x12VOTE_FILES_REVISED\x10\x04\x12\x14\n" +

@@ -1196,7 +1196,11 @@ type GetHealthResponse_Area struct {
 	// Its store is full, so it joins no run.
 	StoreFull bool `protobuf:"varint,31,opt,name=store_full,json=storeFull,proto3" json:"store_full,omitempty"`
 	// The latest version holds it at an earlier plan.
-	Held          bool `protobuf:"varint,40,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,40,opt,name=held,proto3" json:"held,omitempty"`
+	// The latest version went on without it.
+	Absent bool `protobuf:"varint,41,opt,name=absent,proto3" json:"absent,omitempty"`
+	// The one that the latest version lists. Other areas are not shown this.
+	StandingVote  *StandingVote `protobuf:"bytes,42,opt,name=standing_vote,json=standingVote,proto3" json:"standing_vote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1312,20 @@ func (x *GetHealthResponse_Area) GetHeld() bool {
 	return false
 }
 
+func (x *GetHealthResponse_Area) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
+func (x *GetHealthResponse_Area) GetStandingVote() *StandingVote {
+	if x != nil {
+		return x.StandingVote
+	}
+	return nil
+}
+
 // Gateway is one of the area's replicas.
 type GetHealthResponse_Area_Gateway struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1417,7 +1435,8 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\vfrom_period\x18\x02 \x01(\rR\n" +
 	"fromPeriod\x12!\n" +
 	"\funtil_period\x18\x03 \x01(\rR\vuntilPeriod\"\x12\n" +
-	"\x10GetHealthRequest\"\xfa\t\n" +
+	"\x10GetHealthRequest\"\xd1\n" +
+	"\n" +
 	"\x11GetHealthResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
@@ -1437,7 +1456,7 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n" +
 	"\rSTATE_JOINING\x10\x03\x12\x15\n" +
 	"\x11STATE_UNREACHABLE\x10\x04\x12\x18\n" +
-	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\x8f\x05\n" +
+	"\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xe6\x05\n" +
 	"\x04Area\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.v1.GetHealthResponse.Area.StateR\x05state\x12\x18\n" +
@@ -1453,7 +1472,9 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\rstore_filling\x18\x1e \x01(\bR\fstoreFilling\x12\x1d\n" +
 	"\n" +
 	"store_full\x18\x1f \x01(\bR\tstoreFull\x12\x12\n" +
-	"\x04held\x18( \x01(\bR\x04held\x1a3\n" +
+	"\x04held\x18( \x01(\bR\x04held\x12\x16\n" +
+	"\x06absent\x18) \x01(\bR\x06absent\x12=\n" +
+	"\rstanding_vote\x18* \x01(\v2\x18.tieline.v1.StandingVoteR\fstandingVote\x1a3\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\"\x9a\x01\n" +
@@ -1529,6 +1550,7 @@ var file_tieline_v1_control_room_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),            // 26: google.protobuf.Duration
 	(*Expiry)(nil),                         // 27: tieline.v1.Expiry
 	(*StoreHealth)(nil),                    // 28: tieline.v1.StoreHealth
+	(*StandingVote)(nil),                   // 29: tieline.v1.StandingVote
 }
 var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	19, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
@@ -1557,23 +1579,24 @@ var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	1,  // 23: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
 	19, // 24: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
 	18, // 25: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
-	3,  // 26: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 27: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	7,  // 28: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	9,  // 29: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
-	11, // 30: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	13, // 31: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 32: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 33: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	8,  // 34: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	10, // 35: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
-	12, // 36: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	14, // 37: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	32, // [32:38] is the sub-list for method output_type
-	26, // [26:32] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	29, // 26: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
+	3,  // 27: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 28: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	7,  // 29: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	9,  // 30: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
+	11, // 31: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	13, // 32: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 33: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 34: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	8,  // 35: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	10, // 36: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
+	12, // 37: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	14, // 38: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	33, // [33:39] is the sub-list for method output_type
+	27, // [27:33] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }

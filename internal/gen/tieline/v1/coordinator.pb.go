@@ -83,7 +83,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Run_Outcome int32
@@ -136,7 +136,7 @@ func (x Run_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Outcome.Descriptor instead.
 func (Run_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type Run_Refusal int32
@@ -215,7 +215,7 @@ func (x Run_Refusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Refusal.Descriptor instead.
 func (Run_Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12, 1}
 }
 
 type Slot_Kind int32
@@ -264,7 +264,7 @@ func (x Slot_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_Kind.Descriptor instead.
 func (Slot_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Slot_State int32
@@ -321,7 +321,7 @@ func (x Slot_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Slot_State.Descriptor instead.
 func (Slot_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15, 1}
 }
 
 // Grid is grid.json, with every series written out.
@@ -1068,6 +1068,8 @@ type Schedule struct {
 	Absent bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
 	// The areas whose solvers were down, and which kept their plans and flows of the version before.
 	Held []string `protobuf:"bytes,20,rep,name=held,proto3" json:"held,omitempty"`
+	// The areas that were out of reach, and whose standing votes counted. Their ties kept their flows.
+	AbsentAreas []string `protobuf:"bytes,21,rep,name=absent_areas,json=absentAreas,proto3" json:"absent_areas,omitempty"`
 	// Only at the coordinator. An area gets those of the limits on nothing but its own ties and net export.
 	ShadowPrices  []*ShadowPrice `protobuf:"bytes,90,rep,name=shadow_prices,json=shadowPrices,proto3" json:"shadow_prices,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1146,11 +1148,125 @@ func (x *Schedule) GetHeld() []string {
 	return nil
 }
 
+func (x *Schedule) GetAbsentAreas() []string {
+	if x != nil {
+		return x.AbsentAreas
+	}
+	return nil
+}
+
 func (x *Schedule) GetShadowPrices() []*ShadowPrice {
 	if x != nil {
 		return x.ShadowPrices
 	}
 	return nil
+}
+
+// StandingVote lets runs with `allow_hold` go on without an area, at flows that it has confirmed.
+type StandingVote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Area  string                 `protobuf:"bytes,1,opt,name=area,proto3" json:"area,omitempty"`
+	// The version with which the area gave it, and the last that it can count for.
+	Version     uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	LastVersion uint64 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// If the area has confirmed the tail: when the horizon of the next roll begins. No other roll is covered.
+	RolledStart *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=rolled_start,json=rolledStart,proto3" json:"rolled_start,omitempty"`
+	// When the last period that it covers ends. Unset in a study without times.
+	Until *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=until,proto3" json:"until,omitempty"`
+	// At a gateway this means that the area has revoked it, which counts only once the coordinator has heard.
+	Revoked bool `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Only at a gateway: why the area has revoked it, or has not confirmed the tail.
+	Trouble string `protobuf:"bytes,7,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// Only at a gateway: the files have changed since its plan was confirmed, and the area has yet to plan again.
+	Replanning    bool `protobuf:"varint,8,opt,name=replanning,proto3" json:"replanning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingVote) Reset() {
+	*x = StandingVote{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingVote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingVote) ProtoMessage() {}
+
+func (x *StandingVote) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingVote.ProtoReflect.Descriptor instead.
+func (*StandingVote) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StandingVote) GetArea() string {
+	if x != nil {
+		return x.Area
+	}
+	return ""
+}
+
+func (x *StandingVote) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *StandingVote) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *StandingVote) GetRolledStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RolledStart
+	}
+	return nil
+}
+
+func (x *StandingVote) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *StandingVote) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+func (x *StandingVote) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *StandingVote) GetReplanning() bool {
+	if x != nil {
+		return x.Replanning
+	}
+	return false
 }
 
 // Progress is where an unfinished run stands.
@@ -1176,7 +1292,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1304,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[10]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1317,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetStage() Progress_Stage {
@@ -1289,6 +1405,11 @@ type Run struct {
 	WideGap bool `protobuf:"varint,31,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
 	// The areas that kept their plans and flows of the version before. Empty unless the run has a schedule.
 	Held []string `protobuf:"bytes,32,rep,name=held,proto3" json:"held,omitempty"`
+	// The areas that were out of reach, and whose standing votes counted. Empty unless the run has a schedule.
+	Absent []string `protobuf:"bytes,33,rep,name=absent,proto3" json:"absent,omitempty"`
+	// With held or absent areas: the schedule costs at most this much more than the best one in which those areas keep
+	// their plans, and their ties their flows. Unset if nothing is proven.
+	FrozenGapBound *float64 `protobuf:"fixed64,34,opt,name=frozen_gap_bound,json=frozenGapBound,proto3,oneof" json:"frozen_gap_bound,omitempty"`
 	// The agreed flows of a committed or evaluated run. ListRuns leaves them out. An area gets those of
 	// its own ties only.
 	Flows []*Flow `protobuf:"bytes,14,rep,name=flows,proto3" json:"flows,omitempty"`
@@ -1315,7 +1436,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1448,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[11]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1461,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Run) GetId() string {
@@ -1462,6 +1583,20 @@ func (x *Run) GetHeld() []string {
 	return nil
 }
 
+func (x *Run) GetAbsent() []string {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
+func (x *Run) GetFrozenGapBound() float64 {
+	if x != nil && x.FrozenGapBound != nil {
+		return *x.FrozenGapBound
+	}
+	return 0
+}
+
 func (x *Run) GetFlows() []*Flow {
 	if x != nil {
 		return x.Flows
@@ -1551,7 +1686,7 @@ type Improvement struct {
 
 func (x *Improvement) Reset() {
 	*x = Improvement{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1698,7 @@ func (x *Improvement) String() string {
 func (*Improvement) ProtoMessage() {}
 
 func (x *Improvement) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[12]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1711,7 @@ func (x *Improvement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Improvement.ProtoReflect.Descriptor instead.
 func (*Improvement) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Improvement) GetGoodEnough() isImprovement_GoodEnough {
@@ -1655,7 +1790,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1802,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[13]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1815,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Timetable) GetDayAheadCloses() *durationpb.Duration {
@@ -1751,7 +1886,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1898,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[14]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1911,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Slot) GetKind() Slot_Kind {
@@ -1840,7 +1975,7 @@ type LoadGridRequest struct {
 
 func (x *LoadGridRequest) Reset() {
 	*x = LoadGridRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1987,7 @@ func (x *LoadGridRequest) String() string {
 func (*LoadGridRequest) ProtoMessage() {}
 
 func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[15]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2000,7 @@ func (x *LoadGridRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridRequest.ProtoReflect.Descriptor instead.
 func (*LoadGridRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LoadGridRequest) GetScenario() string {
@@ -1897,7 +2032,7 @@ type LoadGridResponse struct {
 
 func (x *LoadGridResponse) Reset() {
 	*x = LoadGridResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2044,7 @@ func (x *LoadGridResponse) String() string {
 func (*LoadGridResponse) ProtoMessage() {}
 
 func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[16]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2057,7 @@ func (x *LoadGridResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadGridResponse.ProtoReflect.Descriptor instead.
 func (*LoadGridResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 type CheckInputRequest struct {
@@ -1938,7 +2073,7 @@ type CheckInputRequest struct {
 
 func (x *CheckInputRequest) Reset() {
 	*x = CheckInputRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2085,7 @@ func (x *CheckInputRequest) String() string {
 func (*CheckInputRequest) ProtoMessage() {}
 
 func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[17]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2098,7 @@ func (x *CheckInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInputRequest.ProtoReflect.Descriptor instead.
 func (*CheckInputRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckInputRequest) GetGrid() *Grid {
@@ -1995,7 +2130,7 @@ type CheckInputResponse struct {
 
 func (x *CheckInputResponse) Reset() {
 	*x = CheckInputResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2142,7 @@ func (x *CheckInputResponse) String() string {
 func (*CheckInputResponse) ProtoMessage() {}
 
 func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[18]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2155,7 @@ func (x *CheckInputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckInputResponse.ProtoReflect.Descriptor instead.
 func (*CheckInputResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 type LoadScenarioRequest struct {
@@ -2035,7 +2170,7 @@ type LoadScenarioRequest struct {
 
 func (x *LoadScenarioRequest) Reset() {
 	*x = LoadScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2182,7 @@ func (x *LoadScenarioRequest) String() string {
 func (*LoadScenarioRequest) ProtoMessage() {}
 
 func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[19]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2195,7 @@ func (x *LoadScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioRequest.ProtoReflect.Descriptor instead.
 func (*LoadScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LoadScenarioRequest) GetScenario() string {
@@ -2092,7 +2227,7 @@ type LoadScenarioResponse struct {
 
 func (x *LoadScenarioResponse) Reset() {
 	*x = LoadScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2239,7 @@ func (x *LoadScenarioResponse) String() string {
 func (*LoadScenarioResponse) ProtoMessage() {}
 
 func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[20]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2252,7 @@ func (x *LoadScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadScenarioResponse.ProtoReflect.Descriptor instead.
 func (*LoadScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 type DeleteScenarioRequest struct {
@@ -2130,7 +2265,7 @@ type DeleteScenarioRequest struct {
 
 func (x *DeleteScenarioRequest) Reset() {
 	*x = DeleteScenarioRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2277,7 @@ func (x *DeleteScenarioRequest) String() string {
 func (*DeleteScenarioRequest) ProtoMessage() {}
 
 func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[21]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2290,7 @@ func (x *DeleteScenarioRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioRequest.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteScenarioRequest) GetScenario() string {
@@ -2180,7 +2315,7 @@ type DeleteScenarioResponse struct {
 
 func (x *DeleteScenarioResponse) Reset() {
 	*x = DeleteScenarioResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2327,7 @@ func (x *DeleteScenarioResponse) String() string {
 func (*DeleteScenarioResponse) ProtoMessage() {}
 
 func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[22]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2340,7 @@ func (x *DeleteScenarioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteScenarioResponse.ProtoReflect.Descriptor instead.
 func (*DeleteScenarioResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 type ListScenariosRequest struct {
@@ -2216,7 +2351,7 @@ type ListScenariosRequest struct {
 
 func (x *ListScenariosRequest) Reset() {
 	*x = ListScenariosRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2363,7 @@ func (x *ListScenariosRequest) String() string {
 func (*ListScenariosRequest) ProtoMessage() {}
 
 func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[23]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2376,7 @@ func (x *ListScenariosRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosRequest.ProtoReflect.Descriptor instead.
 func (*ListScenariosRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 type ListScenariosResponse struct {
@@ -2262,7 +2397,7 @@ type ListScenariosResponse struct {
 
 func (x *ListScenariosResponse) Reset() {
 	*x = ListScenariosResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2409,7 @@ func (x *ListScenariosResponse) String() string {
 func (*ListScenariosResponse) ProtoMessage() {}
 
 func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[24]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2422,7 @@ func (x *ListScenariosResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListScenariosResponse.ProtoReflect.Descriptor instead.
 func (*ListScenariosResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListScenariosResponse) GetScenarios() []string {
@@ -2341,7 +2476,7 @@ type ChangeTieOutagesRequest struct {
 
 func (x *ChangeTieOutagesRequest) Reset() {
 	*x = ChangeTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2488,7 @@ func (x *ChangeTieOutagesRequest) String() string {
 func (*ChangeTieOutagesRequest) ProtoMessage() {}
 
 func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[25]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2501,7 @@ func (x *ChangeTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeTieOutagesRequest) GetRemove() []*TieOutage {
@@ -2412,7 +2547,7 @@ type ChangeTieOutagesResponse struct {
 
 func (x *ChangeTieOutagesResponse) Reset() {
 	*x = ChangeTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2559,7 @@ func (x *ChangeTieOutagesResponse) String() string {
 func (*ChangeTieOutagesResponse) ProtoMessage() {}
 
 func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[26]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2572,7 @@ func (x *ChangeTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ChangeTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 type ListTieOutagesRequest struct {
@@ -2452,7 +2587,7 @@ type ListTieOutagesRequest struct {
 
 func (x *ListTieOutagesRequest) Reset() {
 	*x = ListTieOutagesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2599,7 @@ func (x *ListTieOutagesRequest) String() string {
 func (*ListTieOutagesRequest) ProtoMessage() {}
 
 func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[27]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2612,7 @@ func (x *ListTieOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTieOutagesRequest) GetWithNextGrid() bool {
@@ -2524,7 +2659,7 @@ type ListTieOutagesResponse struct {
 
 func (x *ListTieOutagesResponse) Reset() {
 	*x = ListTieOutagesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2671,7 @@ func (x *ListTieOutagesResponse) String() string {
 func (*ListTieOutagesResponse) ProtoMessage() {}
 
 func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[28]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2684,7 @@ func (x *ListTieOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTieOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ListTieOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTieOutagesResponse) GetOutages() []*TieOutage {
@@ -2652,7 +2787,7 @@ type ConfirmFilesRequest struct {
 
 func (x *ConfirmFilesRequest) Reset() {
 	*x = ConfirmFilesRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2799,7 @@ func (x *ConfirmFilesRequest) String() string {
 func (*ConfirmFilesRequest) ProtoMessage() {}
 
 func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[29]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2812,7 @@ func (x *ConfirmFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConfirmFilesRequest) GetTicket() *Ticket {
@@ -2695,7 +2830,7 @@ type ConfirmFilesResponse struct {
 
 func (x *ConfirmFilesResponse) Reset() {
 	*x = ConfirmFilesResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2842,7 @@ func (x *ConfirmFilesResponse) String() string {
 func (*ConfirmFilesResponse) ProtoMessage() {}
 
 func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[30]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2855,7 @@ func (x *ConfirmFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmFilesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmFilesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 type SubmitRunRequest struct {
@@ -2752,7 +2887,8 @@ type SubmitRunRequest struct {
 	// a mistake. See journal/clocks.md.
 	BackToVersion uint64       `protobuf:"varint,15,opt,name=back_to_version,json=backToVersion,proto3" json:"back_to_version,omitempty"`
 	Improvement   *Improvement `protobuf:"bytes,20,opt,name=improvement,proto3" json:"improvement,omitempty"`
-	// Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands.
+	// Let the run go on around an area whose solver is down or hopelessly late, if its last plan still stands, and
+	// without one that is out of reach, if it has a standing vote.
 	// Otherwise one such area stops all the others. In one trial with twelve areas of 300 to 800
 	// units, a run just after a worker was killed committed in 4.0 s, and a version with one area
 	// held cost 0.018% more than one with none. It is off because such a version has no gap bound,
@@ -2768,7 +2904,7 @@ type SubmitRunRequest struct {
 
 func (x *SubmitRunRequest) Reset() {
 	*x = SubmitRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2916,7 @@ func (x *SubmitRunRequest) String() string {
 func (*SubmitRunRequest) ProtoMessage() {}
 
 func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[31]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2929,7 @@ func (x *SubmitRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubmitRunRequest) GetKey() string {
@@ -2882,7 +3018,7 @@ type SubmitRunResponse struct {
 
 func (x *SubmitRunResponse) Reset() {
 	*x = SubmitRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3030,7 @@ func (x *SubmitRunResponse) String() string {
 func (*SubmitRunResponse) ProtoMessage() {}
 
 func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[32]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3043,7 @@ func (x *SubmitRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRunResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubmitRunResponse) GetRun() *Run {
@@ -2927,7 +3063,7 @@ type GetRunRequest struct {
 
 func (x *GetRunRequest) Reset() {
 	*x = GetRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3075,7 @@ func (x *GetRunRequest) String() string {
 func (*GetRunRequest) ProtoMessage() {}
 
 func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[33]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3088,7 @@ func (x *GetRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunRequest.ProtoReflect.Descriptor instead.
 func (*GetRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetRunRequest) GetRun() string {
@@ -2978,7 +3114,7 @@ type GetRunResponse struct {
 
 func (x *GetRunResponse) Reset() {
 	*x = GetRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3126,7 @@ func (x *GetRunResponse) String() string {
 func (*GetRunResponse) ProtoMessage() {}
 
 func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[34]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3139,7 @@ func (x *GetRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRunResponse.ProtoReflect.Descriptor instead.
 func (*GetRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetRunResponse) GetRun() *Run {
@@ -3022,7 +3158,7 @@ type GetTraceRequest struct {
 
 func (x *GetTraceRequest) Reset() {
 	*x = GetTraceRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3170,7 @@ func (x *GetTraceRequest) String() string {
 func (*GetTraceRequest) ProtoMessage() {}
 
 func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[35]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3183,7 @@ func (x *GetTraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceRequest.ProtoReflect.Descriptor instead.
 func (*GetTraceRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetTraceRequest) GetRun() string {
@@ -3072,7 +3208,7 @@ type GetTraceResponse struct {
 
 func (x *GetTraceResponse) Reset() {
 	*x = GetTraceResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3220,7 @@ func (x *GetTraceResponse) String() string {
 func (*GetTraceResponse) ProtoMessage() {}
 
 func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[36]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3233,7 @@ func (x *GetTraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTraceResponse.ProtoReflect.Descriptor instead.
 func (*GetTraceResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetTraceResponse) GetRun() *Run {
@@ -3138,7 +3274,7 @@ type ListRunsRequest struct {
 
 func (x *ListRunsRequest) Reset() {
 	*x = ListRunsRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3286,7 @@ func (x *ListRunsRequest) String() string {
 func (*ListRunsRequest) ProtoMessage() {}
 
 func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[37]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3299,7 @@ func (x *ListRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListRunsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRunsRequest) GetLimit() uint32 {
@@ -3182,7 +3318,7 @@ type ListRunsResponse struct {
 
 func (x *ListRunsResponse) Reset() {
 	*x = ListRunsResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3330,7 @@ func (x *ListRunsResponse) String() string {
 func (*ListRunsResponse) ProtoMessage() {}
 
 func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[38]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3343,7 @@ func (x *ListRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListRunsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListRunsResponse) GetRuns() []*Run {
@@ -3226,7 +3362,7 @@ type CancelRunRequest struct {
 
 func (x *CancelRunRequest) Reset() {
 	*x = CancelRunRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3374,7 @@ func (x *CancelRunRequest) String() string {
 func (*CancelRunRequest) ProtoMessage() {}
 
 func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[39]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3387,7 @@ func (x *CancelRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunRequest.ProtoReflect.Descriptor instead.
 func (*CancelRunRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CancelRunRequest) GetRun() string {
@@ -3270,7 +3406,7 @@ type CancelRunResponse struct {
 
 func (x *CancelRunResponse) Reset() {
 	*x = CancelRunResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3418,7 @@ func (x *CancelRunResponse) String() string {
 func (*CancelRunResponse) ProtoMessage() {}
 
 func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[40]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3431,7 @@ func (x *CancelRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRunResponse.ProtoReflect.Descriptor instead.
 func (*CancelRunResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{40}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CancelRunResponse) GetRun() *Run {
@@ -3308,14 +3444,17 @@ func (x *CancelRunResponse) GetRun() *Run {
 type GetScheduleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 asks for the latest.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// At a gateway, in place of the latest: the area's flows in force, which it knows even while it is cut off with a standing
+	// vote. They come with their tails, and with the number of its last version, which may no longer be the latest.
+	InForce       bool `protobuf:"varint,40,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetScheduleRequest) Reset() {
 	*x = GetScheduleRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3466,7 @@ func (x *GetScheduleRequest) String() string {
 func (*GetScheduleRequest) ProtoMessage() {}
 
 func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[41]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3479,7 @@ func (x *GetScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleRequest.ProtoReflect.Descriptor instead.
 func (*GetScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{41}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetScheduleRequest) GetVersion() uint64 {
@@ -3348,6 +3487,13 @@ func (x *GetScheduleRequest) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *GetScheduleRequest) GetInForce() bool {
+	if x != nil {
+		return x.InForce
+	}
+	return false
 }
 
 type GetScheduleResponse struct {
@@ -3359,7 +3505,7 @@ type GetScheduleResponse struct {
 
 func (x *GetScheduleResponse) Reset() {
 	*x = GetScheduleResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3517,7 @@ func (x *GetScheduleResponse) String() string {
 func (*GetScheduleResponse) ProtoMessage() {}
 
 func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[42]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3530,7 @@ func (x *GetScheduleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScheduleResponse.ProtoReflect.Descriptor instead.
 func (*GetScheduleResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{42}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetScheduleResponse) GetSchedule() *Schedule {
@@ -3392,6 +3538,94 @@ func (x *GetScheduleResponse) GetSchedule() *Schedule {
 		return x.Schedule
 	}
 	return nil
+}
+
+type RevokeStandingVoteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Area          string                 `protobuf:"bytes,1,opt,name=area,proto3" json:"area,omitempty"`
+	Ticket        *Ticket                `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeStandingVoteRequest) Reset() {
+	*x = RevokeStandingVoteRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeStandingVoteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeStandingVoteRequest) ProtoMessage() {}
+
+func (x *RevokeStandingVoteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeStandingVoteRequest.ProtoReflect.Descriptor instead.
+func (*RevokeStandingVoteRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *RevokeStandingVoteRequest) GetArea() string {
+	if x != nil {
+		return x.Area
+	}
+	return ""
+}
+
+func (x *RevokeStandingVoteRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+type RevokeStandingVoteResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeStandingVoteResponse) Reset() {
+	*x = RevokeStandingVoteResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeStandingVoteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeStandingVoteResponse) ProtoMessage() {}
+
+func (x *RevokeStandingVoteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeStandingVoteResponse.ProtoReflect.Descriptor instead.
+func (*RevokeStandingVoteResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45}
 }
 
 type SetTimetableRequest struct {
@@ -3405,7 +3639,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3651,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[43]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3664,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{43}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -3455,7 +3689,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3701,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[44]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3714,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{44}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{47}
 }
 
 type GetTimetableRequest struct {
@@ -3495,7 +3729,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3741,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[45]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3754,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -3550,7 +3784,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3796,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3809,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -3607,7 +3841,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3853,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3866,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{47}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{50}
 }
 
 type GetStatusResponse struct {
@@ -3656,13 +3890,18 @@ type GetStatusResponse struct {
 	// At a gateway: the area has loaded no file, or has accepted no grid's ties, and so can answer no run.
 	NoFile         bool `protobuf:"varint,60,opt,name=no_file,json=noFile,proto3" json:"no_file,omitempty"`
 	NoAcceptedTies bool `protobuf:"varint,61,opt,name=no_accepted_ties,json=noAcceptedTies,proto3" json:"no_accepted_ties,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those that the latest version lists, by area. A gateway has only its own.
+	StandingVotes []*StandingVote `protobuf:"bytes,40,rep,name=standing_votes,json=standingVotes,proto3" json:"standing_votes,omitempty"`
+	// At the coordinator: the areas without which the latest version went on, and that version's number.
+	AbsentAreas   []string `protobuf:"bytes,41,rep,name=absent_areas,json=absentAreas,proto3" json:"absent_areas,omitempty"`
+	LatestVersion uint64   `protobuf:"varint,42,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3913,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3926,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -3774,6 +4013,27 @@ func (x *GetStatusResponse) GetNoAcceptedTies() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetStandingVotes() []*StandingVote {
+	if x != nil {
+		return x.StandingVotes
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetAbsentAreas() []string {
+	if x != nil {
+		return x.AbsentAreas
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetLatestVersion() uint64 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
+}
+
 // StoreHealth describes one replica's copy of its group's store.
 type StoreHealth struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -3795,7 +4055,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +4067,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +4080,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{49}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StoreHealth) GetUsedBytes() uint64 {
@@ -3883,7 +4143,7 @@ type Limit_Weight struct {
 
 func (x *Limit_Weight) Reset() {
 	*x = Limit_Weight{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +4155,7 @@ func (x *Limit_Weight) String() string {
 func (*Limit_Weight) ProtoMessage() {}
 
 func (x *Limit_Weight) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4217,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4229,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4242,7 @@ func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Sample.ProtoReflect.Descriptor instead.
 func (*Progress_Sample) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{10, 1}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *Progress_Sample) GetRound() uint32 {
@@ -4089,7 +4349,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4361,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4374,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -4208,15 +4468,27 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bTiePatch\x12!\n" +
 	"\x03tie\x18\x01 \x01(\v2\x0f.tieline.v1.TieR\x03tie\x12\x16\n" +
 	"\x06fields\x18\x02 \x03(\tR\x06fields\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\"\x8f\x02\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\"\xb2\x02\n" +
 	"\bSchedule\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x04 \x01(\x01R\rperiodMinutes\x12\x16\n" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x12\n" +
-	"\x04held\x18\x14 \x03(\tR\x04held\x12<\n" +
-	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"\xba\a\n" +
+	"\x04held\x18\x14 \x03(\tR\x04held\x12!\n" +
+	"\fabsent_areas\x18\x15 \x03(\tR\vabsentAreas\x12<\n" +
+	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"\xa4\x02\n" +
+	"\fStandingVote\x12\x12\n" +
+	"\x04area\x18\x01 \x01(\tR\x04area\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12=\n" +
+	"\frolled_start\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vrolledStart\x120\n" +
+	"\x05until\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x18\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x18\n" +
+	"\atrouble\x18\a \x01(\tR\atrouble\x12\x1e\n" +
+	"\n" +
+	"replanning\x18\b \x01(\bR\n" +
+	"replanning\"\xba\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -4259,7 +4531,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tSTAGE_FIX\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xe1\v\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\xbd\f\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -4279,7 +4551,9 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\fno_gap_bound\x18\x1e \x01(\tR\n" +
 	"noGapBound\x12\x19\n" +
 	"\bwide_gap\x18\x1f \x01(\bR\awideGap\x12\x12\n" +
-	"\x04held\x18  \x03(\tR\x04held\x12&\n" +
+	"\x04held\x18  \x03(\tR\x04held\x12\x16\n" +
+	"\x06absent\x18! \x03(\tR\x06absent\x12-\n" +
+	"\x10frozen_gap_bound\x18\" \x01(\x01H\x00R\x0efrozenGapBound\x88\x01\x01\x12&\n" +
 	"\x05flows\x18\x0e \x03(\v2\x10.tieline.v1.FlowR\x05flows\x120\n" +
 	"\x05start\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12%\n" +
 	"\x0eperiod_minutes\x18\x10 \x01(\x01R\rperiodMinutes\x12$\n" +
@@ -4306,7 +4580,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x15REFUSAL_HORIZON_MOVED\x10\a\x12\x1d\n" +
 	"\x19REFUSAL_FILES_UNCONFIRMED\x10\b\x12\x14\n" +
 	"\x10REFUSAL_DECLINED\x10\f\x12\x1a\n" +
-	"\x16REFUSAL_OTHER_PROTOCOL\x10\x0f\"\x87\x01\n" +
+	"\x16REFUSAL_OTHER_PROTOCOL\x10\x0fB\x13\n" +
+	"\x11_frozen_gap_bound\"\x87\x01\n" +
 	"\vImprovement\x12\x12\n" +
 	"\x03gap\x18\x01 \x01(\x01H\x00R\x03gap\x12\x1d\n" +
 	"\tgap_share\x18\x02 \x01(\x01H\x00R\bgapShare\x126\n" +
@@ -4432,11 +4707,16 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x10CancelRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"6\n" +
 	"\x11CancelRunResponse\x12!\n" +
-	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\".\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"I\n" +
 	"\x12GetScheduleRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"G\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
+	"\bin_force\x18( \x01(\bR\ainForce\"G\n" +
 	"\x13GetScheduleResponse\x120\n" +
-	"\bschedule\x18\x01 \x01(\v2\x14.tieline.v1.ScheduleR\bschedule\"v\n" +
+	"\bschedule\x18\x01 \x01(\v2\x14.tieline.v1.ScheduleR\bschedule\"[\n" +
+	"\x19RevokeStandingVoteRequest\x12\x12\n" +
+	"\x04area\x18\x01 \x01(\tR\x04area\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x1c\n" +
+	"\x1aRevokeStandingVoteResponse\"v\n" +
 	"\x13SetTimetableRequest\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +
@@ -4448,7 +4728,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12$\n" +
 	"\x04next\x18\x02 \x01(\v2\x10.tieline.v1.SlotR\x04next\x12&\n" +
 	"\x05slots\x18\x03 \x03(\v2\x10.tieline.v1.SlotR\x05slots\"\x12\n" +
-	"\x10GetStatusRequest\"\x8f\x04\n" +
+	"\x10GetStatusRequest\"\x9a\x05\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -4464,7 +4744,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"mismatches\x12-\n" +
 	"\x05store\x18\x1e \x01(\v2\x17.tieline.v1.StoreHealthR\x05store\x12\x17\n" +
 	"\ano_file\x18< \x01(\bR\x06noFile\x12(\n" +
-	"\x10no_accepted_ties\x18= \x01(\bR\x0enoAcceptedTies\x1aL\n" +
+	"\x10no_accepted_ties\x18= \x01(\bR\x0enoAcceptedTies\x12?\n" +
+	"\x0estanding_votes\x18( \x03(\v2\x18.tieline.v1.StandingVoteR\rstandingVotes\x12!\n" +
+	"\fabsent_areas\x18) \x03(\tR\vabsentAreas\x12%\n" +
+	"\x0elatest_version\x18* \x01(\x04R\rlatestVersion\x1aL\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x10\n" +
 	"\x03cut\x18\x02 \x01(\bR\x03cut\x12\"\n" +
@@ -4480,7 +4763,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06damage\x18\x06 \x01(\tR\x06damage\x12'\n" +
 	"\x0farchive_trouble\x18\x14 \x01(\tR\x0earchiveTroubleB\f\n" +
 	"\n" +
-	"_days_left2\xa2\v\n" +
+	"_days_left2\x87\f\n" +
 	"\x12CoordinatorService\x12E\n" +
 	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12K\n" +
 	"\n" +
@@ -4498,7 +4781,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tCancelRun\x12\x1c.tieline.v1.CancelRunRequest\x1a\x1d.tieline.v1.CancelRunResponse\x12N\n" +
 	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12Q\n" +
 	"\fSetTimetable\x12\x1f.tieline.v1.SetTimetableRequest\x1a .tieline.v1.SetTimetableResponse\x12Q\n" +
-	"\fGetTimetable\x12\x1f.tieline.v1.GetTimetableRequest\x1a .tieline.v1.GetTimetableResponse\x12H\n" +
+	"\fGetTimetable\x12\x1f.tieline.v1.GetTimetableRequest\x1a .tieline.v1.GetTimetableResponse\x12c\n" +
+	"\x12RevokeStandingVote\x12%.tieline.v1.RevokeStandingVoteRequest\x1a&.tieline.v1.RevokeStandingVoteResponse\x12H\n" +
 	"\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n" +
 	"\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseB\x96\x01\n" +
 	"\x0ecom.tieline.v1B\x10CoordinatorProtoP\x01Z)tieline/internal/gen/tieline/v1;tielinev1\xa2\x02\x03TXX\xaa\x02\n" +
@@ -4518,202 +4802,211 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
-	(Progress_Stage)(0),              // 0: tieline.v1.Progress.Stage
-	(Run_Outcome)(0),                 // 1: tieline.v1.Run.Outcome
-	(Run_Refusal)(0),                 // 2: tieline.v1.Run.Refusal
-	(Slot_Kind)(0),                   // 3: tieline.v1.Slot.Kind
-	(Slot_State)(0),                  // 4: tieline.v1.Slot.State
-	(*Grid)(nil),                     // 5: tieline.v1.Grid
-	(*Limit)(nil),                    // 6: tieline.v1.Limit
-	(*ShadowPrice)(nil),              // 7: tieline.v1.ShadowPrice
-	(*TieSeries)(nil),                // 8: tieline.v1.TieSeries
-	(*SeriesEnd)(nil),                // 9: tieline.v1.SeriesEnd
-	(*TieOutage)(nil),                // 10: tieline.v1.TieOutage
-	(*GridPatch)(nil),                // 11: tieline.v1.GridPatch
-	(*LimitPatch)(nil),               // 12: tieline.v1.LimitPatch
-	(*TiePatch)(nil),                 // 13: tieline.v1.TiePatch
-	(*Schedule)(nil),                 // 14: tieline.v1.Schedule
-	(*Progress)(nil),                 // 15: tieline.v1.Progress
-	(*Run)(nil),                      // 16: tieline.v1.Run
-	(*Improvement)(nil),              // 17: tieline.v1.Improvement
-	(*Timetable)(nil),                // 18: tieline.v1.Timetable
-	(*Slot)(nil),                     // 19: tieline.v1.Slot
-	(*LoadGridRequest)(nil),          // 20: tieline.v1.LoadGridRequest
-	(*LoadGridResponse)(nil),         // 21: tieline.v1.LoadGridResponse
-	(*CheckInputRequest)(nil),        // 22: tieline.v1.CheckInputRequest
-	(*CheckInputResponse)(nil),       // 23: tieline.v1.CheckInputResponse
-	(*LoadScenarioRequest)(nil),      // 24: tieline.v1.LoadScenarioRequest
-	(*LoadScenarioResponse)(nil),     // 25: tieline.v1.LoadScenarioResponse
-	(*DeleteScenarioRequest)(nil),    // 26: tieline.v1.DeleteScenarioRequest
-	(*DeleteScenarioResponse)(nil),   // 27: tieline.v1.DeleteScenarioResponse
-	(*ListScenariosRequest)(nil),     // 28: tieline.v1.ListScenariosRequest
-	(*ListScenariosResponse)(nil),    // 29: tieline.v1.ListScenariosResponse
-	(*ChangeTieOutagesRequest)(nil),  // 30: tieline.v1.ChangeTieOutagesRequest
-	(*ChangeTieOutagesResponse)(nil), // 31: tieline.v1.ChangeTieOutagesResponse
-	(*ListTieOutagesRequest)(nil),    // 32: tieline.v1.ListTieOutagesRequest
-	(*ListTieOutagesResponse)(nil),   // 33: tieline.v1.ListTieOutagesResponse
-	(*ConfirmFilesRequest)(nil),      // 34: tieline.v1.ConfirmFilesRequest
-	(*ConfirmFilesResponse)(nil),     // 35: tieline.v1.ConfirmFilesResponse
-	(*SubmitRunRequest)(nil),         // 36: tieline.v1.SubmitRunRequest
-	(*SubmitRunResponse)(nil),        // 37: tieline.v1.SubmitRunResponse
-	(*GetRunRequest)(nil),            // 38: tieline.v1.GetRunRequest
-	(*GetRunResponse)(nil),           // 39: tieline.v1.GetRunResponse
-	(*GetTraceRequest)(nil),          // 40: tieline.v1.GetTraceRequest
-	(*GetTraceResponse)(nil),         // 41: tieline.v1.GetTraceResponse
-	(*ListRunsRequest)(nil),          // 42: tieline.v1.ListRunsRequest
-	(*ListRunsResponse)(nil),         // 43: tieline.v1.ListRunsResponse
-	(*CancelRunRequest)(nil),         // 44: tieline.v1.CancelRunRequest
-	(*CancelRunResponse)(nil),        // 45: tieline.v1.CancelRunResponse
-	(*GetScheduleRequest)(nil),       // 46: tieline.v1.GetScheduleRequest
-	(*GetScheduleResponse)(nil),      // 47: tieline.v1.GetScheduleResponse
-	(*SetTimetableRequest)(nil),      // 48: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),     // 49: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),      // 50: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),     // 51: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),         // 52: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 53: tieline.v1.GetStatusResponse
-	(*StoreHealth)(nil),              // 54: tieline.v1.StoreHealth
-	(*Limit_Weight)(nil),             // 55: tieline.v1.Limit.Weight
-	nil,                              // 56: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),          // 57: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil),   // 58: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                      // 59: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),    // 60: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 61: google.protobuf.Duration
-	(*Flow)(nil),                     // 62: tieline.v1.Flow
-	(*Ticket)(nil),                   // 63: tieline.v1.Ticket
-	(*Expiry)(nil),                   // 64: tieline.v1.Expiry
-	(*ListAuditRequest)(nil),         // 65: tieline.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),        // 66: tieline.v1.ListAuditResponse
+	(Progress_Stage)(0),                // 0: tieline.v1.Progress.Stage
+	(Run_Outcome)(0),                   // 1: tieline.v1.Run.Outcome
+	(Run_Refusal)(0),                   // 2: tieline.v1.Run.Refusal
+	(Slot_Kind)(0),                     // 3: tieline.v1.Slot.Kind
+	(Slot_State)(0),                    // 4: tieline.v1.Slot.State
+	(*Grid)(nil),                       // 5: tieline.v1.Grid
+	(*Limit)(nil),                      // 6: tieline.v1.Limit
+	(*ShadowPrice)(nil),                // 7: tieline.v1.ShadowPrice
+	(*TieSeries)(nil),                  // 8: tieline.v1.TieSeries
+	(*SeriesEnd)(nil),                  // 9: tieline.v1.SeriesEnd
+	(*TieOutage)(nil),                  // 10: tieline.v1.TieOutage
+	(*GridPatch)(nil),                  // 11: tieline.v1.GridPatch
+	(*LimitPatch)(nil),                 // 12: tieline.v1.LimitPatch
+	(*TiePatch)(nil),                   // 13: tieline.v1.TiePatch
+	(*Schedule)(nil),                   // 14: tieline.v1.Schedule
+	(*StandingVote)(nil),               // 15: tieline.v1.StandingVote
+	(*Progress)(nil),                   // 16: tieline.v1.Progress
+	(*Run)(nil),                        // 17: tieline.v1.Run
+	(*Improvement)(nil),                // 18: tieline.v1.Improvement
+	(*Timetable)(nil),                  // 19: tieline.v1.Timetable
+	(*Slot)(nil),                       // 20: tieline.v1.Slot
+	(*LoadGridRequest)(nil),            // 21: tieline.v1.LoadGridRequest
+	(*LoadGridResponse)(nil),           // 22: tieline.v1.LoadGridResponse
+	(*CheckInputRequest)(nil),          // 23: tieline.v1.CheckInputRequest
+	(*CheckInputResponse)(nil),         // 24: tieline.v1.CheckInputResponse
+	(*LoadScenarioRequest)(nil),        // 25: tieline.v1.LoadScenarioRequest
+	(*LoadScenarioResponse)(nil),       // 26: tieline.v1.LoadScenarioResponse
+	(*DeleteScenarioRequest)(nil),      // 27: tieline.v1.DeleteScenarioRequest
+	(*DeleteScenarioResponse)(nil),     // 28: tieline.v1.DeleteScenarioResponse
+	(*ListScenariosRequest)(nil),       // 29: tieline.v1.ListScenariosRequest
+	(*ListScenariosResponse)(nil),      // 30: tieline.v1.ListScenariosResponse
+	(*ChangeTieOutagesRequest)(nil),    // 31: tieline.v1.ChangeTieOutagesRequest
+	(*ChangeTieOutagesResponse)(nil),   // 32: tieline.v1.ChangeTieOutagesResponse
+	(*ListTieOutagesRequest)(nil),      // 33: tieline.v1.ListTieOutagesRequest
+	(*ListTieOutagesResponse)(nil),     // 34: tieline.v1.ListTieOutagesResponse
+	(*ConfirmFilesRequest)(nil),        // 35: tieline.v1.ConfirmFilesRequest
+	(*ConfirmFilesResponse)(nil),       // 36: tieline.v1.ConfirmFilesResponse
+	(*SubmitRunRequest)(nil),           // 37: tieline.v1.SubmitRunRequest
+	(*SubmitRunResponse)(nil),          // 38: tieline.v1.SubmitRunResponse
+	(*GetRunRequest)(nil),              // 39: tieline.v1.GetRunRequest
+	(*GetRunResponse)(nil),             // 40: tieline.v1.GetRunResponse
+	(*GetTraceRequest)(nil),            // 41: tieline.v1.GetTraceRequest
+	(*GetTraceResponse)(nil),           // 42: tieline.v1.GetTraceResponse
+	(*ListRunsRequest)(nil),            // 43: tieline.v1.ListRunsRequest
+	(*ListRunsResponse)(nil),           // 44: tieline.v1.ListRunsResponse
+	(*CancelRunRequest)(nil),           // 45: tieline.v1.CancelRunRequest
+	(*CancelRunResponse)(nil),          // 46: tieline.v1.CancelRunResponse
+	(*GetScheduleRequest)(nil),         // 47: tieline.v1.GetScheduleRequest
+	(*GetScheduleResponse)(nil),        // 48: tieline.v1.GetScheduleResponse
+	(*RevokeStandingVoteRequest)(nil),  // 49: tieline.v1.RevokeStandingVoteRequest
+	(*RevokeStandingVoteResponse)(nil), // 50: tieline.v1.RevokeStandingVoteResponse
+	(*SetTimetableRequest)(nil),        // 51: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),       // 52: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),        // 53: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),       // 54: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),           // 55: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 56: tieline.v1.GetStatusResponse
+	(*StoreHealth)(nil),                // 57: tieline.v1.StoreHealth
+	(*Limit_Weight)(nil),               // 58: tieline.v1.Limit.Weight
+	nil,                                // 59: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),            // 60: tieline.v1.Progress.Sample
+	(*GetStatusResponse_Link)(nil),     // 61: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                        // 62: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),      // 63: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 64: google.protobuf.Duration
+	(*Flow)(nil),                       // 65: tieline.v1.Flow
+	(*Ticket)(nil),                     // 66: tieline.v1.Ticket
+	(*Expiry)(nil),                     // 67: tieline.v1.Expiry
+	(*ListAuditRequest)(nil),           // 68: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),          // 69: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	59,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	60,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	62,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	63,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	10,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
 	10,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
 	10,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
-	59,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
+	62,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
 	8,   // 6: tieline.v1.Grid.listed_series:type_name -> tieline.v1.TieSeries
-	61,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
+	64,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
 	6,   // 8: tieline.v1.Grid.limits:type_name -> tieline.v1.Limit
-	55,  // 9: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
-	55,  // 10: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
+	58,  // 9: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
+	58,  // 10: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
 	8,   // 11: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
-	60,  // 12: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
-	60,  // 13: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	60,  // 14: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	63,  // 12: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
+	63,  // 13: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	63,  // 14: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	13,  // 15: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
 	8,   // 16: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
-	60,  // 17: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
+	63,  // 17: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
 	12,  // 18: tieline.v1.GridPatch.limits:type_name -> tieline.v1.LimitPatch
 	6,   // 19: tieline.v1.LimitPatch.limit:type_name -> tieline.v1.Limit
-	59,  // 20: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	62,  // 21: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	60,  // 22: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	62,  // 20: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	65,  // 21: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	63,  // 22: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	7,   // 23: tieline.v1.Schedule.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	0,   // 24: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	56,  // 25: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	57,  // 26: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	36,  // 27: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	60,  // 28: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	60,  // 29: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	60,  // 30: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	15,  // 31: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,   // 32: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,   // 33: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	62,  // 34: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	60,  // 35: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
-	19,  // 36: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	7,   // 37: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	61,  // 38: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	61,  // 39: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	61,  // 40: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	61,  // 41: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	61,  // 42: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
-	17,  // 43: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
-	3,   // 44: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	60,  // 45: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	60,  // 46: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
-	4,   // 47: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
-	5,   // 48: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	63,  // 49: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
-	5,   // 50: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
-	36,  // 51: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
-	11,  // 52: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	63,  // 53: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	63,  // 54: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	10,  // 55: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	10,  // 56: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	10,  // 57: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
-	63,  // 58: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
-	10,  // 59: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	60,  // 60: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	5,   // 61: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
-	9,   // 62: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
-	63,  // 63: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	61,  // 64: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	60,  // 65: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	17,  // 66: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	16,  // 67: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	61,  // 68: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	16,  // 69: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	16,  // 70: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	57,  // 71: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	16,  // 72: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	16,  // 73: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	14,  // 74: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	18,  // 75: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	63,  // 76: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	18,  // 77: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	19,  // 78: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	19,  // 79: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	58,  // 80: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	64,  // 81: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	54,  // 82: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	0,   // 83: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	20,  // 84: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	22,  // 85: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	24,  // 86: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	26,  // 87: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	28,  // 88: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	30,  // 89: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	32,  // 90: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	34,  // 91: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	36,  // 92: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	38,  // 93: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	40,  // 94: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	42,  // 95: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	44,  // 96: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	46,  // 97: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	48,  // 98: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	50,  // 99: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	65,  // 100: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	52,  // 101: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	21,  // 102: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	23,  // 103: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	25,  // 104: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	27,  // 105: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	29,  // 106: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	31,  // 107: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	33,  // 108: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	35,  // 109: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	37,  // 110: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	39,  // 111: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	41,  // 112: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	43,  // 113: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	45,  // 114: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	47,  // 115: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	49,  // 116: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	51,  // 117: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	66,  // 118: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	53,  // 119: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	102, // [102:120] is the sub-list for method output_type
-	84,  // [84:102] is the sub-list for method input_type
-	84,  // [84:84] is the sub-list for extension type_name
-	84,  // [84:84] is the sub-list for extension extendee
-	0,   // [0:84] is the sub-list for field type_name
+	63,  // 24: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
+	63,  // 25: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
+	0,   // 26: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
+	59,  // 27: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	60,  // 28: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	37,  // 29: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	63,  // 30: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	63,  // 31: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	63,  // 32: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	16,  // 33: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,   // 34: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,   // 35: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	65,  // 36: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	63,  // 37: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	20,  // 38: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	7,   // 39: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	64,  // 40: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	64,  // 41: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	64,  // 42: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	64,  // 43: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	64,  // 44: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	18,  // 45: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
+	3,   // 46: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	63,  // 47: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	63,  // 48: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,   // 49: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,   // 50: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	66,  // 51: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	5,   // 52: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
+	37,  // 53: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
+	11,  // 54: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	66,  // 55: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	66,  // 56: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 57: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	10,  // 58: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	10,  // 59: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
+	66,  // 60: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 61: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	63,  // 62: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	5,   // 63: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
+	9,   // 64: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
+	66,  // 65: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	64,  // 66: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	63,  // 67: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	18,  // 68: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	17,  // 69: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	64,  // 70: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	17,  // 71: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	17,  // 72: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	60,  // 73: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	17,  // 74: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	17,  // 75: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	14,  // 76: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	66,  // 77: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
+	19,  // 78: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	66,  // 79: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	19,  // 80: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	20,  // 81: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	20,  // 82: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	61,  // 83: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	67,  // 84: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	57,  // 85: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	15,  // 86: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
+	0,   // 87: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	21,  // 88: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	23,  // 89: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	25,  // 90: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	27,  // 91: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	29,  // 92: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	31,  // 93: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	33,  // 94: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	35,  // 95: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	37,  // 96: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	39,  // 97: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	41,  // 98: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	43,  // 99: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	45,  // 100: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	47,  // 101: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	51,  // 102: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	53,  // 103: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	49,  // 104: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
+	68,  // 105: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	55,  // 106: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	22,  // 107: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	24,  // 108: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	26,  // 109: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	28,  // 110: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	30,  // 111: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	32,  // 112: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	34,  // 113: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	36,  // 114: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	38,  // 115: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	40,  // 116: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	42,  // 117: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	44,  // 118: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	46,  // 119: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	48,  // 120: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	52,  // 121: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	54,  // 122: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	50,  // 123: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
+	69,  // 124: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	56,  // 125: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	107, // [107:126] is the sub-list for method output_type
+	88,  // [88:107] is the sub-list for method input_type
+	88,  // [88:88] is the sub-list for extension type_name
+	88,  // [88:88] is the sub-list for extension extendee
+	0,   // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -4726,20 +5019,21 @@ func file_tieline_v1_coordinator_proto_init() {
 	file_tieline_v1_ticket_proto_init()
 	file_tieline_v1_trust_proto_init()
 	file_tieline_v1_coordinator_proto_msgTypes[5].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[12].OneofWrappers = []any{
+	file_tieline_v1_coordinator_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[13].OneofWrappers = []any{
 		(*Improvement_Gap)(nil),
 		(*Improvement_GapShare)(nil),
 	}
-	file_tieline_v1_coordinator_proto_msgTypes[25].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[49].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[26].OneofWrappers = []any{}
 	file_tieline_v1_coordinator_proto_msgTypes[52].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   54,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

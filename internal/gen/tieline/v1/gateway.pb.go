@@ -283,7 +283,9 @@ type GetPlanRequest struct {
 	//	*GetPlanRequest_WhatIfRun
 	Of isGetPlanRequest_Of `protobuf_oneof:"of"`
 	// Also read what the plan was made from, which is kept for the last 200 of each kind.
-	WithInputs    bool `protobuf:"varint,3,opt,name=with_inputs,json=withInputs,proto3" json:"with_inputs,omitempty"`
+	WithInputs bool `protobuf:"varint,3,opt,name=with_inputs,json=withInputs,proto3" json:"with_inputs,omitempty"`
+	// As in GetScheduleRequest. After a change of files this is the plan that the area has made again at the same flows.
+	InForce       bool `protobuf:"varint,40,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *GetPlanRequest) GetWhatIfRun() string {
 func (x *GetPlanRequest) GetWithInputs() bool {
 	if x != nil {
 		return x.WithInputs
+	}
+	return false
+}
+
+func (x *GetPlanRequest) GetInForce() bool {
+	if x != nil {
+		return x.InForce
 	}
 	return false
 }
@@ -708,12 +717,13 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x12\x1b\n" +
 	"\thas_moved\x18\x03 \x01(\bR\bhasMoved\x12\x12\n" +
-	"\x04mark\x18< \x01(\tR\x04mark\"u\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\"\x90\x01\n" +
 	"\x0eGetPlanRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12 \n" +
 	"\vwhat_if_run\x18\x02 \x01(\tH\x00R\twhatIfRun\x12\x1f\n" +
 	"\vwith_inputs\x18\x03 \x01(\bR\n" +
-	"withInputsB\x04\n" +
+	"withInputs\x12\x19\n" +
+	"\bin_force\x18( \x01(\bR\ainForceB\x04\n" +
 	"\x02of\"v\n" +
 	"\x0fGetPlanResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +

@@ -33,7 +33,9 @@ type Job struct {
 	Inputs string `protobuf:"bytes,3,opt,name=inputs,proto3" json:"inputs,omitempty"`
 	Task   *Task  `protobuf:"bytes,4,opt,name=task,proto3" json:"task,omitempty"`
 	// What the worker returned with `task.from_state`. The gateway never looks inside.
-	State         []byte `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	State []byte `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	// In place of `task`. Only the area's name and files are then taken from the inputs.
+	Frozen        *FrozenTask `protobuf:"bytes,40,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +105,87 @@ func (x *Job) GetState() []byte {
 	return nil
 }
 
+func (x *Job) GetFrozen() *FrozenTask {
+	if x != nil {
+		return x.Frozen
+	}
+	return nil
+}
+
+// FrozenTask asks for a validated plan with given flows on every tie, for a standing vote: that of the next roll, or a
+// new one after the files have changed. It is answered with STATUS_SOLVED and a whole plan, or with a failure's text.
+type FrozenTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The horizon to plan. Its ties' limits allow only `flows`, and they have no ramps.
+	Brief *Brief `protobuf:"bytes,1,opt,name=brief,proto3" json:"brief,omitempty"`
+	// The plan to continue, whose periods before `brief.from_period` are kept.
+	BasePlanJson []byte `protobuf:"bytes,2,opt,name=base_plan_json,json=basePlanJson,proto3" json:"base_plan_json,omitempty"`
+	// For each of the brief's ties, over its whole horizon. They may have prices, for as far as any are known.
+	Flows []*Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
+	// An earlier plan for that horizon, if there is one, which may still serve.
+	HintPlanJson  []byte `protobuf:"bytes,4,opt,name=hint_plan_json,json=hintPlanJson,proto3" json:"hint_plan_json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FrozenTask) Reset() {
+	*x = FrozenTask{}
+	mi := &file_tieline_v1_worker_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FrozenTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FrozenTask) ProtoMessage() {}
+
+func (x *FrozenTask) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_worker_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FrozenTask.ProtoReflect.Descriptor instead.
+func (*FrozenTask) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FrozenTask) GetBrief() *Brief {
+	if x != nil {
+		return x.Brief
+	}
+	return nil
+}
+
+func (x *FrozenTask) GetBasePlanJson() []byte {
+	if x != nil {
+		return x.BasePlanJson
+	}
+	return nil
+}
+
+func (x *FrozenTask) GetFlows() []*Flow {
+	if x != nil {
+		return x.Flows
+	}
+	return nil
+}
+
+func (x *FrozenTask) GetHintPlanJson() []byte {
+	if x != nil {
+		return x.HintPlanJson
+	}
+	return nil
+}
+
 type TakeJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many runs the lane can keep warm, besides one that has reserved it.
@@ -123,7 +206,7 @@ type TakeJobRequest struct {
 
 func (x *TakeJobRequest) Reset() {
 	*x = TakeJobRequest{}
-	mi := &file_tieline_v1_worker_proto_msgTypes[1]
+	mi := &file_tieline_v1_worker_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +218,7 @@ func (x *TakeJobRequest) String() string {
 func (*TakeJobRequest) ProtoMessage() {}
 
 func (x *TakeJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_worker_proto_msgTypes[1]
+	mi := &file_tieline_v1_worker_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +231,7 @@ func (x *TakeJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeJobRequest.ProtoReflect.Descriptor instead.
 func (*TakeJobRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{1}
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TakeJobRequest) GetSeats() uint32 {
@@ -211,7 +294,7 @@ type TakeJobResponse struct {
 
 func (x *TakeJobResponse) Reset() {
 	*x = TakeJobResponse{}
-	mi := &file_tieline_v1_worker_proto_msgTypes[2]
+	mi := &file_tieline_v1_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +306,7 @@ func (x *TakeJobResponse) String() string {
 func (*TakeJobResponse) ProtoMessage() {}
 
 func (x *TakeJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_worker_proto_msgTypes[2]
+	mi := &file_tieline_v1_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +319,7 @@ func (x *TakeJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeJobResponse.ProtoReflect.Descriptor instead.
 func (*TakeJobResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{2}
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TakeJobResponse) GetJob() *Job {
@@ -284,7 +367,7 @@ type GetInputsRequest struct {
 
 func (x *GetInputsRequest) Reset() {
 	*x = GetInputsRequest{}
-	mi := &file_tieline_v1_worker_proto_msgTypes[3]
+	mi := &file_tieline_v1_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +379,7 @@ func (x *GetInputsRequest) String() string {
 func (*GetInputsRequest) ProtoMessage() {}
 
 func (x *GetInputsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_worker_proto_msgTypes[3]
+	mi := &file_tieline_v1_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +392,7 @@ func (x *GetInputsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInputsRequest.ProtoReflect.Descriptor instead.
 func (*GetInputsRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{3}
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetInputsRequest) GetRun() string {
@@ -343,7 +426,7 @@ type GetInputsResponse struct {
 
 func (x *GetInputsResponse) Reset() {
 	*x = GetInputsResponse{}
-	mi := &file_tieline_v1_worker_proto_msgTypes[4]
+	mi := &file_tieline_v1_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +438,7 @@ func (x *GetInputsResponse) String() string {
 func (*GetInputsResponse) ProtoMessage() {}
 
 func (x *GetInputsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_worker_proto_msgTypes[4]
+	mi := &file_tieline_v1_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +451,7 @@ func (x *GetInputsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInputsResponse.ProtoReflect.Descriptor instead.
 func (*GetInputsResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetInputsResponse) GetArea() string {
@@ -426,7 +509,7 @@ type KeepJobRequest struct {
 
 func (x *KeepJobRequest) Reset() {
 	*x = KeepJobRequest{}
-	mi := &file_tieline_v1_worker_proto_msgTypes[5]
+	mi := &file_tieline_v1_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +521,7 @@ func (x *KeepJobRequest) String() string {
 func (*KeepJobRequest) ProtoMessage() {}
 
 func (x *KeepJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_worker_proto_msgTypes[5]
+	mi := &file_tieline_v1_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +534,7 @@ func (x *KeepJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepJobRequest.ProtoReflect.Descriptor instead.
 func (*KeepJobRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeepJobRequest) GetJob() string {
@@ -485,7 +568,7 @@ type KeepJobResponse struct {
 
 func (x *KeepJobResponse) Reset() {
 	*x = KeepJobResponse{}
-	mi := &file_tieline_v1_worker_proto_msgTypes[6]
+	mi := &file_tieline_v1_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +580,7 @@ func (x *KeepJobResponse) String() string {
 func (*KeepJobResponse) ProtoMessage() {}
 
 func (x *KeepJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_worker_proto_msgTypes[6]
+	mi := &file_tieline_v1_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +593,7 @@ func (x *KeepJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepJobResponse.ProtoReflect.Descriptor instead.
 func (*KeepJobResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeepJobResponse) GetWanted() bool {
@@ -538,7 +621,7 @@ type FinishJobRequest struct {
 
 func (x *FinishJobRequest) Reset() {
 	*x = FinishJobRequest{}
-	mi := &file_tieline_v1_worker_proto_msgTypes[7]
+	mi := &file_tieline_v1_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +633,7 @@ func (x *FinishJobRequest) String() string {
 func (*FinishJobRequest) ProtoMessage() {}
 
 func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_worker_proto_msgTypes[7]
+	mi := &file_tieline_v1_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +646,7 @@ func (x *FinishJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobRequest.ProtoReflect.Descriptor instead.
 func (*FinishJobRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FinishJobRequest) GetJob() string {
@@ -616,7 +699,7 @@ type FinishJobResponse struct {
 
 func (x *FinishJobResponse) Reset() {
 	*x = FinishJobResponse{}
-	mi := &file_tieline_v1_worker_proto_msgTypes[8]
+	mi := &file_tieline_v1_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +711,7 @@ func (x *FinishJobResponse) String() string {
 func (*FinishJobResponse) ProtoMessage() {}
 
 func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_worker_proto_msgTypes[8]
+	mi := &file_tieline_v1_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +724,7 @@ func (x *FinishJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishJobResponse.ProtoReflect.Descriptor instead.
 func (*FinishJobResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{9}
 }
 
 type ProbeRequest struct {
@@ -654,7 +737,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_tieline_v1_worker_proto_msgTypes[9]
+	mi := &file_tieline_v1_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +749,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_worker_proto_msgTypes[9]
+	mi := &file_tieline_v1_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +762,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProbeRequest) GetFollowsReply() bool {
@@ -697,7 +780,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_tieline_v1_worker_proto_msgTypes[10]
+	mi := &file_tieline_v1_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +792,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_worker_proto_msgTypes[10]
+	mi := &file_tieline_v1_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +805,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{11}
 }
 
 var File_tieline_v1_worker_proto protoreflect.FileDescriptor
@@ -730,13 +813,20 @@ var File_tieline_v1_worker_proto protoreflect.FileDescriptor
 const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"\x17tieline/v1/worker.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tieline/v1/border.proto\"{\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x17tieline/v1/border.proto\"\xab\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
 	"\x06inputs\x18\x03 \x01(\tR\x06inputs\x12$\n" +
 	"\x04task\x18\x04 \x01(\v2\x10.tieline.v1.TaskR\x04task\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\fR\x05state\"\xe0\x01\n" +
+	"\x05state\x18\x05 \x01(\fR\x05state\x12.\n" +
+	"\x06frozen\x18( \x01(\v2\x16.tieline.v1.FrozenTaskR\x06frozen\"\xa9\x01\n" +
+	"\n" +
+	"FrozenTask\x12'\n" +
+	"\x05brief\x18\x01 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12$\n" +
+	"\x0ebase_plan_json\x18\x02 \x01(\fR\fbasePlanJson\x12&\n" +
+	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12$\n" +
+	"\x0ehint_plan_json\x18\x04 \x01(\fR\fhintPlanJson\"\xe0\x01\n" +
 	"\x0eTakeJobRequest\x12\x14\n" +
 	"\x05seats\x18\x01 \x01(\rR\x05seats\x12\x1b\n" +
 	"\twarm_runs\x18\x02 \x03(\tR\bwarmRuns\x12\x1d\n" +
@@ -803,46 +893,51 @@ func file_tieline_v1_worker_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_worker_proto_rawDescData
 }
 
-var file_tieline_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tieline_v1_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tieline_v1_worker_proto_goTypes = []any{
 	(*Job)(nil),                 // 0: tieline.v1.Job
-	(*TakeJobRequest)(nil),      // 1: tieline.v1.TakeJobRequest
-	(*TakeJobResponse)(nil),     // 2: tieline.v1.TakeJobResponse
-	(*GetInputsRequest)(nil),    // 3: tieline.v1.GetInputsRequest
-	(*GetInputsResponse)(nil),   // 4: tieline.v1.GetInputsResponse
-	(*KeepJobRequest)(nil),      // 5: tieline.v1.KeepJobRequest
-	(*KeepJobResponse)(nil),     // 6: tieline.v1.KeepJobResponse
-	(*FinishJobRequest)(nil),    // 7: tieline.v1.FinishJobRequest
-	(*FinishJobResponse)(nil),   // 8: tieline.v1.FinishJobResponse
-	(*ProbeRequest)(nil),        // 9: tieline.v1.ProbeRequest
-	(*ProbeResponse)(nil),       // 10: tieline.v1.ProbeResponse
-	(*Task)(nil),                // 11: tieline.v1.Task
-	(*Brief)(nil),               // 12: tieline.v1.Brief
-	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
-	(*Answer)(nil),              // 14: tieline.v1.Answer
+	(*FrozenTask)(nil),          // 1: tieline.v1.FrozenTask
+	(*TakeJobRequest)(nil),      // 2: tieline.v1.TakeJobRequest
+	(*TakeJobResponse)(nil),     // 3: tieline.v1.TakeJobResponse
+	(*GetInputsRequest)(nil),    // 4: tieline.v1.GetInputsRequest
+	(*GetInputsResponse)(nil),   // 5: tieline.v1.GetInputsResponse
+	(*KeepJobRequest)(nil),      // 6: tieline.v1.KeepJobRequest
+	(*KeepJobResponse)(nil),     // 7: tieline.v1.KeepJobResponse
+	(*FinishJobRequest)(nil),    // 8: tieline.v1.FinishJobRequest
+	(*FinishJobResponse)(nil),   // 9: tieline.v1.FinishJobResponse
+	(*ProbeRequest)(nil),        // 10: tieline.v1.ProbeRequest
+	(*ProbeResponse)(nil),       // 11: tieline.v1.ProbeResponse
+	(*Task)(nil),                // 12: tieline.v1.Task
+	(*Brief)(nil),               // 13: tieline.v1.Brief
+	(*Flow)(nil),                // 14: tieline.v1.Flow
+	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
+	(*Answer)(nil),              // 16: tieline.v1.Answer
 }
 var file_tieline_v1_worker_proto_depIdxs = []int32{
-	11, // 0: tieline.v1.Job.task:type_name -> tieline.v1.Task
-	7,  // 1: tieline.v1.TakeJobRequest.finished:type_name -> tieline.v1.FinishJobRequest
-	0,  // 2: tieline.v1.TakeJobResponse.job:type_name -> tieline.v1.Job
-	12, // 3: tieline.v1.GetInputsResponse.brief:type_name -> tieline.v1.Brief
-	13, // 4: tieline.v1.KeepJobRequest.wait:type_name -> google.protobuf.Duration
-	14, // 5: tieline.v1.FinishJobRequest.answer:type_name -> tieline.v1.Answer
-	1,  // 6: tieline.v1.WorkerService.TakeJob:input_type -> tieline.v1.TakeJobRequest
-	3,  // 7: tieline.v1.WorkerService.GetInputs:input_type -> tieline.v1.GetInputsRequest
-	5,  // 8: tieline.v1.WorkerService.KeepJob:input_type -> tieline.v1.KeepJobRequest
-	7,  // 9: tieline.v1.WorkerService.FinishJob:input_type -> tieline.v1.FinishJobRequest
-	9,  // 10: tieline.v1.WorkerService.Probe:input_type -> tieline.v1.ProbeRequest
-	2,  // 11: tieline.v1.WorkerService.TakeJob:output_type -> tieline.v1.TakeJobResponse
-	4,  // 12: tieline.v1.WorkerService.GetInputs:output_type -> tieline.v1.GetInputsResponse
-	6,  // 13: tieline.v1.WorkerService.KeepJob:output_type -> tieline.v1.KeepJobResponse
-	8,  // 14: tieline.v1.WorkerService.FinishJob:output_type -> tieline.v1.FinishJobResponse
-	10, // 15: tieline.v1.WorkerService.Probe:output_type -> tieline.v1.ProbeResponse
-	11, // [11:16] is the sub-list for method output_type
-	6,  // [6:11] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 0: tieline.v1.Job.task:type_name -> tieline.v1.Task
+	1,  // 1: tieline.v1.Job.frozen:type_name -> tieline.v1.FrozenTask
+	13, // 2: tieline.v1.FrozenTask.brief:type_name -> tieline.v1.Brief
+	14, // 3: tieline.v1.FrozenTask.flows:type_name -> tieline.v1.Flow
+	8,  // 4: tieline.v1.TakeJobRequest.finished:type_name -> tieline.v1.FinishJobRequest
+	0,  // 5: tieline.v1.TakeJobResponse.job:type_name -> tieline.v1.Job
+	13, // 6: tieline.v1.GetInputsResponse.brief:type_name -> tieline.v1.Brief
+	15, // 7: tieline.v1.KeepJobRequest.wait:type_name -> google.protobuf.Duration
+	16, // 8: tieline.v1.FinishJobRequest.answer:type_name -> tieline.v1.Answer
+	2,  // 9: tieline.v1.WorkerService.TakeJob:input_type -> tieline.v1.TakeJobRequest
+	4,  // 10: tieline.v1.WorkerService.GetInputs:input_type -> tieline.v1.GetInputsRequest
+	6,  // 11: tieline.v1.WorkerService.KeepJob:input_type -> tieline.v1.KeepJobRequest
+	8,  // 12: tieline.v1.WorkerService.FinishJob:input_type -> tieline.v1.FinishJobRequest
+	10, // 13: tieline.v1.WorkerService.Probe:input_type -> tieline.v1.ProbeRequest
+	3,  // 14: tieline.v1.WorkerService.TakeJob:output_type -> tieline.v1.TakeJobResponse
+	5,  // 15: tieline.v1.WorkerService.GetInputs:output_type -> tieline.v1.GetInputsResponse
+	7,  // 16: tieline.v1.WorkerService.KeepJob:output_type -> tieline.v1.KeepJobResponse
+	9,  // 17: tieline.v1.WorkerService.FinishJob:output_type -> tieline.v1.FinishJobResponse
+	11, // 18: tieline.v1.WorkerService.Probe:output_type -> tieline.v1.ProbeResponse
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_worker_proto_init() }
@@ -857,7 +952,7 @@ func file_tieline_v1_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_worker_proto_rawDesc), len(file_tieline_v1_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

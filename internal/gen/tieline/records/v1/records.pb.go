@@ -241,8 +241,10 @@ type Basis struct {
 	Scenario      string     `protobuf:"bytes,10,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	PhysicalFlows []*v1.Flow `protobuf:"bytes,40,rep,name=physical_flows,json=physicalFlows,proto3" json:"physical_flows,omitempty"`
 	// Unset if a restore rebuilt the version, and in most from before format 4.
-	Carried       *Carried          `protobuf:"bytes,42,opt,name=carried,proto3" json:"carried,omitempty"`
-	ShadowPrices  []*v1.ShadowPrice `protobuf:"bytes,90,rep,name=shadow_prices,json=shadowPrices,proto3" json:"shadow_prices,omitempty"`
+	Carried      *Carried          `protobuf:"bytes,42,opt,name=carried,proto3" json:"carried,omitempty"`
+	ShadowPrices []*v1.ShadowPrice `protobuf:"bytes,90,rep,name=shadow_prices,json=shadowPrices,proto3" json:"shadow_prices,omitempty"`
+	// Those that were given with this version, and those of its absent areas. A revocation is stored apart.
+	StandingVotes []*v1.StandingVote `protobuf:"bytes,43,rep,name=standing_votes,json=standingVotes,proto3" json:"standing_votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +328,13 @@ func (x *Basis) GetShadowPrices() []*v1.ShadowPrice {
 	return nil
 }
 
+func (x *Basis) GetStandingVotes() []*v1.StandingVote {
+	if x != nil {
+		return x.StandingVotes
+	}
+	return nil
+}
+
 // Carried is what had been committed for the one period before a version's horizon.
 type Carried struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -399,8 +408,9 @@ type Proposal struct {
 	Basis    *Basis                 `protobuf:"bytes,4,opt,name=basis,proto3" json:"basis,omitempty"`
 	Progress *v1.Progress           `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	// As in the run's outcome.
-	NoGapBound string `protobuf:"bytes,10,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
-	WideGap    bool   `protobuf:"varint,11,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
+	NoGapBound     string   `protobuf:"bytes,10,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
+	WideGap        bool     `protobuf:"varint,11,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
+	FrozenGapBound *float64 `protobuf:"fixed64,12,opt,name=frozen_gap_bound,json=frozenGapBound,proto3,oneof" json:"frozen_gap_bound,omitempty"`
 	// As in the version that it may become, but not yet signed.
 	Certificate   *v1.Certificate `protobuf:"bytes,23,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	Salts         []*v1.Token     `protobuf:"bytes,24,rep,name=salts,proto3" json:"salts,omitempty"`
@@ -485,6 +495,13 @@ func (x *Proposal) GetWideGap() bool {
 		return x.WideGap
 	}
 	return false
+}
+
+func (x *Proposal) GetFrozenGapBound() float64 {
+	if x != nil && x.FrozenGapBound != nil {
+		return *x.FrozenGapBound
+	}
+	return 0
 }
 
 func (x *Proposal) GetCertificate() *v1.Certificate {
@@ -574,8 +591,9 @@ type Checkpoint struct {
 	Earlier *v1.Progress `protobuf:"bytes,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// The run's trace is stored in pages up to this line.
 	PagedLines uint32 `protobuf:"varint,4,opt,name=paged_lines,json=pagedLines,proto3" json:"paged_lines,omitempty"`
-	// The areas that the negotiation holds.
+	// The areas whose flows the negotiation keeps, and those of them that are absent.
 	Held          []string `protobuf:"bytes,10,rep,name=held,proto3" json:"held,omitempty"`
+	Absent        []string `protobuf:"bytes,11,rep,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +659,13 @@ func (x *Checkpoint) GetPagedLines() uint32 {
 func (x *Checkpoint) GetHeld() []string {
 	if x != nil {
 		return x.Held
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetAbsent() []string {
+	if x != nil {
+		return x.Absent
 	}
 	return nil
 }
@@ -1025,6 +1050,94 @@ func (x *Prepared) GetPlanGzip() []byte {
 	return nil
 }
 
+// StandingPlan is what an area follows in the versions that commit without it.
+type StandingPlan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vote  *v1.StandingVote       `protobuf:"bytes,1,opt,name=vote,proto3" json:"vote,omitempty"`
+	// Those of the version with which the vote was given, with their tails. Unset if a restore has lost the plan.
+	Brief *v1.Brief  `protobuf:"bytes,2,opt,name=brief,proto3" json:"brief,omitempty"`
+	Flows []*v1.Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
+	// For that horizon, and for that of the next roll if the vote covers it.
+	PlanGzip       []byte `protobuf:"bytes,4,opt,name=plan_gzip,json=planGzip,proto3" json:"plan_gzip,omitempty"`
+	RolledPlanGzip []byte `protobuf:"bytes,5,opt,name=rolled_plan_gzip,json=rolledPlanGzip,proto3" json:"rolled_plan_gzip,omitempty"`
+	// A digest of the files that both were confirmed on.
+	Files         []byte `protobuf:"bytes,6,opt,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingPlan) Reset() {
+	*x = StandingPlan{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingPlan) ProtoMessage() {}
+
+func (x *StandingPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingPlan.ProtoReflect.Descriptor instead.
+func (*StandingPlan) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StandingPlan) GetVote() *v1.StandingVote {
+	if x != nil {
+		return x.Vote
+	}
+	return nil
+}
+
+func (x *StandingPlan) GetBrief() *v1.Brief {
+	if x != nil {
+		return x.Brief
+	}
+	return nil
+}
+
+func (x *StandingPlan) GetFlows() []*v1.Flow {
+	if x != nil {
+		return x.Flows
+	}
+	return nil
+}
+
+func (x *StandingPlan) GetPlanGzip() []byte {
+	if x != nil {
+		return x.PlanGzip
+	}
+	return nil
+}
+
+func (x *StandingPlan) GetRolledPlanGzip() []byte {
+	if x != nil {
+		return x.RolledPlanGzip
+	}
+	return nil
+}
+
+func (x *StandingPlan) GetFiles() []byte {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 // Answer is what a group said to a request that changes something.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1042,7 +1155,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1167,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1180,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetRequest() []byte {
@@ -1111,7 +1224,7 @@ type Carried_Tie struct {
 
 func (x *Carried_Tie) Reset() {
 	*x = Carried_Tie{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1236,7 @@ func (x *Carried_Tie) String() string {
 func (*Carried_Tie) ProtoMessage() {}
 
 func (x *Carried_Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1295,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03keyJ\x04\b\x15\x10\x18\"x\n" +
 	"\tTimetable\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x126\n" +
-	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\xc7\x02\n" +
+	"\bfollowed\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfollowed\"\x88\x03\n" +
 	"\x05Basis\x12$\n" +
 	"\x04grid\x18\x01 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12\x1d\n" +
 	"\n" +
@@ -1192,7 +1305,8 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	" \x01(\tR\bscenario\x127\n" +
 	"\x0ephysical_flows\x18( \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x125\n" +
 	"\acarried\x18* \x01(\v2\x1b.tieline.records.v1.CarriedR\acarried\x12<\n" +
-	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPricesJ\x04\b)\x10*\"\xd1\x01\n" +
+	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\x12?\n" +
+	"\x0estanding_votes\x18+ \x03(\v2\x18.tieline.v1.StandingVoteR\rstandingVotesJ\x04\b)\x10*\"\xd1\x01\n" +
 	"\aCarried\x12\x16\n" +
 	"\x06rolled\x18\x01 \x01(\bR\x06rolled\x123\n" +
 	"\x04ties\x18\x02 \x03(\v2\x1f.tieline.records.v1.Carried.TieR\x04ties\x12\x18\n" +
@@ -1201,7 +1315,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tfrom_area\x18\x02 \x01(\tR\bfromArea\x12\x17\n" +
 	"\ato_area\x18\x03 \x01(\tR\x06toArea\x12\x0e\n" +
-	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\x86\x03\n" +
+	"\x02mw\x18\x04 \x01(\x01R\x02mw\"\xca\x03\n" +
 	"\bProposal\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tieline.v1.PlanKeyR\x03key\x12&\n" +
 	"\x05flows\x18\x02 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
@@ -1211,13 +1325,15 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\fno_gap_bound\x18\n" +
 	" \x01(\tR\n" +
 	"noGapBound\x12\x19\n" +
-	"\bwide_gap\x18\v \x01(\bR\awideGap\x129\n" +
+	"\bwide_gap\x18\v \x01(\bR\awideGap\x12-\n" +
+	"\x10frozen_gap_bound\x18\f \x01(\x01H\x00R\x0efrozenGapBound\x88\x01\x01\x129\n" +
 	"\vcertificate\x18\x17 \x01(\v2\x17.tieline.v1.CertificateR\vcertificate\x12'\n" +
-	"\x05salts\x18\x18 \x03(\v2\x11.tieline.v1.TokenR\x05saltsJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"z\n" +
+	"\x05salts\x18\x18 \x03(\v2\x11.tieline.v1.TokenR\x05saltsB\x13\n" +
+	"\x11_frozen_gap_boundJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"z\n" +
 	"\rRestoreOrders\x12&\n" +
 	"\x0fgive_up_through\x18\x01 \x01(\x04R\rgiveUpThrough\x12#\n" +
 	"\rbelieved_area\x18\x02 \x01(\tR\fbelievedArea\x12\x1c\n" +
-	"\trefounded\x18\x03 \x01(\bR\trefounded\"\xb6\x01\n" +
+	"\trefounded\x18\x03 \x01(\bR\trefounded\"\xce\x01\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
@@ -1226,7 +1342,8 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\vpaged_lines\x18\x04 \x01(\rR\n" +
 	"pagedLines\x12\x12\n" +
 	"\x04held\x18\n" +
-	" \x03(\tR\x04held\"B\n" +
+	" \x03(\tR\x04held\x12\x16\n" +
+	"\x06absent\x18\v \x03(\tR\x06absent\"B\n" +
 	"\tTracePage\x125\n" +
 	"\asamples\x18\x01 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\"\x97\x01\n" +
 	"\x05Login\x12)\n" +
@@ -1253,7 +1370,14 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x06branch\x18\a \x01(\rR\x06branch\"V\n" +
 	"\bPrepared\x12-\n" +
 	"\aholding\x18\x01 \x01(\v2\x13.tieline.v1.HoldingR\aholding\x12\x1b\n" +
-	"\tplan_gzip\x18\x02 \x01(\fR\bplanGzip\"t\n" +
+	"\tplan_gzip\x18\x02 \x01(\fR\bplanGzip\"\xea\x01\n" +
+	"\fStandingPlan\x12,\n" +
+	"\x04vote\x18\x01 \x01(\v2\x18.tieline.v1.StandingVoteR\x04vote\x12'\n" +
+	"\x05brief\x18\x02 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12&\n" +
+	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
+	"\tplan_gzip\x18\x04 \x01(\fR\bplanGzip\x12(\n" +
+	"\x10rolled_plan_gzip\x18\x05 \x01(\fR\x0erolledPlanGzip\x12\x14\n" +
+	"\x05files\x18\x06 \x01(\fR\x05files\"t\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x16\n" +
 	"\x06things\x18\x02 \x03(\tR\x06things\x12\x1c\n" +
@@ -1273,7 +1397,7 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 	return file_tieline_records_v1_records_proto_rawDescData
 }
 
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*Counter)(nil),               // 0: tieline.records.v1.Counter
 	(*Presence)(nil),              // 1: tieline.records.v1.Presence
@@ -1290,52 +1414,58 @@ var file_tieline_records_v1_records_proto_goTypes = []any{
 	(*WhatIfStarts)(nil),          // 12: tieline.records.v1.WhatIfStarts
 	(*Result)(nil),                // 13: tieline.records.v1.Result
 	(*Prepared)(nil),              // 14: tieline.records.v1.Prepared
-	(*Answer)(nil),                // 15: tieline.records.v1.Answer
-	(*Carried_Tie)(nil),           // 16: tieline.records.v1.Carried.Tie
-	(*v1.Run)(nil),                // 17: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 18: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 19: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 21: tieline.v1.Grid
-	(*v1.Price)(nil),              // 22: tieline.v1.Price
-	(*v1.Flow)(nil),               // 23: tieline.v1.Flow
-	(*v1.ShadowPrice)(nil),        // 24: tieline.v1.ShadowPrice
-	(*v1.Progress)(nil),           // 25: tieline.v1.Progress
-	(*v1.Certificate)(nil),        // 26: tieline.v1.Certificate
-	(*v1.Token)(nil),              // 27: tieline.v1.Token
-	(*v1.Progress_Sample)(nil),    // 28: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 29: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 30: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 31: tieline.v1.Holding
+	(*StandingPlan)(nil),          // 15: tieline.records.v1.StandingPlan
+	(*Answer)(nil),                // 16: tieline.records.v1.Answer
+	(*Carried_Tie)(nil),           // 17: tieline.records.v1.Carried.Tie
+	(*v1.Run)(nil),                // 18: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 19: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 20: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 22: tieline.v1.Grid
+	(*v1.Price)(nil),              // 23: tieline.v1.Price
+	(*v1.Flow)(nil),               // 24: tieline.v1.Flow
+	(*v1.ShadowPrice)(nil),        // 25: tieline.v1.ShadowPrice
+	(*v1.StandingVote)(nil),       // 26: tieline.v1.StandingVote
+	(*v1.Progress)(nil),           // 27: tieline.v1.Progress
+	(*v1.Certificate)(nil),        // 28: tieline.v1.Certificate
+	(*v1.Token)(nil),              // 29: tieline.v1.Token
+	(*v1.Progress_Sample)(nil),    // 30: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 31: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 32: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 33: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	17, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	18, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	19, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	20, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	21, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	22, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	23, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	18, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	19, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	20, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	21, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	22, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	23, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	24, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
 	5,  // 7: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	24, // 8: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	16, // 9: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	18, // 10: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	23, // 11: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	4,  // 12: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	25, // 13: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	26, // 14: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
-	27, // 15: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
-	25, // 16: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	28, // 17: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	20, // 18: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	29, // 19: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	30, // 20: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	31, // 21: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	25, // 8: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	26, // 9: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
+	17, // 10: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	19, // 11: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	24, // 12: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	4,  // 13: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	27, // 14: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	28, // 15: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
+	29, // 16: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
+	27, // 17: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	30, // 18: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	21, // 19: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	31, // 20: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	32, // 21: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	33, // 22: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	26, // 23: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
+	31, // 24: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
+	24, // 25: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -1343,13 +1473,14 @@ func file_tieline_records_v1_records_proto_init() {
 	if File_tieline_records_v1_records_proto != nil {
 		return
 	}
+	file_tieline_records_v1_records_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -83,6 +83,9 @@ const (
 	// CoordinatorServiceGetTimetableProcedure is the fully-qualified name of the CoordinatorService's
 	// GetTimetable RPC.
 	CoordinatorServiceGetTimetableProcedure = "/tieline.v1.CoordinatorService/GetTimetable"
+	// CoordinatorServiceRevokeStandingVoteProcedure is the fully-qualified name of the
+	// CoordinatorService's RevokeStandingVote RPC.
+	CoordinatorServiceRevokeStandingVoteProcedure = "/tieline.v1.CoordinatorService/RevokeStandingVote"
 	// CoordinatorServiceListAuditProcedure is the fully-qualified name of the CoordinatorService's
 	// ListAudit RPC.
 	CoordinatorServiceListAuditProcedure = "/tieline.v1.CoordinatorService/ListAudit"
@@ -124,6 +127,8 @@ type CoordinatorServiceClient interface {
 	SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error)
 	// GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
 	GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error)
+	// RevokeStandingVote ends an area's standing vote, and any that it gives in a run that is open now.
+	RevokeStandingVote(context.Context, *v1.RevokeStandingVoteRequest) (*v1.RevokeStandingVoteResponse, error)
 	// ListAudit lists who changed the public files, the ties' outages, the timetable and the trust.
 	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
@@ -238,6 +243,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("GetTimetable")),
 			connect.WithClientOptions(opts...),
 		),
+		revokeStandingVote: connect.NewClient[v1.RevokeStandingVoteRequest, v1.RevokeStandingVoteResponse](
+			httpClient,
+			baseURL+CoordinatorServiceRevokeStandingVoteProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("RevokeStandingVote")),
+			connect.WithClientOptions(opts...),
+		),
 		listAudit: connect.NewClient[v1.ListAuditRequest, v1.ListAuditResponse](
 			httpClient,
 			baseURL+CoordinatorServiceListAuditProcedure,
@@ -255,24 +266,25 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 
 // coordinatorServiceClient implements CoordinatorServiceClient.
 type coordinatorServiceClient struct {
-	loadGrid         *connect.Client[v1.LoadGridRequest, v1.LoadGridResponse]
-	checkInput       *connect.Client[v1.CheckInputRequest, v1.CheckInputResponse]
-	loadScenario     *connect.Client[v1.LoadScenarioRequest, v1.LoadScenarioResponse]
-	deleteScenario   *connect.Client[v1.DeleteScenarioRequest, v1.DeleteScenarioResponse]
-	listScenarios    *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
-	changeTieOutages *connect.Client[v1.ChangeTieOutagesRequest, v1.ChangeTieOutagesResponse]
-	listTieOutages   *connect.Client[v1.ListTieOutagesRequest, v1.ListTieOutagesResponse]
-	confirmFiles     *connect.Client[v1.ConfirmFilesRequest, v1.ConfirmFilesResponse]
-	submitRun        *connect.Client[v1.SubmitRunRequest, v1.SubmitRunResponse]
-	getRun           *connect.Client[v1.GetRunRequest, v1.GetRunResponse]
-	getTrace         *connect.Client[v1.GetTraceRequest, v1.GetTraceResponse]
-	listRuns         *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
-	cancelRun        *connect.Client[v1.CancelRunRequest, v1.CancelRunResponse]
-	getSchedule      *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
-	setTimetable     *connect.Client[v1.SetTimetableRequest, v1.SetTimetableResponse]
-	getTimetable     *connect.Client[v1.GetTimetableRequest, v1.GetTimetableResponse]
-	listAudit        *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
-	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	loadGrid           *connect.Client[v1.LoadGridRequest, v1.LoadGridResponse]
+	checkInput         *connect.Client[v1.CheckInputRequest, v1.CheckInputResponse]
+	loadScenario       *connect.Client[v1.LoadScenarioRequest, v1.LoadScenarioResponse]
+	deleteScenario     *connect.Client[v1.DeleteScenarioRequest, v1.DeleteScenarioResponse]
+	listScenarios      *connect.Client[v1.ListScenariosRequest, v1.ListScenariosResponse]
+	changeTieOutages   *connect.Client[v1.ChangeTieOutagesRequest, v1.ChangeTieOutagesResponse]
+	listTieOutages     *connect.Client[v1.ListTieOutagesRequest, v1.ListTieOutagesResponse]
+	confirmFiles       *connect.Client[v1.ConfirmFilesRequest, v1.ConfirmFilesResponse]
+	submitRun          *connect.Client[v1.SubmitRunRequest, v1.SubmitRunResponse]
+	getRun             *connect.Client[v1.GetRunRequest, v1.GetRunResponse]
+	getTrace           *connect.Client[v1.GetTraceRequest, v1.GetTraceResponse]
+	listRuns           *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
+	cancelRun          *connect.Client[v1.CancelRunRequest, v1.CancelRunResponse]
+	getSchedule        *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
+	setTimetable       *connect.Client[v1.SetTimetableRequest, v1.SetTimetableResponse]
+	getTimetable       *connect.Client[v1.GetTimetableRequest, v1.GetTimetableResponse]
+	revokeStandingVote *connect.Client[v1.RevokeStandingVoteRequest, v1.RevokeStandingVoteResponse]
+	listAudit          *connect.Client[v1.ListAuditRequest, v1.ListAuditResponse]
+	getStatus          *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
 // LoadGrid calls tieline.v1.CoordinatorService.LoadGrid.
@@ -419,6 +431,15 @@ func (c *coordinatorServiceClient) GetTimetable(ctx context.Context, req *v1.Get
 	return nil, err
 }
 
+// RevokeStandingVote calls tieline.v1.CoordinatorService.RevokeStandingVote.
+func (c *coordinatorServiceClient) RevokeStandingVote(ctx context.Context, req *v1.RevokeStandingVoteRequest) (*v1.RevokeStandingVoteResponse, error) {
+	response, err := c.revokeStandingVote.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListAudit calls tieline.v1.CoordinatorService.ListAudit.
 func (c *coordinatorServiceClient) ListAudit(ctx context.Context, req *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
 	response, err := c.listAudit.CallUnary(ctx, connect.NewRequest(req))
@@ -470,6 +491,8 @@ type CoordinatorServiceHandler interface {
 	SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error)
 	// GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
 	GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error)
+	// RevokeStandingVote ends an area's standing vote, and any that it gives in a run that is open now.
+	RevokeStandingVote(context.Context, *v1.RevokeStandingVoteRequest) (*v1.RevokeStandingVoteResponse, error)
 	// ListAudit lists who changed the public files, the ties' outages, the timetable and the trust.
 	ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error)
 	// GetStatus succeeds once this replica has caught up and its group has a leader, unless its clock
@@ -580,6 +603,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("GetTimetable")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceRevokeStandingVoteHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceRevokeStandingVoteProcedure,
+		svc.RevokeStandingVote,
+		connect.WithSchema(coordinatorServiceMethods.ByName("RevokeStandingVote")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceListAuditHandler := connect.NewUnaryHandlerSimple(
 		CoordinatorServiceListAuditProcedure,
 		svc.ListAudit,
@@ -626,6 +655,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceSetTimetableHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetTimetableProcedure:
 			coordinatorServiceGetTimetableHandler.ServeHTTP(w, r)
+		case CoordinatorServiceRevokeStandingVoteProcedure:
+			coordinatorServiceRevokeStandingVoteHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListAuditProcedure:
 			coordinatorServiceListAuditHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetStatusProcedure:
@@ -701,6 +732,10 @@ func (UnimplementedCoordinatorServiceHandler) SetTimetable(context.Context, *v1.
 
 func (UnimplementedCoordinatorServiceHandler) GetTimetable(context.Context, *v1.GetTimetableRequest) (*v1.GetTimetableResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.GetTimetable is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) RevokeStandingVote(context.Context, *v1.RevokeStandingVoteRequest) (*v1.RevokeStandingVoteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.RevokeStandingVote is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) ListAudit(context.Context, *v1.ListAuditRequest) (*v1.ListAuditResponse, error) {
