@@ -196,20 +196,20 @@ func withOutages(grid *pb.Grid, from int, base publish.Base) *pb.Grid {
 		return grid
 	}
 	grid, h := proto.CloneOf(grid), publish.HorizonOf(grid, grid.Start)
+	earlier := h
+	earlier.Start = h.Start.Add(-h.Period)
 	for _, tie := range grid.Ties {
-		out := make([]bool, h.Periods)
-		for _, outage := range grid.Outages {
-			for period := 0; outage.Tie == tie.Name && period < h.Periods; period++ {
-				out[period] = out[period] || touches(outage, grid, h, period)
-			}
+		isOut := func(h publish.Horizon, period int) bool {
+			return slices.ContainsFunc(grid.Outages, func(o *pb.TieOutage) bool { return o.Tie == tie.Name && touches(o, grid, h, period) })
 		}
+		out, wasOut := make([]bool, h.Periods), h.Timed() && isOut(earlier, 0)
 		for period := range out {
-			if out[period] {
+			if out[period] = isOut(h, period); out[period] {
 				tie.LimitMw[period], tie.ReverseLimitMw[period] = 0, 0
 			}
 		}
-		if len(tie.RampMw) > 0 && slices.Contains(out, true) {
-			liftRamps(tie, out, from, flowBefore(tie, h, from, base))
+		if hasRamp(tie) && (wasOut || slices.Contains(out, true)) {
+			liftRamps(tie, out, wasOut, from, flowBefore(tie, h, from, base))
 		}
 	}
 	grid.Outages = nil // The limits now say it all, and every version keeps its grid.
@@ -258,7 +258,7 @@ func flowBefore(tie *pb.Tie, h publish.Horizon, from int, base publish.Base) *fl
 //
 // The loop follows the flows that the tie can reach, down and up. Each step may be longer by the rounding that a
 // valid plan may have, so a descent that is exactly on time never becomes a trip. The ends allow for the same.
-func liftRamps(tie *pb.Tie, out []bool, from int, beforeMW *float64) {
+func liftRamps(tie *pb.Tie, out []bool, wasOut bool, from int, beforeMW *float64) {
 	largestMW := max(slices.Max(tie.LimitMw), slices.Max(tie.ReverseLimitMw))
 	downToMW, upToMW, furthestMW := math.Inf(-1), math.Inf(1), largestMW
 	if beforeMW != nil {
@@ -268,7 +268,7 @@ func liftRamps(tie *pb.Tie, out []bool, from int, beforeMW *float64) {
 		least, most, ramp := -tie.ReverseLimitMw[period], tie.LimitMw[period], tie.RampMw[period]+coupling.RoundingMW
 		stranded := downToMW-ramp > most || upToMW+ramp < least
 		// An outage that was recorded afterwards may cover a kept period in which the tie carried power.
-		returning := period > 0 && out[period-1] && max(downToMW, -upToMW) <= coupling.RoundingMW
+		returning := (period == 0 && wasOut || period > 0 && out[period-1]) && max(downToMW, -upToMW) <= coupling.RoundingMW
 		if stranded && out[period] {
 			ramp = math.Ceil(min(furthestMW+publish.ToleranceMW+largestMW, largestNumber))
 			tie.RampMw[period] = ramp

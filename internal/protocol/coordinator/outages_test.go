@@ -111,10 +111,13 @@ func TestATieReturnsFastEnoughForTheFlowThatItMustCarryLater(t *testing.T) {
 func TestATieThatReturnsAsTheHorizonBeginsAllowsForALaterFlowToo(t *testing.T) {
 	grid := rampedGrid(hour(2), &pb.TieOutage{From: hour(0), Until: hour(2)})
 	grid.Ties[0].ReverseLimitMw = []float64{-160, -160, -450, -450, -450, -450}
-	if got := withOutages(grid, 0, versionCarrying(0)).Ties[0].RampMw[0]; got >= 250 {
-		t.Fatalf("known issue W59 is gone: its ramp on its return is %v", got)
+	if got := withOutages(grid, 0, versionCarrying(0)).Ties[0].RampMw[0]; got != 250 {
+		t.Errorf("its ramp on its return is %v", got)
 	}
-	t.Skip("known issue W59: a tie that returns in period 0 cannot reach a least flow that rises faster than its ramp")
+	grid.Outages[0].Until = hour(1)
+	if got := withOutages(grid, 0, versionCarrying(0)).Ties[0].RampMw[0]; got != 100 {
+		t.Errorf("an hour after its return its ramp is %v", got)
+	}
 }
 
 func TestATieTripsFromItsInitialFlow(t *testing.T) {
