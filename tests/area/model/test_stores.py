@@ -157,6 +157,25 @@ def test_the_final_level_does_not_drift_as_the_horizon_rolls():
     assert level_mwh == 0
 
 
+def test_an_area_that_has_lost_its_plans_must_say_how_full_its_stores_are():
+    def restored(hour, store=None):
+        brief = inputs(hour=hour).brief
+        brief.rolled = True
+        area = AREA | {
+            "start": time(0),
+            "time_periods": 24,
+            "storage": {"s": STORE | (store or {})},
+        }
+        file = parse_area("a", brief, json.dumps(area).encode())
+        return AreaInputs.over_horizon("a", file, brief).file.storage["s"].initial_mwh
+
+    assert restored(0) == 50
+    assert restored(3, {"measured": {"at": time(3), "level_mwh": 7}}) == 7
+    for stale in (None, {"measured": {"at": time(1), "level_mwh": 7}}):
+        with pytest.raises(InputError, match=r"storage\.s\.measured: must give the level"):
+            restored(3, stale)
+
+
 def test_series_move_with_the_horizon():
     assert inputs({"inflow_mw": [*range(24)]}, hour=3).file.storage["s"].inflow_mw[0] == 3
 

@@ -19,6 +19,7 @@ from tieline.area.model.rolling import (
 )
 from tieline.area.model.store_levels import (
     carry_stores,
+    check_levels_known,
     measured_levels,
     planned_levels,
     with_dropped_measurements,
@@ -81,6 +82,8 @@ class AreaInputs:
             file = carry_units(file, record, brief.from_period)
         if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and file.storage:
             measured = measured_levels(name, stated, brief, base)
+            if brief.rolled and not base:
+                check_levels_known(name, stated, brief, measured)
             levels = planned_levels(base, record, brief.from_period) | measured
             follows_on = rolled or brief.from_period > 0
             known = measured | (initial.storage if initial and follows_on else {})

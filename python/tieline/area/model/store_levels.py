@@ -10,7 +10,7 @@ from dataclasses import replace
 import numpy as np
 
 from tieline.area.model.plan import Initial, Plan, StorePlan
-from tieline.study import AreaFile
+from tieline.study import AreaFile, InputError
 from tieline.study.placing import measured_period
 from tieline.study.series import at_periods
 from tieline.study.store import Store
@@ -62,6 +62,19 @@ def planned_levels(base: Plan | None, record: Initial, from_period: int) -> dict
     """The levels before the first open period."""
     kept = base.storage if base and from_period else {}
     return record.storage | {n: float(each.level_mwh[from_period - 1]) for n, each in kept.items()}
+
+
+def check_levels_known(name: str, file: AreaFile, brief: Brief, measured: Collection[str]) -> None:
+    """For an area without a plan to roll from. `initial_mwh` is the level at the file's own start,
+    and to take it for a later one would sell energy that has been used since."""
+    if unix_ms(file.start) == brief.start_unix_ms:
+        return
+    for store in sorted(file.storage.keys() - {*measured}):
+        reason = (
+            "must give the level at the start of the run's horizon, since the area has no plan "
+            "that leads there, as after a restore or when it joins"
+        )
+        raise InputError(f"areas/{name}.json", f"storage.{store}.measured", reason)
 
 
 def carry_stores(
