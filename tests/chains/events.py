@@ -314,8 +314,12 @@ class _Events:
                 if store.area == area:
                     level_mwh = base.level_before(name, start)
                     system = system.with_store(name, replace(store, initial_mwh=level_mwh))
-            self._chain.load(system)
+            own = {name: store for name, store in system.stores.items() if store.area == area}
+            measured = {n: replace(s, measured_at=system.when(start)) for n, s in own.items()}
+            self._chain.load(replace(system, stores=system.stores | measured))
         self._stranded = not self._chain.run(Request(base, shift))
+        if self._system != system:  # The judge knows no measurements.
+            self._chain.load(system)
         del self._chain.versions[:-1]
 
 

@@ -91,13 +91,16 @@ class Store:
     holds_reserve: bool
     outages: tuple[range, ...] = ()
     removed: bool = False
+    measured_at: str = ""  # when it was at `initial_mwh`
 
     def entry(self, days: int) -> dict[str, Any]:
+        measured = {"at": self.measured_at, "level_mwh": self.initial_mwh}
         fields = "charge_mw", "discharge_mw", "capacity_mwh", "initial_mwh", "holds_reserve"
         return {name: getattr(self, name) for name in fields} | {
             "inflow_mw": self.inflow_mw * days,
             "charge_efficiency": EFFICIENCY,
             "discharge_efficiency": EFFICIENCY,
+            **({"measured": measured} if self.measured_at else {}),
         }
 
 
