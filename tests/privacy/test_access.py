@@ -28,7 +28,9 @@ IDENTITIES = [
 GATEWAYS = {"area/north/gateway", "area/south/gateway"}
 DISPATCHERS = {"coordination/dispatcher"}
 READERS = {"coordination/dispatcher", "coordination/reader"}
-VIEWERS = READERS | {"area/north/operator", "area/south/operator"}
+OPERATORS = {"area/north/operator", "area/south/operator"}
+VIEWERS = READERS | OPERATORS
+SUBMITTERS = DISPATCHERS | OPERATORS  # test_operators_what_ifs.py has what an operator may submit.
 
 # Who may make each call. The gateway that is tried is the north's.
 AT_COORDINATOR = {
@@ -45,8 +47,10 @@ AT_COORDINATOR = {
     "CoordinatorService/ChangeTieOutages": DISPATCHERS,
     "CoordinatorService/ListTieOutages": VIEWERS,
     "CoordinatorService/ConfirmFiles": DISPATCHERS,
-    "CoordinatorService/SubmitRun": DISPATCHERS,
-    "CoordinatorService/CancelRun": DISPATCHERS,
+    "CoordinatorService/SubmitRun": SUBMITTERS,
+    "CoordinatorService/CancelRun": SUBMITTERS,
+    "CoordinatorService/SetQuota": DISPATCHERS,
+    "CoordinatorService/ListQuotas": VIEWERS,
     "CoordinatorService/SetTimetable": DISPATCHERS,
     "CoordinatorService/GetTimetable": VIEWERS,
     "CoordinatorService/GetRun": VIEWERS,

@@ -177,7 +177,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 	_, notListed := AcceptTies(t.Context(), n.store, "east", &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid(1)}})
 	_, infinite := AcceptTies(t.Context(), n.store, "north", &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid(1), "x": grid(math.Inf(1))}})
 	_, noTime := CapWhatIfs(t.Context(), n.store, &pb.WhatIfCap{Most: 1})
-	_, tooMany := CapWhatIfs(t.Context(), n.store, &pb.WhatIfCap{Most: largestCap + 1, Per: durationpb.New(time.Hour)})
+	_, tooMany := CapWhatIfs(t.Context(), n.store, &pb.WhatIfCap{Most: 1001, Per: durationpb.New(time.Hour)})
 	for _, err := range []error{notListed, infinite, noTime, tooMany} {
 		if !errors.As(err, &machine.InputError{}) || len(n.store) > 0 {
 			t.Errorf("got %v, and the store has %v", err, n.store)

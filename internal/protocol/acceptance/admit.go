@@ -15,9 +15,10 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/ration"
 )
 
-const whatIfStartsKey = "what-if-starts"
+const whatIfStartsKey, operatorsStartsKey = "what-if-starts", "operators-what-if-starts"
 
 // limitsKeptFor is how long a run keeps the limits and the consent that it began with, whatever the operator withdraws
 // meanwhile. It cannot be for ever, because it is the coordinator that says when a run is over.
@@ -59,9 +60,10 @@ type admission struct {
 	// sharesMarketFlows is what the area's file says.
 	sharesMarketFlows bool
 
-	accepted *pb.Acceptance
-	starts   *records.WhatIfStarts
-	count    uint64
+	accepted                *pb.Acceptance
+	starts, operatorsStarts *records.WhatIfStarts
+	hasPatch                bool
+	count                   uint64
 	// stored is the run's entry as it was read, or nil, and entry is what it is to become.
 	stored, entry *pb.AnsweredRun
 	change        store.Change
@@ -72,7 +74,8 @@ func (a *admission) read(ctx context.Context) error {
 	var number uint64
 	var inputs *records.Inputs
 	err := store.Read(ctx, a.area.Store,
-		store.One(acceptanceKey, &a.accepted), store.One(whatIfStartsKey, &a.starts), store.Count(countKey, &a.count),
+		store.One(acceptanceKey, &a.accepted), store.Count(countKey, &a.count),
+		store.One(whatIfStartsKey, &a.starts), store.One(operatorsStartsKey, &a.operatorsStarts),
 		store.Has(numberKey(a.brief.Run), &joined), store.Count(numberKey(a.brief.Run), &number), store.One(publish.InputsKey(a.brief), &inputs))
 	if err == nil && !joined {
 		err = publish.ErrRunOver
@@ -84,8 +87,10 @@ func (a *admission) read(ctx context.Context) error {
 		a.entry = &pb.AnsweredRun{
 			Number: a.count + 1, Received: timestamppb.New(a.now), WhatIf: a.brief.WhatIf, FromPeriod: a.brief.FromPeriod,
 			Run: fmt.Sprintf("%.*s", MaxNameBytes, a.brief.Run), Scenario: fmt.Sprintf("%.*s", MaxNameBytes, a.brief.Scenario),
+			ForAnotherOperator: a.brief.ForAnotherOperator,
 		}
 	}
+	a.hasPatch = len(inputs.GetPatchGzip()) > 0
 	a.entry.AreaRevision = max(a.entry.AreaRevision, inputs.GetRevision())
 	return err
 }
@@ -93,9 +98,7 @@ func (a *admission) read(ctx context.Context) error {
 // decide notes in the entry either the objection or the limits that are now answered for.
 func (a *admission) decide(ctx context.Context) (*Objection, error) {
 	objection, err := a.checkBrief(ctx)
-	counted := a.entry.Limits != nil
-	refusesAll := a.accepted.GetWhatIfCap() != nil && a.accepted.WhatIfCap.Most == 0
-	if objection == nil && a.brief.WhatIf && (!counted || refusesAll && !KeepsItsLimits(a.entry, a.now)) {
+	if objection == nil && a.brief.WhatIf {
 		objection = a.countWhatIf()
 	}
 	if objection != nil {
@@ -110,8 +113,11 @@ func (a *admission) checkBrief(ctx context.Context) (*Objection, error) {
 	if fault := malformed(a.brief); fault != "" {
 		return object(pb.Decline_CAUSE_MALFORMED, 0, "%s", fault), nil
 	}
-	if a.brief.Scenario != a.entry.Scenario || a.brief.WhatIf != a.entry.WhatIf {
+	if a.brief.Scenario != a.entry.Scenario || a.brief.WhatIf != a.entry.WhatIf || a.brief.ForAnotherOperator != a.entry.ForAnotherOperator {
 		return object(pb.Decline_CAUSE_MALFORMED, 0, "the run has changed its scenario, or whether it is a what-if"), nil
+	}
+	if a.brief.NeedsPatch && !a.hasPatch {
+		return object(pb.Decline_CAUSE_NO_PATCH, 0, "the area has no patch for scenario %q", a.brief.Scenario), nil
 	}
 	if objection := checkConsent(a.brief.Ties, a.sharesMarketFlows); objection != nil {
 		return objection, nil
@@ -151,22 +157,32 @@ func CheckGrid(grid *pb.Grid, area string, accepted *pb.Acceptance, sharesMarket
 	return cmp.Or(checkConsent(publish.TiesOf(area, grid), sharesMarketFlows), check(asked, accepted.Files, grid.KeptTies)), nil
 }
 
-// countWhatIf counts the run against the cap, if there is one and it has room.
+// countWhatIf counts a what-if against each cap that applies to it, if all of them have room. One that has been
+// counted is stopped only by a cap of 0, and only once it is old.
 func (a *admission) countWhatIf() *Objection {
-	limit := a.accepted.GetWhatIfCap()
-	if limit == nil {
-		return nil
+	var counts []store.Entry
+	counted := a.entry.Limits != nil
+	for _, c := range []struct {
+		applies   bool
+		limit     *pb.WhatIfCap
+		starts    *records.WhatIfStarts
+		key, kind string
+		cause     pb.Decline_Cause
+	}{
+		{a.brief.ForAnotherOperator, a.accepted.GetOperatorsCap(), a.operatorsStarts, operatorsStartsKey, "what-ifs of other operators", pb.Decline_CAUSE_OPERATORS_CAP},
+		{true, a.accepted.GetWhatIfCap(), a.starts, whatIfStartsKey, "what-ifs", pb.Decline_CAUSE_WHAT_IF_CAP},
+	} {
+		switch starts, hasRoom := ration.Take(c.limit, c.starts, a.now); {
+		case !c.applies || c.limit == nil || counted && (c.limit.Most > 0 || KeepsItsLimits(a.entry, a.now)):
+		case c.limit.Most == 0:
+			return object(c.cause, 0, "%s are refused", c.kind)
+		case !hasRoom:
+			return object(c.cause, 0, "the cap of %d %s in %v has been reached", c.limit.Most, c.kind, c.limit.Per.AsDuration())
+		default:
+			counts = append(counts, store.Record(c.key, starts))
+		}
 	}
-	if limit.Most == 0 {
-		return object(pb.Decline_CAUSE_WHAT_IF_CAP, 0, "what-ifs are refused")
-	}
-	per := limit.Per.AsDuration()
-	// A time far ahead was read from a wrong clock, and must not hold a place until it comes.
-	recent := slices.DeleteFunc(a.starts.GetUnixMs(), func(ms int64) bool { return a.now.Sub(time.UnixMilli(ms)).Abs() >= per })
-	if len(recent) >= int(limit.Most) {
-		return object(pb.Decline_CAUSE_WHAT_IF_CAP, 0, "the cap of %d what-ifs in %v has been reached", limit.Most, per)
-	}
-	a.change.Put = append(a.change.Put, store.Record(whatIfStartsKey, &records.WhatIfStarts{UnixMs: append(recent, a.now.UnixMilli())}))
+	a.change.Put = append(a.change.Put, counts...)
 	return nil
 }
 

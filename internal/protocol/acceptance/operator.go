@@ -7,7 +7,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,15 +15,12 @@ import (
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/ration"
 )
 
 const (
 	acceptanceKey = "acceptance"
 	editsKey      = acceptanceKey + "-edits"
-
-	// A cap is enforced with a list of times, which is rewritten for each what-if.
-	largestCap    = 1000
-	longestCapPer = 366 * 24 * time.Hour
 )
 
 // Read returns all that the area's operator has agreed to.
@@ -115,19 +111,25 @@ func evened(tie *pb.Tie, periods int) *pb.Tie {
 	return tie
 }
 
-// CapWhatIfs sets the cap on what-ifs, or with nil lifts it.
+// CapWhatIfs sets the cap on all what-ifs, or with nil lifts it.
 func CapWhatIfs(ctx context.Context, s store.Store, limit *pb.WhatIfCap) (*pb.Acceptance, error) {
-	if limit.GetMost() > largestCap {
-		return nil, machine.InputErrorf("most: must be at most %d, not %d", largestCap, limit.Most)
+	return setCap(ctx, s, "what-ifs", limit, func(accepted *pb.Acceptance) { accepted.WhatIfCap = limit })
+}
+
+// CapOperators does the same for the what-ifs of other areas' operators.
+func CapOperators(ctx context.Context, s store.Store, limit *pb.WhatIfCap) (*pb.Acceptance, error) {
+	return setCap(ctx, s, "other operators' what-ifs", limit, func(accepted *pb.Acceptance) { accepted.OperatorsCap = limit })
+}
+
+func setCap(ctx context.Context, s store.Store, kind string, limit *pb.WhatIfCap, edit func(*pb.Acceptance)) (*pb.Acceptance, error) {
+	if err := ration.Check(limit); err != nil {
+		return nil, err
 	}
-	if per := limit.GetPer().AsDuration(); limit.GetMost() > 0 && (per <= 0 || per > longestCapPer) {
-		return nil, machine.InputErrorf("per: must be positive and at most %v, not %v", longestCapPer, per)
-	}
-	note := audit.Files("lifted the cap on what-ifs")
+	note := audit.Files("lifted the cap on %s", kind)
 	if limit != nil {
-		note = audit.Files("capped what-ifs at %d in %v", limit.Most, limit.Per.AsDuration())
+		note = audit.Files("capped %s at %d in %v", kind, limit.Most, limit.Per.AsDuration())
 	}
-	return update(ctx, s, func(_, _ *pb.Acceptance) audit.Note { return note }, func(accepted *pb.Acceptance) { accepted.WhatIfCap = limit })
+	return update(ctx, s, func(_, _ *pb.Acceptance) audit.Note { return note }, edit)
 }
 
 // update edits the acceptance, and tries again if someone else has done so meanwhile.

@@ -31,6 +31,10 @@ func declineReason(area string, brief *pb.Brief, decline *pb.Decline) string {
 		return fmt.Sprintf("areas/%s.json: share_market_flows: must be true, because %s has a reactance", area, tie)
 	case pb.Decline_CAUSE_STORE_FULL:
 		return "the store of " + area + " is full: its operator must raise store.quota_mib, or archive more versions"
+	case pb.Decline_CAUSE_NO_PATCH:
+		return area + " has no patch for the run's scenario: its operator must load one with `tieline revise --scenario`"
+	case pb.Decline_CAUSE_OPERATORS_CAP:
+		return area + " answers no more of other operators' what-ifs for now: try later, or ask a dispatcher to submit it"
 	case pb.Decline_CAUSE_WHAT_IF_CAP:
 		return area + " answers no more what-ifs for now: try later, or ask its operator to raise its cap with `tieline what-ifs`"
 	}

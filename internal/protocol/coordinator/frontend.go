@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -42,6 +43,8 @@ type Frontend struct {
 	Random func() uint64
 	// TrustedAreas returns those that have been admitted. If it is nil, all have.
 	TrustedAreas func() []string
+	// operator is the area whose operator is calling, if one is. See For.
+	operator string
 }
 
 // LoadGrid stores grid.json.
@@ -134,7 +137,7 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 	if deadline <= 0 || deadline > maxDeadline {
 		return nil, machine.InputErrorf("deadline: must be positive and at most %v, not %v", maxDeadline, deadline)
 	}
-	if request.Key != "" && !validName(request.Key) {
+	if request.Key != "" && !validName(strings.TrimPrefix(request.Key, d.keyPrefix())) {
 		return nil, machine.InputErrorf("key: must be printable, and at most %d bytes long", maxNameBytes)
 	}
 	if request.Id != "" && !validName(request.Id) {
@@ -142,6 +145,14 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 	}
 	if err := checkImprovement(request.Improvement); err != nil {
 		return nil, err
+	}
+	accept := Frontend.accept
+	if d.operator != "" {
+		stored, err := d.asOperators(request)
+		if err != nil {
+			return nil, err
+		}
+		request, accept = stored, Frontend.acceptWithinQuota
 	}
 	now, unconfirmed := d.Clock(ctx)
 	if unconfirmed != nil && request.Key == "" {
@@ -159,7 +170,7 @@ func (d Frontend) Submit(ctx context.Context, request *pb.SubmitRunRequest) (*pb
 	if unconfirmed != nil {
 		return nil, unconfirmed
 	}
-	run, err := prefetched.accept(ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
+	run, err := accept(prefetched, ctx, request, now.Earliest) // So that no wrong clock can put the deadline off.
 	if err == nil {
 		return run, nil
 	}
@@ -344,6 +355,9 @@ func (d Frontend) fixShape(ctx context.Context, grid *pb.Grid, revision uint64, 
 // Cancel refuses a run, unless it already has an outcome.
 func (d Frontend) Cancel(ctx context.Context, id string) (*pb.Run, error) {
 	run, err := d.Ledger.Run(ctx, id)
+	if err == nil && d.operator != "" && d.operator != run.OperatorOf {
+		return nil, fmt.Errorf("%w: an operator may cancel only its own area's what-ifs", publish.ErrNotAllowed)
+	}
 	if err != nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED {
 		return run, err
 	}

@@ -63,6 +63,7 @@ func (l *Leader) order(r *run, area string, want *pb.Order) {
 		RolledFromVersion: r.past.Basis.GetCarried().GetVersion(), Rolled: r.past.RollsInto(r.horizon()),
 		DayMs: dayOf(r.submittedGrid).Milliseconds(),
 	}
+	briefOfOperators(r.Run, area, want.Brief)
 	r.orders[area] = append(r.orders[area], l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Order{Order: want}}))
 }
 

@@ -21,15 +21,15 @@ func begun(h publish.Horizon, version publish.Base, by time.Time) int {
 	return max(0, min(h.Periods-shift, h.PeriodAt(by)))
 }
 
-// keepWhatHasBegun completes a new publishing run in a study with times. Unless its request says which
-// periods to keep, it keeps those that have begun, and must be done before its first open period ends.
+// keepWhatHasBegun completes a new run in a study with times. Unless its request says which periods to keep, it
+// keeps those that have begun. If it publishes, it must then be done before its first open period ends.
 func keepWhatHasBegun(run *pb.Run, grid *pb.Grid, latest publish.Base, now time.Time) error {
 	h, request := publish.HorizonOf(grid, grid.Start), run.Request
-	if request.WhatIf || !h.Timed() {
+	if !h.Timed() || request.WhatIf && h.PeriodAt(now) >= h.Periods { // A what-if with no future can only be a study of the past.
 		return nil
 	}
 	if from := int(request.FromPeriod); from > 0 || request.RewritePast {
-		if passed := begun(h, latest, now.Add(-h.Period)); from < passed {
+		if passed := begun(h, latest, now.Add(-h.Period)); from < passed && !request.WhatIf {
 			warn(run, "the run plans periods %d to %d anew, although they have passed", from, passed-1)
 		}
 		return nil
@@ -42,7 +42,7 @@ func keepWhatHasBegun(run *pb.Run, grid *pb.Grid, latest publish.Base, now time.
 	run.Request, run.FromPeriodChosen = proto.CloneOf(request), true
 	run.Request.FromPeriod = uint32(from)
 	passes := h.Start.Add(time.Duration(from+1) * h.Period)
-	if passes.Before(run.Deadline.AsTime()) && from < begun(h, latest, passes) {
+	if !request.WhatIf && passes.Before(run.Deadline.AsTime()) && from < begun(h, latest, passes) {
 		run.Deadline = timestamppb.New(passes)
 		warn(run, "the deadline is brought forward to %s, when period %d will have passed", passes.Format(time.RFC3339), from)
 	}
@@ -60,7 +60,7 @@ func checkKeepsWhatHasBegun(run *pb.Run, h publish.Horizon, latest publish.Base,
 	kept := 0
 	if run.Slot != nil {
 		kept = begun(h, latest, run.Slot.Closes.AsTime())
-	} else if run.FromPeriodChosen {
+	} else if run.FromPeriodChosen && !run.Request.WhatIf {
 		if deadline := run.Deadline.AsTime(); now.After(deadline) {
 			now = deadline // What passes after that is no reason for a refusal: the deadline is.
 		}

@@ -83,7 +83,7 @@ func (d Frontend) DeleteScenario(ctx context.Context, name string) error {
 		return err
 	}
 	orphaned := func(run *pb.Run) bool {
-		return run.Request.Scenario == name && slices.Contains(agenda.OpenRuns, run.Id)
+		return run.Request.Scenario == name && !run.PrivateScenario && slices.Contains(agenda.OpenRuns, run.Id)
 	}
 	return d.Ledger.RefuseOpenRuns(ctx, orphaned, cancellation(ctx, "the run's scenario was deleted"), d.Clock)
 }

@@ -16,3 +16,6 @@ func (l Ledger) Undecided(ctx context.Context, ids []string) ([]*pb.Run, error) 
 	runs, err := l.runsByID(ctx, ids)
 	return slices.DeleteFunc(runs, func(run *pb.Run) bool { return run == nil || run.Outcome != pb.Run_OUTCOME_UNSPECIFIED }), err
 }
+
+// ErrNotAllowed means that the caller may make a call, but not with this request.
+var ErrNotAllowed = errors.New("not allowed")

@@ -93,7 +93,7 @@ func scheduleOf(number uint64, version *pb.Version) (*pb.Schedule, error) {
 	case version == nil:
 		return nil, fmt.Errorf("version %d: %w", number, ErrNotFound)
 	case version.Void:
-		return nil, fmt.Errorf("version %d: %w: its number was given up when the coordinator was restored", number, ErrNotFound)
+		return nil, fmt.Errorf("version %d: %w", number, errVoid)
 	}
 	return &pb.Schedule{
 		Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key),

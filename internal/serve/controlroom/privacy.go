@@ -54,6 +54,10 @@ func redact(area string, response proto.Message) {
 			m.Redacted = true
 		case *pb.Run:
 			redactReason(area, m)
+			if m.OperatorOf != "" && isOther(m.OperatorOf) { // Names can say what that operator fears or plans.
+				m.Request.Scenario, m.Request.Key, m.SubmittedBy, m.CancelledBy = "", "", "", ""
+				m.PrivateScenario, m.Warnings = false, nil
+			}
 			switch r := response.(type) { // A run does not say whose its ties are.
 			case *pb.GetRunResponse: // See KeepOwnFlows.
 			case *pb.GetDetailResponse:

@@ -68,6 +68,11 @@ func (s *Service) RevokeStandingVote(ctx context.Context, request *pb.RevokeStan
 	return &pb.RevokeStandingVoteResponse{}, s.change(ctx, request, revoke)
 }
 
+func (s *Service) SetQuota(ctx context.Context, request *pb.SetQuotaRequest) (*pb.SetQuotaResponse, error) {
+	set := func(ctx context.Context) error { return s.frontend.SetQuota(ctx, request.Quota) }
+	return &pb.SetQuotaResponse{}, s.change(ctx, request, set, "the quota of "+request.Quota.GetArea())
+}
+
 func (s *Service) ListScenarios(ctx context.Context, _ *pb.ListScenariosRequest) (*pb.ListScenariosResponse, error) {
 	mark, err := once.Mark(ctx, s.frontend.Ledger.Store)
 	if err != nil {

@@ -42,6 +42,7 @@ const (
 
 var (
 	dispatchers = []identity.Role{identity.Dispatcher}
+	submitters  = []identity.Role{identity.Dispatcher, identity.Operator}
 	readers     = []identity.Role{identity.Dispatcher, identity.Reader}
 	viewers     = []identity.Role{identity.Dispatcher, identity.Reader, identity.Operator}
 	gateways    = []identity.Role{identity.Gateway}
@@ -56,8 +57,10 @@ var (
 		api.CoordinatorServiceChangeTieOutagesProcedure:   dispatchers,
 		api.CoordinatorServiceListTieOutagesProcedure:     viewers,
 		api.CoordinatorServiceConfirmFilesProcedure:       dispatchers,
-		api.CoordinatorServiceSubmitRunProcedure:          dispatchers,
-		api.CoordinatorServiceCancelRunProcedure:          dispatchers,
+		api.CoordinatorServiceSubmitRunProcedure:          submitters,
+		api.CoordinatorServiceCancelRunProcedure:          submitters,
+		api.CoordinatorServiceSetQuotaProcedure:           dispatchers,
+		api.CoordinatorServiceListQuotasProcedure:         viewers,
 		api.CoordinatorServiceSetTimetableProcedure:       dispatchers,
 		api.CoordinatorServiceRevokeStandingVoteProcedure: dispatchers,
 		api.CoordinatorServiceGetTimetableProcedure:       viewers,
@@ -91,8 +94,8 @@ type Service struct {
 	room     *controlroom.Service
 	// heard is a version that an area is known to have.
 	heard atomic.Uint64
-	// Submissions of either kind have their own lane, so that neither waits for the other.
-	publishingLane, whatIfLane *rpc.Lane
+	// Submissions of each kind have their own lane, so that none waits for another kind.
+	publishingLane, whatIfLane, operatorsLane *rpc.Lane
 }
 
 // NewService returns a service that does nothing until its Handler is served and it is Run.
@@ -102,7 +105,7 @@ func NewService(node *config.Node, r *replica.Replica, method coordinator.Method
 	s := &Service{
 		node: node, replica: r, clock: clock.NewWatch(r.Clocks(), log),
 		frontend:       coordinator.Frontend{Ledger: ledger, Limits: limits, Clock: r.Clocks().Now, Random: rand.Uint64, TrustedAreas: node.Credentials.Areas},
-		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(),
+		publishingLane: newSubmissionLane(), whatIfLane: newSubmissionLane(), operatorsLane: newSubmissionLane(),
 		border: &border{
 			node: node, replica: r, ledger: ledger, method: method, limits: limits, log: log,
 			peers: rpc.CoordinatorClients(node), keeper: archive.NewKeeper(r, node, log),
@@ -149,13 +152,15 @@ func (s *Service) CheckInput(ctx context.Context, request *pb.CheckInputRequest)
 }
 
 func (s *Service) SubmitRun(ctx context.Context, request *pb.SubmitRunRequest) (*pb.SubmitRunResponse, error) {
-	lane := s.publishingLane
-	if request.WhatIf {
+	lane, area := s.publishingLane, identity.FromContext(ctx).Area
+	if area != "" {
+		lane = s.operatorsLane
+	} else if request.WhatIf {
 		lane = s.whatIfLane
 	}
 	var run *pb.Run
 	var err error
-	busy := lane.Serve(ctx, func(func()) { run, err = s.frontend.Submit(ctx, request) })
+	busy := lane.Serve(ctx, func(func()) { run, err = s.frontend.For(area).Submit(ctx, request) })
 	return &pb.SubmitRunResponse{Run: run}, cmp.Or(busy, err)
 }
 
@@ -200,13 +205,17 @@ func (s *Service) ListRuns(ctx context.Context, request *pb.ListRunsRequest) (*p
 }
 
 func (s *Service) CancelRun(ctx context.Context, request *pb.CancelRunRequest) (*pb.CancelRunResponse, error) {
-	run, err := s.frontend.Cancel(ctx, request.Run)
+	run, err := s.frontend.For(identity.FromContext(ctx).Area).Cancel(ctx, request.Run)
 	return &pb.CancelRunResponse{Run: run}, err
 }
 
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
-	schedule, err := s.frontend.Ledger.Schedule(ctx, request.Version)
-	return &pb.GetScheduleResponse{Schedule: schedule}, err
+	return rpc.GetSchedule(ctx, s.frontend.Ledger, s.replica, request)
+}
+
+func (s *Service) ListQuotas(ctx context.Context, _ *pb.ListQuotasRequest) (*pb.ListQuotasResponse, error) {
+	quotas, err := s.frontend.Quotas(ctx, identity.FromContext(ctx).Area)
+	return &pb.ListQuotasResponse{Quotas: quotas}, err
 }
 
 func (s *Service) GetTimetable(ctx context.Context, request *pb.GetTimetableRequest) (*pb.GetTimetableResponse, error) {

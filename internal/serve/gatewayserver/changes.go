@@ -62,8 +62,12 @@ func (s *Service) AcceptTies(ctx context.Context, request *pb.AcceptTiesRequest)
 }
 
 func (s *Service) CapWhatIfs(ctx context.Context, request *pb.CapWhatIfsRequest) (*pb.CapWhatIfsResponse, error) {
-	accepted, err := s.changeAcceptance(ctx, request, []string{"the cap on what-ifs"}, func(ctx context.Context) (*pb.Acceptance, error) {
-		return acceptance.CapWhatIfs(ctx, s.area.Store, request.Cap)
+	thing, set := "the cap on what-ifs", acceptance.CapWhatIfs
+	if request.OfOperators {
+		thing, set = "the cap on other operators' what-ifs", acceptance.CapOperators
+	}
+	accepted, err := s.changeAcceptance(ctx, request, []string{thing}, func(ctx context.Context) (*pb.Acceptance, error) {
+		return set(ctx, s.area.Store, request.Cap)
 	})
 	return &pb.CapWhatIfsResponse{Acceptance: accepted}, err
 }

@@ -122,8 +122,7 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
-	schedule, err := s.area.Schedule(ctx, request.Version)
-	return &pb.GetScheduleResponse{Schedule: schedule}, err
+	return rpc.GetSchedule(ctx, s.area, s.replica, request)
 }
 
 func (s *Service) GetPlan(ctx context.Context, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {

@@ -84,6 +84,8 @@ func withCode(err error) error {
 		return nil
 	case errors.As(err, &machine.InputError{}), errors.Is(err, store.ErrTooLarge):
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, publish.ErrNotAllowed):
+		return connect.NewError(connect.CodePermissionDenied, err)
 	case errors.Is(err, publish.ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)
 	case errors.Is(err, publish.ErrNoRoom), errors.Is(err, store.ErrFull):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import datetime, timedelta
@@ -12,7 +13,15 @@ from typing import TYPE_CHECKING, Self
 
 from tieline.api.schedule import Schedule
 from tieline.api.trace import Trace
-from tieline.client import Access, ControlRoom, Coordinator, Gateway, results
+from tieline.client import (
+    Access,
+    ControlRoom,
+    Coordinator,
+    Gateway,
+    following,
+    group_client,
+    results,
+)
 from tieline.client.coordinator import what_is_in_force
 from tieline.client.improving import improvement
 from tieline.operations.cluster import Cluster, Settings, loading
@@ -88,6 +97,8 @@ class Client:
             if scenario and is_local and not (key and coordinator.has_run(key)):
                 check = partial(submit, check_only=True)
                 loading.load_scenario(Cluster.open(self.access.folder), scenario, check)
+            elif what_if and not key:
+                results.check_own_scenario(self.access, coordinator, scenario)
             decided = coordinator.follow(submit(scenario=scenario))
         if decided.outcome == Run.OUTCOME_REFUSED:
             raise RefusedError(decided, results.failures(self.access, decided))
@@ -97,6 +108,30 @@ class Client:
         """A version, by default the latest, or the schedule of a run such as a what-if."""
         with ControlRoom(self.access.endpoint()) as room:
             return Schedule.from_message(room.detail(version, run))
+
+    def versions(
+        self, after: int | None = None, *, timeout: timedelta | None = None
+    ) -> Iterator[Schedule]:
+        """Waits for each version after a number, which is by default the latest at this call.
+
+        It raises UnavailableError only when it has waited `timeout` for one version.
+        """
+        area = self.access.own_area() if self.access.is_one_area() else None
+        timeout_s = math.inf if timeout is None else timeout.total_seconds()
+        connect = partial(group_client, area, self.access.endpoint(area))
+        if after is None:
+            with connect() as group:
+                after = following.latest(group, timeout_s)
+
+        def in_full(version: int) -> Schedule:
+            return following.persist(lambda _: self.schedule(version), timeout_s)
+
+        def each(after: int) -> Iterator[Schedule]:
+            with connect() as group:
+                for found in following.versions(group, after, timeout_s):
+                    yield in_full(found.version)
+
+        return each(after)
 
     def trace(self, run: str) -> Trace:
         """The rounds that a run has finished, whether it is open, refused or has a schedule."""

@@ -12,7 +12,12 @@ from typer import Option
 from tieline.cli import options
 from tieline.cli.exits import tell
 from tieline.client import Access, BadRequestError, Gateway, shortages
-from tieline.v1.acceptance_pb2 import Acceptance, AnsweredRun, Shortage, TieLimits, WhatIfCap
+from tieline.v1.acceptance_pb2 import AnsweredRun, Shortage, TieLimits, WhatIfCap
+
+Per = Annotated[
+    str,
+    Option(metavar="TIME", help="The length of time to which --most applies. The default is 24h."),
+]
 
 
 def accepted(folder: options.Dir, area: options.Area = None, as_json: options.Json = False) -> None:
@@ -58,15 +63,14 @@ def what_ifs(
             help="Answer at most N what-ifs in the time given by --per.",
         ),
     ] = None,
-    per: Annotated[
-        str,
-        Option(
-            metavar="TIME", help="The length of time to which --most applies. The default is 24h."
-        ),
-    ] = "",
+    per: Per = "",
     refuse: Annotated[bool, Option("--refuse", help="Answer no what-ifs.")] = False,
     allow: Annotated[
         bool, Option("--allow", help="Answer all what-ifs, which is the default.")
+    ] = False,
+    of_operators: Annotated[
+        bool,
+        Option("--of-operators", help="Mean only the what-ifs that other areas' operators submit."),
     ] = False,
     as_json: options.Json = False,
 ) -> None:
@@ -78,8 +82,15 @@ def what_ifs(
     cap = WhatIfCap(most=most or 0)
     cap.per.FromTimedelta(timedelta(seconds=options.seconds("--per", per or "24h")))
     with _own_gateway(folder, area) as gateway:
-        now = gateway.cap_what_ifs(None if allow else cap) if choices else gateway.acceptance()
-    tell(*_cap(now), as_json=as_json)
+        if choices:
+            now = gateway.cap_what_ifs(None if allow else cap, of_operators=of_operators)
+        else:
+            now = gateway.acceptance()
+    on_all = _cap(now.what_if_cap if now.HasField("what_if_cap") else None, "")
+    whose, is_capped = " of other operators", now.HasField("operators_cap")
+    on_operators = _cap(now.operators_cap if is_capped else None, whose)
+    text = on_all[0] + f"\nBut: {on_operators[0]}" * is_capped
+    tell(text, (on_operators if of_operators else on_all)[1], as_json=as_json)
 
 
 @contextmanager
@@ -89,14 +100,13 @@ def _own_gateway(folder: Path, area: str | None) -> Iterator[Gateway]:
         yield gateway
 
 
-def _cap(acceptance: Acceptance) -> tuple[str, dict[str, object]]:
-    cap = acceptance.what_if_cap
-    if not acceptance.HasField("what_if_cap"):
-        return "Every what-if is answered.", {"most": None, "per_s": None}
+def _cap(cap: WhatIfCap | None, whose: str) -> tuple[str, dict[str, object]]:
+    if cap is None:
+        return f"Every what-if{whose} is answered.", {"most": None, "per_s": None}
     if not cap.most:
-        return "No what-if is answered.", {"most": 0, "per_s": None}
+        return f"No what-if{whose} is answered.", {"most": 0, "per_s": None}
     per = cap.per.ToTimedelta()
-    text = f"The cap on what-ifs is {cap.most} in any {per}."
+    text = f"The cap on what-ifs{whose} is {cap.most} in any {per}."
     return text, {"most": cap.most, "per_s": per.total_seconds()}
 
 
@@ -120,6 +130,7 @@ def _report(run: AnsweredRun) -> dict[str, object]:
         "received": run.received.ToJsonString(),
         "scenario": run.scenario or None,
         "what_if": run.what_if,
+        "for_another_operator": run.for_another_operator,
         "from_period": run.from_period,
         "area_revision": run.area_revision or None,
         "ties": _ties(run.limits),
@@ -145,7 +156,7 @@ def _summary(run: AnsweredRun) -> str:
     facts = [
         f"{run.run}: {fewest}{run.calls} calls",
         f"revision {run.area_revision}" if run.area_revision else "",
-        "what-if" * run.what_if,
+        "another operator's " * run.for_another_operator + "what-if" * run.what_if,
         run.scenario and f"scenario {run.scenario}",
         f"from period {run.from_period}" if run.from_period else "",
         f"in surplus or short in {short}" if run.short_periods else "",

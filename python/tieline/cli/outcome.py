@@ -24,6 +24,7 @@ def report_of(run: Run) -> dict[str, object]:
         "key": run.request.key,
         "submitted": run.submitted.ToJsonString(),
         "submitted_by": run.submitted_by or None,
+        "operator_of": run.operator_of or None,
         "cancelled_by": run.cancelled_by or None,
         "grid_revision": run.grid_revision or None,
         "scenario": run.request.scenario or None,

@@ -92,6 +92,8 @@ def run(
         # A key's run has its outcome whatever has since become of its scenario.
         if scenario and Cluster.is_in(folder) and not (key and coordinator.has_run(key)):
             loading.load_scenario(Cluster.open(folder), scenario, partial(submit, check_only=True))
+        elif what_if and not key:
+            results.check_own_scenario(access, coordinator, scenario)
         has_loaded = changed.anything()
         decided = _wait_for(coordinator, submit(scenario=scenario), out)
     status, error = _collect(access, decided, out)

@@ -1,8 +1,11 @@
 """`schedule`."""
 
 import json
+import math
 import sys
 from contextlib import suppress
+from itertools import islice
+from pathlib import Path
 from typing import Annotated
 
 from typer import Option
@@ -15,10 +18,12 @@ from tieline.client import (
     ControlRoom,
     Endpoint,
     UnavailableError,
+    following,
     group_client,
     results,
 )
 from tieline.client.improving import gap_note_of
+from tieline.v1.coordinator_pb2 import Schedule
 
 # A reader is promised an answer within 10 s, and Python may be slow to start on a busy machine.
 PATIENCE_S = 7.0
@@ -30,11 +35,28 @@ def schedule(
         int | None,
         Option(metavar="N", min=1, max=2**63, help="The version. The default is the latest."),
     ] = None,
+    after: Annotated[
+        int | None,
+        Option(metavar="N", min=0, max=2**63, help="Wait for the first version after this one."),
+    ] = None,
+    follow: Annotated[
+        bool, Option("--follow", help="Print each new version as it is committed, without end.")
+    ] = False,
+    timeout: Annotated[
+        str,
+        Option(metavar="TIME", help="Exit with status 4 if no new version comes for this long."),
+    ] = "",
     node: Annotated[str | None, Option(metavar="NAME", help="Ask this replica only.")] = None,
     out: options.Out = None,
     as_json: options.Json = False,
 ) -> None:
     """Print a committed version: a table on a terminal, and otherwise JSON."""
+    waits = follow or after is not None
+    if version and waits:
+        raise BadRequestError("--version: cannot go with --after or --follow")
+    if timeout and not waits:
+        raise BadRequestError("--timeout: needs --after or --follow")
+    timeout_s = options.seconds("--timeout", timeout) if timeout else math.inf
     options.check_out(out)
     access = Access.open(folder)
     if node:
@@ -45,7 +67,37 @@ def schedule(
         area = access.own_area() if access.is_one_area() else None
         endpoint = access.endpoint(area)
     with group_client(area, endpoint, PATIENCE_S) as source:
-        found = source.schedule(version or 0)
+        if not waits:
+            _show(access, area, source.schedule(version or 0), out, as_json=as_json)
+            return
+        after = following.latest(source, timeout_s) if after is None else after
+        for found in islice(following.versions(source, after, timeout_s), None if follow else 1):
+            result = out / str(found.version) if out and follow else out
+            _show_persistently(access, area, found, result, timeout_s, as_json=as_json)
+
+
+def _show_persistently(
+    access: Access,
+    area: str | None,
+    found: Schedule,
+    out: Path | None,
+    timeout_s: float,
+    *,
+    as_json: bool,
+) -> None:
+    """The plans come from the gateways, which may be away just then."""
+
+    def show(_: float) -> bool:
+        _show(access, area, found, out, as_json=as_json)
+        return True
+
+    following.persist(show, timeout_s)
+    sys.stdout.flush()
+
+
+def _show(
+    access: Access, area: str | None, found: Schedule, out: Path | None, *, as_json: bool
+) -> None:
     if out:
         areas = [area] if area else results.areas_in(access, found.version)
         results.save_version(access, found, areas, out)
@@ -59,7 +111,7 @@ def schedule(
         from tieline.cli import screen
 
         screen.show_schedule(found)
-        gap_note = None if area else _gap_note(endpoint, found.version)
+        gap_note = None if area else _gap_note(access.endpoint(), found.version)
         for note in filter(None, [held_note(found.held), gap_note]):
             print(note)
 

@@ -95,7 +95,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
     ) -> pb.Run:
         """Starts a run, or returns the run that was started with the same `key`.
 
-        In a study with times, a publishing run without `from_period` keeps what has begun.
+        In a study with times, a run without `from_period` keeps what has begun.
         With `check_only` it raises the same errors for bad input, but starts no run.
         """
         request = pb.SubmitRunRequest(
@@ -123,7 +123,8 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
             raise
         except UnavailableError as error:
             raise _unknown_outcome(request, error) from None
-        request.id = run.request.id  # The stored request has none.
+        # The stored request has no id, and an operator's key has its area before it.
+        request.id, request.key = run.request.id, run.request.key
         if run.from_period_chosen and not from_period:
             request.from_period = run.request.from_period
         if run.request != request:
@@ -188,6 +189,17 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         """One whole version, by default the latest."""
         request = pb.GetScheduleRequest(version=version)
         return self.call(lambda stub: stub.GetSchedule, request, self._patience_s).schedule
+
+    def set_quota(self, area: str, most: int, per: timedelta = timedelta(days=1)) -> None:
+        """Lets an area's operator submit `most` what-ifs in any time of that length."""
+        request = pb.SetQuotaRequest(quota=pb.Quota(area=area, most=most), ticket=self._ticket())
+        request.quota.per.FromTimedelta(per)
+        self.change(lambda stub: stub.SetQuota, request, self._patience_s)
+
+    def quotas(self) -> list[pb.Quota]:
+        """Those above zero. An operator gets only its own."""
+        request = pb.ListQuotasRequest()
+        return list(self.call(lambda stub: stub.ListQuotas, request, self._patience_s).quotas)
 
     def set_timetable(self, timetable: pb.Timetable | None) -> None:
         """Replaces the timetable from its next slot on. None stops it."""

@@ -105,8 +105,12 @@ class Gateway(Replicas[GatewayServiceStub]):
             grid.ClearField("limits")  # They only narrow the flows, so they need no acceptance.
         self.change(lambda stub: stub.AcceptTies, request, self._patience_s)
 
-    def cap_what_ifs(self, cap: acceptance_pb2.WhatIfCap | None) -> acceptance_pb2.Acceptance:
-        request = acceptance_pb2.CapWhatIfsRequest(cap=cap, ticket=self._ticket())
+    def cap_what_ifs(
+        self, cap: acceptance_pb2.WhatIfCap | None, *, of_operators: bool = False
+    ) -> acceptance_pb2.Acceptance:
+        request = acceptance_pb2.CapWhatIfsRequest(
+            cap=cap, of_operators=of_operators, ticket=self._ticket()
+        )
         return self.change(lambda stub: stub.CapWhatIfs, request, self._patience_s).acceptance
 
     def acceptance(self) -> acceptance_pb2.Acceptance:

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 from tieline.client import shortages
 from tieline.client.access import Access
 from tieline.client.control_room import ControlRoom
+from tieline.client.coordinator import Coordinator
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.v1.border_pb2 import Flow
@@ -110,6 +111,16 @@ def save_version(
     _write(
         out, schedule.version, schedule, {area: p for area, p in plans.items() if p}, from_period
     )
+
+
+def check_own_scenario(access: Access, coordinator: Coordinator, scenario: str) -> None:
+    """A misspelt name must not cost an operator one of its what-ifs."""
+    if scenario and access.is_one_area() and scenario not in coordinator.scenarios().scenarios:
+        with Gateway(access.endpoint(access.own_area())) as gateway:
+            if scenario not in gateway.scenarios().scenarios:
+                raise BadRequestError(
+                    f"scenario: {scenario!r} is unknown: load it with `tieline revise --scenario`"
+                )
 
 
 def failures(access: Access, run: Run) -> dict[str, str]:

@@ -134,6 +134,7 @@ class Acceptance(_message.Message):
 
     FILES_FIELD_NUMBER: _builtins.int
     WHAT_IF_CAP_FIELD_NUMBER: _builtins.int
+    OPERATORS_CAP_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def files(self) -> _containers.RepeatedCompositeFieldContainer[Global___TieLimits]: ...
     @_builtins.property
@@ -145,15 +146,22 @@ class Acceptance(_message.Message):
         journal/acceptance.md.
         """
 
+    @_builtins.property
+    def operators_cap(self) -> Global___WhatIfCap:
+        """A further cap on the what-ifs that other areas' operators submit. Unset if there is none, since they
+        can submit none without a quota. Set it if the dispatcher grants them more than this area wants to answer.
+        """
+
     def __init__(
         self,
         *,
         files: _abc.Iterable[Global___TieLimits] | None = ...,
         what_if_cap: Global___WhatIfCap | None = ...,
+        operators_cap: Global___WhatIfCap | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["what_if_cap", b"what_if_cap"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["operators_cap", b"operators_cap", "what_if_cap", b"what_if_cap"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["files", b"files", "what_if_cap", b"what_if_cap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["files", b"files", "operators_cap", b"operators_cap", "what_if_cap", b"what_if_cap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -181,6 +189,7 @@ class AnsweredRun(_message.Message):
     RESERVE_SHORT_FIELD_NUMBER: _builtins.int
     OVERLOAD_FIELD_NUMBER: _builtins.int
     AREA_REVISION_FIELD_NUMBER: _builtins.int
+    FOR_ANOTHER_OPERATOR_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     """Counts the runs that have reached the gateway, from 1."""
     run: _builtins.str
@@ -199,6 +208,8 @@ class AnsweredRun(_message.Message):
     """Why the gateway last declined an order, if it did."""
     area_revision: _builtins.int
     """The revision of the area's file that the run used last, as the audit log numbers them."""
+    for_another_operator: _builtins.bool
+    """Another area's operator submitted this what-if."""
     @_builtins.property
     def received(self) -> _timestamp_pb2.Timestamp:
         """When the first order came, by the gateway's clock."""
@@ -240,10 +251,11 @@ class AnsweredRun(_message.Message):
         reserve_short: Global___Shortage | None = ...,
         overload: Global___Shortage | None = ...,
         area_revision: _builtins.int = ...,
+        for_another_operator: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["limits", b"limits", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "shed", b"shed"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_revision", b"area_revision", "calls", b"calls", "calls_in_advance", b"calls_in_advance", "declined", b"declined", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_revision", b"area_revision", "calls", b"calls", "calls_in_advance", b"calls_in_advance", "declined", b"declined", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "limits", b"limits", "no_schedule", b"no_schedule", "number", b"number", "overload", b"overload", "received", b"received", "reserve_short", b"reserve_short", "run", b"run", "scenario", b"scenario", "shed", b"shed", "short_periods", b"short_periods", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -360,7 +372,10 @@ class CapWhatIfsRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     CAP_FIELD_NUMBER: _builtins.int
+    OF_OPERATORS_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
+    of_operators: _builtins.bool
+    """Set `operators_cap` instead of `what_if_cap`."""
     @_builtins.property
     def cap(self) -> Global___WhatIfCap:
         """Unset to lift the cap."""
@@ -371,11 +386,12 @@ class CapWhatIfsRequest(_message.Message):
         self,
         *,
         cap: Global___WhatIfCap | None = ...,
+        of_operators: _builtins.bool = ...,
         ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["cap", b"cap", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cap", b"cap", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cap", b"cap", "of_operators", b"of_operators", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -39,6 +39,8 @@ class AuditEntry(_message.Message):
         SUBJECT_TIMETABLE: AuditEntry._Subject.ValueType  # 3
         SUBJECT_TRUST: AuditEntry._Subject.ValueType  # 4
         SUBJECT_VOTES: AuditEntry._Subject.ValueType  # 5
+        SUBJECT_WHAT_IFS: AuditEntry._Subject.ValueType  # 6
+        """A quota, or a what-if that an operator submitted."""
 
     class Subject(_Subject, metaclass=_SubjectEnumTypeWrapper): ...
     SUBJECT_UNSPECIFIED: AuditEntry.Subject.ValueType  # 0
@@ -48,6 +50,8 @@ class AuditEntry(_message.Message):
     SUBJECT_TIMETABLE: AuditEntry.Subject.ValueType  # 3
     SUBJECT_TRUST: AuditEntry.Subject.ValueType  # 4
     SUBJECT_VOTES: AuditEntry.Subject.ValueType  # 5
+    SUBJECT_WHAT_IFS: AuditEntry.Subject.ValueType  # 6
+    """A quota, or a what-if that an operator submitted."""
 
     NUMBER_FIELD_NUMBER: _builtins.int
     AT_FIELD_NUMBER: _builtins.int

@@ -249,6 +249,8 @@ class Brief(_message.Message):
     ROLLED_FIELD_NUMBER: _builtins.int
     ALIGNED_TO_DAY_FIELD_NUMBER: _builtins.int
     DAY_MS_FIELD_NUMBER: _builtins.int
+    FOR_ANOTHER_OPERATOR_FIELD_NUMBER: _builtins.int
+    NEEDS_PATCH_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     scenario: _builtins.str
     """The scenario's name, or empty. Each area applies its own private patch, if it has one."""
@@ -270,6 +272,10 @@ class Brief(_message.Message):
     """Only in a stored brief without `day_ms`: series without a start began at midnight, and not with the horizon."""
     day_ms: _builtins.int
     """The time from one midnight UTC to the next, at which series without a start begin. Only a rehearsal shortens it."""
+    for_another_operator: _builtins.bool
+    """Another area's operator submitted this what-if."""
+    needs_patch: _builtins.bool
+    """The scenario is nothing but this area's own patch, so the area must have one."""
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own ties, sorted by name."""
@@ -303,10 +309,12 @@ class Brief(_message.Message):
         rolled: _builtins.bool = ...,
         aligned_to_day: _builtins.bool = ...,
         day_ms: _builtins.int = ...,
+        for_another_operator: _builtins.bool = ...,
+        needs_patch: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "day_ms", b"day_ms", "from_period", b"from_period", "held", b"held", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1600,6 +1608,10 @@ class Decline(_message.Message):
         """The area's store has reached its quota."""
         CAUSE_NO_CONSENT: Decline._Cause.ValueType  # 30
         """A tie has a reactance, and the area's file does not set `share_market_flows`."""
+        CAUSE_OPERATORS_CAP: Decline._Cause.ValueType  # 110
+        """As CAUSE_WHAT_IF_CAP, for the cap on other operators' what-ifs."""
+        CAUSE_NO_PATCH: Decline._Cause.ValueType  # 111
+        """The Brief needs a patch that the area does not have."""
 
     class Cause(_Cause, metaclass=_CauseEnumTypeWrapper): ...
     CAUSE_UNSPECIFIED: Decline.Cause.ValueType  # 0
@@ -1620,6 +1632,10 @@ class Decline(_message.Message):
     """The area's store has reached its quota."""
     CAUSE_NO_CONSENT: Decline.Cause.ValueType  # 30
     """A tie has a reactance, and the area's file does not set `share_market_flows`."""
+    CAUSE_OPERATORS_CAP: Decline.Cause.ValueType  # 110
+    """As CAUSE_WHAT_IF_CAP, for the cap on other operators' what-ifs."""
+    CAUSE_NO_PATCH: Decline.Cause.ValueType  # 111
+    """The Brief needs a patch that the area does not have."""
 
     CAUSE_FIELD_NUMBER: _builtins.int
     TIE_FIELD_NUMBER: _builtins.int

@@ -796,6 +796,8 @@ class Run(_message.Message):
     SUBMITTED_BY_FIELD_NUMBER: _builtins.int
     CANCELLED_BY_FIELD_NUMBER: _builtins.int
     GRID_REVISION_FIELD_NUMBER: _builtins.int
+    OPERATOR_OF_FIELD_NUMBER: _builtins.int
+    PRIVATE_SCENARIO_FIELD_NUMBER: _builtins.int
     SHADOW_PRICES_FIELD_NUMBER: _builtins.int
     id: _builtins.str
     outcome: Global___Run.Outcome.ValueType
@@ -830,6 +832,10 @@ class Run(_message.Message):
     """Who cancelled the run, or deleted its scenario."""
     grid_revision: _builtins.int
     """The revision of the grid and its outages that the run used last, as the audit log numbers them."""
+    operator_of: _builtins.str
+    """The area whose operator submitted this what-if, if one did. No other area's patch applies to it."""
+    private_scenario: _builtins.bool
+    """The coordinator does not know that what-if's scenario, which is nothing but the area's own patch."""
     @_builtins.property
     def request(self) -> Global___SubmitRunRequest: ...
     @_builtins.property
@@ -903,11 +909,13 @@ class Run(_message.Message):
         submitted_by: _builtins.str = ...,
         cancelled_by: _builtins.str = ...,
         grid_revision: _builtins.int = ...,
+        operator_of: _builtins.str = ...,
+        private_scenario: _builtins.bool = ...,
         shadow_prices: _abc.Iterable[Global___ShadowPrice] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "deadline", b"deadline", "decided", b"decided", "frozen_gap_bound", b"frozen_gap_bound", "progress", b"progress", "request", b"request", "slot", b"slot", "start", b"start", "submitted", b"submitted"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "absent", b"absent", "areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "frozen_gap_bound", b"frozen_gap_bound", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "outcome", b"outcome", "period_minutes", b"period_minutes", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "shadow_prices", b"shadow_prices", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound", "absent", b"absent", "areas_at_fault", b"areas_at_fault", "cancelled_by", b"cancelled_by", "deadline", b"deadline", "decided", b"decided", "flows", b"flows", "from_period_chosen", b"from_period_chosen", "frozen_gap_bound", b"frozen_gap_bound", "gap_bound", b"gap_bound", "grid_revision", b"grid_revision", "held", b"held", "id", b"id", "latest_version", b"latest_version", "latest_version_unconfirmed", b"latest_version_unconfirmed", "no_gap_bound", b"no_gap_bound", "operator_of", b"operator_of", "outcome", b"outcome", "period_minutes", b"period_minutes", "private_scenario", b"private_scenario", "progress", b"progress", "reason", b"reason", "refusal", b"refusal", "request", b"request", "shadow_prices", b"shadow_prices", "slot", b"slot", "start", b"start", "submitted", b"submitted", "submitted_by", b"submitted_by", "version", b"version", "warnings", b"warnings", "wide_gap", b"wide_gap"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__frozen_gap_bound: _TypeAlias = _typing.Literal["frozen_gap_bound"]  # noqa: Y015
     _WhichOneofArgType__frozen_gap_bound: _TypeAlias = _typing.Literal["_frozen_gap_bound", b"_frozen_gap_bound"]  # noqa: Y015
@@ -1538,7 +1546,7 @@ class SubmitRunRequest(_message.Message):
     scenario: _builtins.str
     from_period: _builtins.int
     """The periods before this one stay as the latest version has them. In a study with times, a
-    publishing run that gives 0 keeps those that have begun, unless it sets `rewrite_past`.
+    run that gives 0 keeps those that have begun, unless it sets `rewrite_past`.
     """
     what_if: _builtins.bool
     """Evaluates a schedule and leaves the version in force alone. The gain was not measured. It is
@@ -1808,23 +1816,37 @@ class GetScheduleRequest(_message.Message):
 
     VERSION_FIELD_NUMBER: _builtins.int
     IN_FORCE_FIELD_NUMBER: _builtins.int
+    AFTER_FIELD_NUMBER: _builtins.int
+    WAIT_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     """0 asks for the latest."""
     in_force: _builtins.bool
     """At a gateway, in place of the latest: the area's flows in force, which it knows even while it is cut off with a standing
     vote. They come with their tails, and with the number of its last version, which may no longer be the latest.
     """
+    after: _builtins.int
+    """Asks instead for the first version after this one, which may be 0. Numbers can skip after a restore, so give
+    the number of the last version that you got, and you will miss none.
+    """
+    @_builtins.property
+    def wait(self) -> _duration_pb2.Duration:
+        """How long to wait for that version, up to 30 s."""
+
     def __init__(
         self,
         *,
         version: _builtins.int = ...,
         in_force: _builtins.bool = ...,
+        after: _builtins.int | None = ...,
+        wait: _duration_pb2.Duration | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_after", b"_after", "after", b"after", "wait", b"wait"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["in_force", b"in_force", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_after", b"_after", "after", b"after", "in_force", b"in_force", "version", b"version", "wait", b"wait"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__after: _TypeAlias = _typing.Literal["after"]  # noqa: Y015
+    _WhichOneofArgType__after: _TypeAlias = _typing.Literal["_after", b"_after"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__after) -> _WhichOneofReturnType__after | None: ...
 
 Global___GetScheduleRequest: _TypeAlias = GetScheduleRequest  # noqa: Y015
 
@@ -1834,7 +1856,9 @@ class GetScheduleResponse(_message.Message):
 
     SCHEDULE_FIELD_NUMBER: _builtins.int
     @_builtins.property
-    def schedule(self) -> Global___Schedule: ...
+    def schedule(self) -> Global___Schedule:
+        """Unset if there is no version after `after` yet."""
+
     def __init__(
         self,
         *,
@@ -1885,6 +1909,119 @@ class RevokeStandingVoteResponse(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___RevokeStandingVoteResponse: _TypeAlias = RevokeStandingVoteResponse  # noqa: Y015
+
+@_typing.final
+class Quota(_message.Message):
+    """Quota is how many what-ifs an area's operator may submit in any stretch of time.
+    With one, an operator studies its own outages without a dispatcher. The gain was not measured. It is zero by
+    default because each what-if shows the operator a point on its neighbours' supply curves. Grant one where
+    the neighbours accept that. See journal/operators-what-ifs.md.
+    """
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    AREA_FIELD_NUMBER: _builtins.int
+    MOST_FIELD_NUMBER: _builtins.int
+    PER_FIELD_NUMBER: _builtins.int
+    USED_FIELD_NUMBER: _builtins.int
+    area: _builtins.str
+    most: _builtins.int
+    """At most 1,000."""
+    used: _builtins.int
+    """How many count against it now. SetQuota does not read this."""
+    @_builtins.property
+    def per(self) -> _duration_pb2.Duration: ...
+    def __init__(
+        self,
+        *,
+        area: _builtins.str = ...,
+        most: _builtins.int = ...,
+        per: _duration_pb2.Duration | None = ...,
+        used: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["per", b"per"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "most", b"most", "per", b"per", "used", b"used"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Quota: _TypeAlias = Quota  # noqa: Y015
+
+@_typing.final
+class SetQuotaRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    QUOTA_FIELD_NUMBER: _builtins.int
+    TICKET_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def quota(self) -> Global___Quota: ...
+    @_builtins.property
+    def ticket(self) -> _ticket_pb2.Ticket: ...
+    def __init__(
+        self,
+        *,
+        quota: Global___Quota | None = ...,
+        ticket: _ticket_pb2.Ticket | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["quota", b"quota", "ticket", b"ticket"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["quota", b"quota", "ticket", b"ticket"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SetQuotaRequest: _TypeAlias = SetQuotaRequest  # noqa: Y015
+
+@_typing.final
+class SetQuotaResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SetQuotaResponse: _TypeAlias = SetQuotaResponse  # noqa: Y015
+
+@_typing.final
+class ListQuotasRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListQuotasRequest: _TypeAlias = ListQuotasRequest  # noqa: Y015
+
+@_typing.final
+class ListQuotasResponse(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    QUOTAS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def quotas(self) -> _containers.RepeatedCompositeFieldContainer[Global___Quota]:
+        """Sorted by area."""
+
+    def __init__(
+        self,
+        *,
+        quotas: _abc.Iterable[Global___Quota] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["quotas", b"quotas"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListQuotasResponse: _TypeAlias = ListQuotasResponse  # noqa: Y015
 
 @_typing.final
 class SetTimetableRequest(_message.Message):

@@ -106,6 +106,16 @@ class CoordinatorServiceStub:
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleRequest.SerializeToString,
                 response_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleResponse.FromString,
                 _registered_method=True)
+        self.SetQuota = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/SetQuota',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.SetQuotaRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.SetQuotaResponse.FromString,
+                _registered_method=True)
+        self.ListQuotas = channel.unary_unary(
+                '/tieline.v1.CoordinatorService/ListQuotas',
+                request_serializer=tieline_dot_v1_dot_coordinator__pb2.ListQuotasRequest.SerializeToString,
+                response_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListQuotasResponse.FromString,
+                _registered_method=True)
         self.SetTimetable = channel.unary_unary(
                 '/tieline.v1.CoordinatorService/SetTimetable',
                 request_serializer=tieline_dot_v1_dot_coordinator__pb2.SetTimetableRequest.SerializeToString,
@@ -195,6 +205,7 @@ class CoordinatorServiceServicer:
 
     def SubmitRun(self, request, context):
         """SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
+        An operator may submit only what-ifs, within its area's quota.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -221,14 +232,28 @@ class CoordinatorServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def CancelRun(self, request, context):
-        """CancelRun refuses a run, unless it already has an outcome.
+        """CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
     def GetSchedule(self, request, context):
-        """GetSchedule is a linearizable read of one whole version.
+        """GetSchedule is a linearizable read of one whole version. It can also wait for the next.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def SetQuota(self, request, context):
+        """SetQuota says how many what-ifs an area's operator may submit. Until it is called, none.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ListQuotas(self, request, context):
+        """ListQuotas lists the quotas that are above zero. An operator gets only its own.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -342,6 +367,16 @@ def add_CoordinatorServiceServicer_to_server(servicer, server):
                     servicer.GetSchedule,
                     request_deserializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleRequest.FromString,
                     response_serializer=tieline_dot_v1_dot_coordinator__pb2.GetScheduleResponse.SerializeToString,
+            ),
+            'SetQuota': grpc.unary_unary_rpc_method_handler(
+                    servicer.SetQuota,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.SetQuotaRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.SetQuotaResponse.SerializeToString,
+            ),
+            'ListQuotas': grpc.unary_unary_rpc_method_handler(
+                    servicer.ListQuotas,
+                    request_deserializer=tieline_dot_v1_dot_coordinator__pb2.ListQuotasRequest.FromString,
+                    response_serializer=tieline_dot_v1_dot_coordinator__pb2.ListQuotasResponse.SerializeToString,
             ),
             'SetTimetable': grpc.unary_unary_rpc_method_handler(
                     servicer.SetTimetable,
@@ -748,6 +783,60 @@ class CoordinatorService:
             '/tieline.v1.CoordinatorService/GetSchedule',
             tieline_dot_v1_dot_coordinator__pb2.GetScheduleRequest.SerializeToString,
             tieline_dot_v1_dot_coordinator__pb2.GetScheduleResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def SetQuota(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/SetQuota',
+            tieline_dot_v1_dot_coordinator__pb2.SetQuotaRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.SetQuotaResponse.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ListQuotas(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/tieline.v1.CoordinatorService/ListQuotas',
+            tieline_dot_v1_dot_coordinator__pb2.ListQuotasRequest.SerializeToString,
+            tieline_dot_v1_dot_coordinator__pb2.ListQuotasResponse.FromString,
             options,
             channel_credentials,
             insecure,

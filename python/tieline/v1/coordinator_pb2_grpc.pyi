@@ -53,16 +53,22 @@ class CoordinatorServiceStub:
     run is refused until this has been called. At other times it does nothing.
     """
     SubmitRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.SubmitRunRequest, _coordinator_pb2.SubmitRunResponse]
-    """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
+    """SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
+    An operator may submit only what-ifs, within its area's quota.
+    """
     GetRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetRunRequest, _coordinator_pb2.GetRunResponse]
     """GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long."""
     GetTrace: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetTraceRequest, _coordinator_pb2.GetTraceResponse]
     """GetTrace reads a line for each round that a run has finished, whether or not it has an outcome."""
     ListRuns: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListRunsRequest, _coordinator_pb2.ListRunsResponse]
     CancelRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.CancelRunRequest, _coordinator_pb2.CancelRunResponse]
-    """CancelRun refuses a run, unless it already has an outcome."""
+    """CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs."""
     GetSchedule: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]
-    """GetSchedule is a linearizable read of one whole version."""
+    """GetSchedule is a linearizable read of one whole version. It can also wait for the next."""
+    SetQuota: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.SetQuotaRequest, _coordinator_pb2.SetQuotaResponse]
+    """SetQuota says how many what-ifs an area's operator may submit. Until it is called, none."""
+    ListQuotas: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListQuotasRequest, _coordinator_pb2.ListQuotasResponse]
+    """ListQuotas lists the quotas that are above zero. An operator gets only its own."""
     SetTimetable: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.SetTimetableRequest, _coordinator_pb2.SetTimetableResponse]
     """SetTimetable replaces the timetable, from its next slot on."""
     GetTimetable: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetTimetableRequest, _coordinator_pb2.GetTimetableResponse]
@@ -100,16 +106,22 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     run is refused until this has been called. At other times it does nothing.
     """
     SubmitRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.SubmitRunRequest, _coordinator_pb2.SubmitRunResponse]  # type: ignore[assignment]
-    """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
+    """SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
+    An operator may submit only what-ifs, within its area's quota.
+    """
     GetRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetRunRequest, _coordinator_pb2.GetRunResponse]  # type: ignore[assignment]
     """GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long."""
     GetTrace: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetTraceRequest, _coordinator_pb2.GetTraceResponse]  # type: ignore[assignment]
     """GetTrace reads a line for each round that a run has finished, whether or not it has an outcome."""
     ListRuns: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListRunsRequest, _coordinator_pb2.ListRunsResponse]  # type: ignore[assignment]
     CancelRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.CancelRunRequest, _coordinator_pb2.CancelRunResponse]  # type: ignore[assignment]
-    """CancelRun refuses a run, unless it already has an outcome."""
+    """CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs."""
     GetSchedule: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]  # type: ignore[assignment]
-    """GetSchedule is a linearizable read of one whole version."""
+    """GetSchedule is a linearizable read of one whole version. It can also wait for the next."""
+    SetQuota: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.SetQuotaRequest, _coordinator_pb2.SetQuotaResponse]  # type: ignore[assignment]
+    """SetQuota says how many what-ifs an area's operator may submit. Until it is called, none."""
+    ListQuotas: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListQuotasRequest, _coordinator_pb2.ListQuotasResponse]  # type: ignore[assignment]
+    """ListQuotas lists the quotas that are above zero. An operator gets only its own."""
     SetTimetable: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.SetTimetableRequest, _coordinator_pb2.SetTimetableResponse]  # type: ignore[assignment]
     """SetTimetable replaces the timetable, from its next slot on."""
     GetTimetable: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetTimetableRequest, _coordinator_pb2.GetTimetableResponse]  # type: ignore[assignment]
@@ -198,7 +210,9 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.SubmitRunRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.SubmitRunResponse, _abc.Awaitable[_coordinator_pb2.SubmitRunResponse]]:
-        """SubmitRun accepts a run durably. The same key again returns the same run and starts no other."""
+        """SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
+        An operator may submit only what-ifs, within its area's quota.
+        """
 
     @_abc_1.abstractmethod
     def GetRun(
@@ -229,7 +243,7 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.CancelRunRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.CancelRunResponse, _abc.Awaitable[_coordinator_pb2.CancelRunResponse]]:
-        """CancelRun refuses a run, unless it already has an outcome."""
+        """CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs."""
 
     @_abc_1.abstractmethod
     def GetSchedule(
@@ -237,7 +251,23 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.GetScheduleRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.GetScheduleResponse, _abc.Awaitable[_coordinator_pb2.GetScheduleResponse]]:
-        """GetSchedule is a linearizable read of one whole version."""
+        """GetSchedule is a linearizable read of one whole version. It can also wait for the next."""
+
+    @_abc_1.abstractmethod
+    def SetQuota(
+        self,
+        request: _coordinator_pb2.SetQuotaRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.SetQuotaResponse, _abc.Awaitable[_coordinator_pb2.SetQuotaResponse]]:
+        """SetQuota says how many what-ifs an area's operator may submit. Until it is called, none."""
+
+    @_abc_1.abstractmethod
+    def ListQuotas(
+        self,
+        request: _coordinator_pb2.ListQuotasRequest,
+        context: _ServicerContext,
+    ) -> _typing.Union[_coordinator_pb2.ListQuotasResponse, _abc.Awaitable[_coordinator_pb2.ListQuotasResponse]]:
+        """ListQuotas lists the quotas that are above zero. An operator gets only its own."""
 
     @_abc_1.abstractmethod
     def SetTimetable(

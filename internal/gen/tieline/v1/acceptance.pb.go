@@ -160,7 +160,10 @@ type Acceptance struct {
 	// It is off because every what-if needs every area, so one area's cap binds all. Set it if the
 	// area answers more of them than its operator wants. It cannot bind the coordinator itself. See
 	// journal/acceptance.md.
-	WhatIfCap     *WhatIfCap `protobuf:"bytes,2,opt,name=what_if_cap,json=whatIfCap,proto3" json:"what_if_cap,omitempty"`
+	WhatIfCap *WhatIfCap `protobuf:"bytes,2,opt,name=what_if_cap,json=whatIfCap,proto3" json:"what_if_cap,omitempty"`
+	// A further cap on the what-ifs that other areas' operators submit. Unset if there is none, since they
+	// can submit none without a quota. Set it if the dispatcher grants them more than this area wants to answer.
+	OperatorsCap  *WhatIfCap `protobuf:"bytes,10,opt,name=operators_cap,json=operatorsCap,proto3" json:"operators_cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +212,13 @@ func (x *Acceptance) GetWhatIfCap() *WhatIfCap {
 	return nil
 }
 
+func (x *Acceptance) GetOperatorsCap() *WhatIfCap {
+	if x != nil {
+		return x.OperatorsCap
+	}
+	return nil
+}
+
 // AnsweredRun is a gateway's record of a run that it answered or declined.
 type AnsweredRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -239,9 +249,11 @@ type AnsweredRun struct {
 	ReserveShort *Shortage `protobuf:"bytes,13,opt,name=reserve_short,json=reserveShort,proto3" json:"reserve_short,omitempty"`
 	Overload     *Shortage `protobuf:"bytes,14,opt,name=overload,proto3" json:"overload,omitempty"`
 	// The revision of the area's file that the run used last, as the audit log numbers them.
-	AreaRevision  uint64 `protobuf:"varint,30,opt,name=area_revision,json=areaRevision,proto3" json:"area_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AreaRevision uint64 `protobuf:"varint,30,opt,name=area_revision,json=areaRevision,proto3" json:"area_revision,omitempty"`
+	// Another area's operator submitted this what-if.
+	ForAnotherOperator bool `protobuf:"varint,110,opt,name=for_another_operator,json=forAnotherOperator,proto3" json:"for_another_operator,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AnsweredRun) Reset() {
@@ -384,6 +396,13 @@ func (x *AnsweredRun) GetAreaRevision() uint64 {
 		return x.AreaRevision
 	}
 	return 0
+}
+
+func (x *AnsweredRun) GetForAnotherOperator() bool {
+	if x != nil {
+		return x.ForAnotherOperator
+	}
+	return false
 }
 
 // Shortage summarises demand that a plan does not serve, or reserve that it does not hold.
@@ -555,8 +574,10 @@ func (x *AcceptTiesResponse) GetAcceptance() *Acceptance {
 type CapWhatIfsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset to lift the cap.
-	Cap           *WhatIfCap `protobuf:"bytes,1,opt,name=cap,proto3" json:"cap,omitempty"`
-	Ticket        *Ticket    `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Cap *WhatIfCap `protobuf:"bytes,1,opt,name=cap,proto3" json:"cap,omitempty"`
+	// Set `operators_cap` instead of `what_if_cap`.
+	OfOperators   bool    `protobuf:"varint,2,opt,name=of_operators,json=ofOperators,proto3" json:"of_operators,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +617,13 @@ func (x *CapWhatIfsRequest) GetCap() *WhatIfCap {
 		return x.Cap
 	}
 	return nil
+}
+
+func (x *CapWhatIfsRequest) GetOfOperators() bool {
+	if x != nil {
+		return x.OfOperators
+	}
+	return false
 }
 
 func (x *CapWhatIfsRequest) GetTicket() *Ticket {
@@ -964,11 +992,13 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"lossFactor\"L\n" +
 	"\tWhatIfCap\x12\x12\n" +
 	"\x04most\x18\x01 \x01(\rR\x04most\x12+\n" +
-	"\x03per\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03per\"p\n" +
+	"\x03per\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03per\"\xac\x01\n" +
 	"\n" +
 	"Acceptance\x12+\n" +
 	"\x05files\x18\x01 \x03(\v2\x15.tieline.v1.TieLimitsR\x05files\x125\n" +
-	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\"\xd2\x04\n" +
+	"\vwhat_if_cap\x18\x02 \x01(\v2\x15.tieline.v1.WhatIfCapR\twhatIfCap\x12:\n" +
+	"\roperators_cap\x18\n" +
+	" \x01(\v2\x15.tieline.v1.WhatIfCapR\foperatorsCap\"\x84\x05\n" +
 	"\vAnsweredRun\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x126\n" +
@@ -988,7 +1018,8 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\x04shed\x18\f \x01(\v2\x14.tieline.v1.ShortageR\x04shed\x129\n" +
 	"\rreserve_short\x18\r \x01(\v2\x14.tieline.v1.ShortageR\freserveShort\x120\n" +
 	"\boverload\x18\x0e \x01(\v2\x14.tieline.v1.ShortageR\boverload\x12#\n" +
-	"\rarea_revision\x18\x1e \x01(\x04R\fareaRevision\"=\n" +
+	"\rarea_revision\x18\x1e \x01(\x04R\fareaRevision\x120\n" +
+	"\x14for_another_operator\x18n \x01(\bR\x12forAnotherOperator\"=\n" +
 	"\bShortage\x12\x18\n" +
 	"\aperiods\x18\x01 \x03(\rR\aperiods\x12\x17\n" +
 	"\apeak_mw\x18\x02 \x01(\x01R\x06peakMw\"\xee\x01\n" +
@@ -1003,9 +1034,10 @@ const file_tieline_v1_acceptance_proto_rawDesc = "" +
 	"\x12AcceptTiesResponse\x126\n" +
 	"\n" +
 	"acceptance\x18\x01 \x01(\v2\x16.tieline.v1.AcceptanceR\n" +
-	"acceptance\"h\n" +
+	"acceptance\"\x8b\x01\n" +
 	"\x11CapWhatIfsRequest\x12'\n" +
-	"\x03cap\x18\x01 \x01(\v2\x15.tieline.v1.WhatIfCapR\x03cap\x12*\n" +
+	"\x03cap\x18\x01 \x01(\v2\x15.tieline.v1.WhatIfCapR\x03cap\x12!\n" +
+	"\fof_operators\x18\x02 \x01(\bR\vofOperators\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"L\n" +
 	"\x12CapWhatIfsResponse\x126\n" +
 	"\n" +
@@ -1065,26 +1097,27 @@ var file_tieline_v1_acceptance_proto_depIdxs = []int32{
 	15, // 1: tieline.v1.WhatIfCap.per:type_name -> google.protobuf.Duration
 	0,  // 2: tieline.v1.Acceptance.files:type_name -> tieline.v1.TieLimits
 	1,  // 3: tieline.v1.Acceptance.what_if_cap:type_name -> tieline.v1.WhatIfCap
-	16, // 4: tieline.v1.AnsweredRun.received:type_name -> google.protobuf.Timestamp
-	0,  // 5: tieline.v1.AnsweredRun.limits:type_name -> tieline.v1.TieLimits
-	4,  // 6: tieline.v1.AnsweredRun.shed:type_name -> tieline.v1.Shortage
-	4,  // 7: tieline.v1.AnsweredRun.reserve_short:type_name -> tieline.v1.Shortage
-	4,  // 8: tieline.v1.AnsweredRun.overload:type_name -> tieline.v1.Shortage
-	14, // 9: tieline.v1.AcceptTiesRequest.grids:type_name -> tieline.v1.AcceptTiesRequest.GridsEntry
-	17, // 10: tieline.v1.AcceptTiesRequest.ticket:type_name -> tieline.v1.Ticket
-	2,  // 11: tieline.v1.AcceptTiesResponse.acceptance:type_name -> tieline.v1.Acceptance
-	1,  // 12: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
-	17, // 13: tieline.v1.CapWhatIfsRequest.ticket:type_name -> tieline.v1.Ticket
-	2,  // 14: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
-	18, // 15: tieline.v1.GetAcceptanceRequest.grid:type_name -> tieline.v1.Grid
-	2,  // 16: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
-	3,  // 17: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
-	18, // 18: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	1,  // 4: tieline.v1.Acceptance.operators_cap:type_name -> tieline.v1.WhatIfCap
+	16, // 5: tieline.v1.AnsweredRun.received:type_name -> google.protobuf.Timestamp
+	0,  // 6: tieline.v1.AnsweredRun.limits:type_name -> tieline.v1.TieLimits
+	4,  // 7: tieline.v1.AnsweredRun.shed:type_name -> tieline.v1.Shortage
+	4,  // 8: tieline.v1.AnsweredRun.reserve_short:type_name -> tieline.v1.Shortage
+	4,  // 9: tieline.v1.AnsweredRun.overload:type_name -> tieline.v1.Shortage
+	14, // 10: tieline.v1.AcceptTiesRequest.grids:type_name -> tieline.v1.AcceptTiesRequest.GridsEntry
+	17, // 11: tieline.v1.AcceptTiesRequest.ticket:type_name -> tieline.v1.Ticket
+	2,  // 12: tieline.v1.AcceptTiesResponse.acceptance:type_name -> tieline.v1.Acceptance
+	1,  // 13: tieline.v1.CapWhatIfsRequest.cap:type_name -> tieline.v1.WhatIfCap
+	17, // 14: tieline.v1.CapWhatIfsRequest.ticket:type_name -> tieline.v1.Ticket
+	2,  // 15: tieline.v1.CapWhatIfsResponse.acceptance:type_name -> tieline.v1.Acceptance
+	18, // 16: tieline.v1.GetAcceptanceRequest.grid:type_name -> tieline.v1.Grid
+	2,  // 17: tieline.v1.GetAcceptanceResponse.acceptance:type_name -> tieline.v1.Acceptance
+	3,  // 18: tieline.v1.ListAnsweredResponse.runs:type_name -> tieline.v1.AnsweredRun
+	18, // 19: tieline.v1.AcceptTiesRequest.GridsEntry.value:type_name -> tieline.v1.Grid
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_acceptance_proto_init() }

@@ -299,21 +299,27 @@ const (
 	Decline_CAUSE_STORE_FULL Decline_Cause = 10
 	// A tie has a reactance, and the area's file does not set `share_market_flows`.
 	Decline_CAUSE_NO_CONSENT Decline_Cause = 30
+	// As CAUSE_WHAT_IF_CAP, for the cap on other operators' what-ifs.
+	Decline_CAUSE_OPERATORS_CAP Decline_Cause = 110
+	// The Brief needs a patch that the area does not have.
+	Decline_CAUSE_NO_PATCH Decline_Cause = 111
 )
 
 // Enum value maps for Decline_Cause.
 var (
 	Decline_Cause_name = map[int32]string{
-		0:  "CAUSE_UNSPECIFIED",
-		1:  "CAUSE_NOTHING_ACCEPTED",
-		2:  "CAUSE_MALFORMED",
-		3:  "CAUSE_OTHER_PERIODS",
-		4:  "CAUSE_UNKNOWN_TIE",
-		5:  "CAUSE_WIDER_LIMIT",
-		6:  "CAUSE_WHAT_IF_CAP",
-		7:  "CAUSE_FILES_UNCONFIRMED",
-		10: "CAUSE_STORE_FULL",
-		30: "CAUSE_NO_CONSENT",
+		0:   "CAUSE_UNSPECIFIED",
+		1:   "CAUSE_NOTHING_ACCEPTED",
+		2:   "CAUSE_MALFORMED",
+		3:   "CAUSE_OTHER_PERIODS",
+		4:   "CAUSE_UNKNOWN_TIE",
+		5:   "CAUSE_WIDER_LIMIT",
+		6:   "CAUSE_WHAT_IF_CAP",
+		7:   "CAUSE_FILES_UNCONFIRMED",
+		10:  "CAUSE_STORE_FULL",
+		30:  "CAUSE_NO_CONSENT",
+		110: "CAUSE_OPERATORS_CAP",
+		111: "CAUSE_NO_PATCH",
 	}
 	Decline_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -326,6 +332,8 @@ var (
 		"CAUSE_FILES_UNCONFIRMED": 7,
 		"CAUSE_STORE_FULL":        10,
 		"CAUSE_NO_CONSENT":        30,
+		"CAUSE_OPERATORS_CAP":     110,
+		"CAUSE_NO_PATCH":          111,
 	}
 )
 
@@ -740,7 +748,11 @@ type Brief struct {
 	// Only in a stored brief without `day_ms`: series without a start began at midnight, and not with the horizon.
 	AlignedToDay bool `protobuf:"varint,24,opt,name=aligned_to_day,json=alignedToDay,proto3" json:"aligned_to_day,omitempty"`
 	// The time from one midnight UTC to the next, at which series without a start begin. Only a rehearsal shortens it.
-	DayMs         int64 `protobuf:"varint,70,opt,name=day_ms,json=dayMs,proto3" json:"day_ms,omitempty"`
+	DayMs int64 `protobuf:"varint,70,opt,name=day_ms,json=dayMs,proto3" json:"day_ms,omitempty"`
+	// Another area's operator submitted this what-if.
+	ForAnotherOperator bool `protobuf:"varint,110,opt,name=for_another_operator,json=forAnotherOperator,proto3" json:"for_another_operator,omitempty"`
+	// The scenario is nothing but this area's own patch, so the area must have one.
+	NeedsPatch    bool `protobuf:"varint,111,opt,name=needs_patch,json=needsPatch,proto3" json:"needs_patch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +897,20 @@ func (x *Brief) GetDayMs() int64 {
 		return x.DayMs
 	}
 	return 0
+}
+
+func (x *Brief) GetForAnotherOperator() bool {
+	if x != nil {
+		return x.ForAnotherOperator
+	}
+	return false
+}
+
+func (x *Brief) GetNeedsPatch() bool {
+	if x != nil {
+		return x.NeedsPatch
+	}
+	return false
 }
 
 // Task asks an area for one solver call at most.
@@ -4600,7 +4626,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPerMwh\x12\x1c\n" +
 	"\n" +
 	"to_per_mwh\x18\x02 \x03(\x01R\btoPerMwh\x12\x16\n" +
-	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\x8c\x04\n" +
+	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xdf\x04\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -4618,7 +4644,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x13rolled_from_version\x18\x16 \x01(\x04R\x11rolledFromVersion\x12\x16\n" +
 	"\x06rolled\x18\x17 \x01(\bR\x06rolled\x12$\n" +
 	"\x0ealigned_to_day\x18\x18 \x01(\bR\falignedToDay\x12\x15\n" +
-	"\x06day_ms\x18F \x01(\x03R\x05dayMs\"\xdb\x06\n" +
+	"\x06day_ms\x18F \x01(\x03R\x05dayMs\x120\n" +
+	"\x14for_another_operator\x18n \x01(\bR\x12forAnotherOperator\x12\x1f\n" +
+	"\vneeds_patch\x18o \x01(\bR\n" +
+	"needsPatch\"\xdb\x06\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -4823,10 +4852,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
 	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adecline\x12<\n" +
 	"\fgrid_verdict\x18\x1e \x01(\v2\x17.tieline.v1.GridVerdictH\x00R\vgridVerdictB\x06\n" +
-	"\x04body\"\xc5\x02\n" +
+	"\x04body\"\xf2\x02\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
-	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xf6\x01\n" +
+	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xa3\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_NOTHING_ACCEPTED\x10\x01\x12\x13\n" +
@@ -4838,7 +4867,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x17CAUSE_FILES_UNCONFIRMED\x10\a\x12\x14\n" +
 	"\x10CAUSE_STORE_FULL\x10\n" +
 	"\x12\x14\n" +
-	"\x10CAUSE_NO_CONSENT\x10\x1e\"\xea\x02\n" +
+	"\x10CAUSE_NO_CONSENT\x10\x1e\x12\x17\n" +
+	"\x13CAUSE_OPERATORS_CAP\x10n\x12\x12\n" +
+	"\x0eCAUSE_NO_PATCH\x10o\"\xea\x02\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +

@@ -1428,6 +1428,10 @@ type Run struct {
 	CancelledBy string `protobuf:"bytes,51,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
 	// The revision of the grid and its outages that the run used last, as the audit log numbers them.
 	GridRevision uint64 `protobuf:"varint,52,opt,name=grid_revision,json=gridRevision,proto3" json:"grid_revision,omitempty"`
+	// The area whose operator submitted this what-if, if one did. No other area's patch applies to it.
+	OperatorOf string `protobuf:"bytes,110,opt,name=operator_of,json=operatorOf,proto3" json:"operator_of,omitempty"`
+	// The coordinator does not know that what-if's scenario, which is nothing but the area's own patch.
+	PrivateScenario bool `protobuf:"varint,111,opt,name=private_scenario,json=privateScenario,proto3" json:"private_scenario,omitempty"`
 	// As in a Schedule. ListRuns leaves them out.
 	ShadowPrices  []*ShadowPrice `protobuf:"bytes,90,rep,name=shadow_prices,json=shadowPrices,proto3" json:"shadow_prices,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1658,6 +1662,20 @@ func (x *Run) GetGridRevision() uint64 {
 		return x.GridRevision
 	}
 	return 0
+}
+
+func (x *Run) GetOperatorOf() string {
+	if x != nil {
+		return x.OperatorOf
+	}
+	return ""
+}
+
+func (x *Run) GetPrivateScenario() bool {
+	if x != nil {
+		return x.PrivateScenario
+	}
+	return false
 }
 
 func (x *Run) GetShadowPrices() []*ShadowPrice {
@@ -2865,7 +2883,7 @@ type SubmitRunRequest struct {
 	Deadline *durationpb.Duration `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	Scenario string               `protobuf:"bytes,3,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	// The periods before this one stay as the latest version has them. In a study with times, a
-	// publishing run that gives 0 keeps those that have begun, unless it sets `rewrite_past`.
+	// run that gives 0 keeps those that have begun, unless it sets `rewrite_past`.
 	FromPeriod uint32 `protobuf:"varint,4,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
 	// Evaluates a schedule and leaves the version in force alone. The gain was not measured. It is
 	// off because a what-if publishes nothing, and gives way to the runs that do. Turn it on to study
@@ -3447,7 +3465,12 @@ type GetScheduleRequest struct {
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// At a gateway, in place of the latest: the area's flows in force, which it knows even while it is cut off with a standing
 	// vote. They come with their tails, and with the number of its last version, which may no longer be the latest.
-	InForce       bool `protobuf:"varint,40,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	InForce bool `protobuf:"varint,40,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	// Asks instead for the first version after this one, which may be 0. Numbers can skip after a restore, so give
+	// the number of the last version that you got, and you will miss none.
+	After *uint64 `protobuf:"varint,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	// How long to wait for that version, up to 30 s.
+	Wait          *durationpb.Duration `protobuf:"bytes,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3496,9 +3519,24 @@ func (x *GetScheduleRequest) GetInForce() bool {
 	return false
 }
 
+func (x *GetScheduleRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
+}
+
+func (x *GetScheduleRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
 type GetScheduleResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Schedule      *Schedule              `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset if there is no version after `after` yet.
+	Schedule      *Schedule `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3628,6 +3666,249 @@ func (*RevokeStandingVoteResponse) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{45}
 }
 
+// Quota is how many what-ifs an area's operator may submit in any stretch of time.
+// With one, an operator studies its own outages without a dispatcher. The gain was not measured. It is zero by
+// default because each what-if shows the operator a point on its neighbours' supply curves. Grant one where
+// the neighbours accept that. See journal/operators-what-ifs.md.
+type Quota struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Area  string                 `protobuf:"bytes,1,opt,name=area,proto3" json:"area,omitempty"`
+	// At most 1,000.
+	Most uint32               `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`
+	Per  *durationpb.Duration `protobuf:"bytes,3,opt,name=per,proto3" json:"per,omitempty"`
+	// How many count against it now. SetQuota does not read this.
+	Used          uint32 `protobuf:"varint,4,opt,name=used,proto3" json:"used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Quota) GetArea() string {
+	if x != nil {
+		return x.Area
+	}
+	return ""
+}
+
+func (x *Quota) GetMost() uint32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+func (x *Quota) GetPer() *durationpb.Duration {
+	if x != nil {
+		return x.Per
+	}
+	return nil
+}
+
+func (x *Quota) GetUsed() uint32 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+type SetQuotaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Quota         *Quota                 `protobuf:"bytes,1,opt,name=quota,proto3" json:"quota,omitempty"`
+	Ticket        *Ticket                `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotaRequest) Reset() {
+	*x = SetQuotaRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotaRequest) ProtoMessage() {}
+
+func (x *SetQuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotaRequest.ProtoReflect.Descriptor instead.
+func (*SetQuotaRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *SetQuotaRequest) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *SetQuotaRequest) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+type SetQuotaResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQuotaResponse) Reset() {
+	*x = SetQuotaResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQuotaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQuotaResponse) ProtoMessage() {}
+
+func (x *SetQuotaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQuotaResponse.ProtoReflect.Descriptor instead.
+func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48}
+}
+
+type ListQuotasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQuotasRequest) Reset() {
+	*x = ListQuotasRequest{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQuotasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQuotasRequest) ProtoMessage() {}
+
+func (x *ListQuotasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQuotasRequest.ProtoReflect.Descriptor instead.
+func (*ListQuotasRequest) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{49}
+}
+
+type ListQuotasResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted by area.
+	Quotas        []*Quota `protobuf:"bytes,1,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQuotasResponse) Reset() {
+	*x = ListQuotasResponse{}
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQuotasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQuotasResponse) ProtoMessage() {}
+
+func (x *ListQuotasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQuotasResponse.ProtoReflect.Descriptor instead.
+func (*ListQuotasResponse) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *ListQuotasResponse) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
 type SetTimetableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset to stop.
@@ -3639,7 +3920,7 @@ type SetTimetableRequest struct {
 
 func (x *SetTimetableRequest) Reset() {
 	*x = SetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3932,7 @@ func (x *SetTimetableRequest) String() string {
 func (*SetTimetableRequest) ProtoMessage() {}
 
 func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[46]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3945,7 @@ func (x *SetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*SetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{46}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetTimetableRequest) GetTimetable() *Timetable {
@@ -3689,7 +3970,7 @@ type SetTimetableResponse struct {
 
 func (x *SetTimetableResponse) Reset() {
 	*x = SetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3982,7 @@ func (x *SetTimetableResponse) String() string {
 func (*SetTimetableResponse) ProtoMessage() {}
 
 func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[47]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3995,7 @@ func (x *SetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*SetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{47}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{52}
 }
 
 type GetTimetableRequest struct {
@@ -3729,7 +4010,7 @@ type GetTimetableRequest struct {
 
 func (x *GetTimetableRequest) Reset() {
 	*x = GetTimetableRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3741,7 +4022,7 @@ func (x *GetTimetableRequest) String() string {
 func (*GetTimetableRequest) ProtoMessage() {}
 
 func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[48]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3754,7 +4035,7 @@ func (x *GetTimetableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableRequest.ProtoReflect.Descriptor instead.
 func (*GetTimetableRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{48}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetTimetableRequest) GetLimit() uint32 {
@@ -3784,7 +4065,7 @@ type GetTimetableResponse struct {
 
 func (x *GetTimetableResponse) Reset() {
 	*x = GetTimetableResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +4077,7 @@ func (x *GetTimetableResponse) String() string {
 func (*GetTimetableResponse) ProtoMessage() {}
 
 func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[49]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +4090,7 @@ func (x *GetTimetableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimetableResponse.ProtoReflect.Descriptor instead.
 func (*GetTimetableResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{49}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetTimetableResponse) GetTimetable() *Timetable {
@@ -3841,7 +4122,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +4134,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[50]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +4147,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{50}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{55}
 }
 
 type GetStatusResponse struct {
@@ -3901,7 +4182,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +4194,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[51]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +4207,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{51}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetStatusResponse) GetNode() string {
@@ -4055,7 +4336,7 @@ type StoreHealth struct {
 
 func (x *StoreHealth) Reset() {
 	*x = StoreHealth{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4067,7 +4348,7 @@ func (x *StoreHealth) String() string {
 func (*StoreHealth) ProtoMessage() {}
 
 func (x *StoreHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[52]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4080,7 +4361,7 @@ func (x *StoreHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHealth.ProtoReflect.Descriptor instead.
 func (*StoreHealth) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{52}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StoreHealth) GetUsedBytes() uint64 {
@@ -4143,7 +4424,7 @@ type Limit_Weight struct {
 
 func (x *Limit_Weight) Reset() {
 	*x = Limit_Weight{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +4436,7 @@ func (x *Limit_Weight) String() string {
 func (*Limit_Weight) ProtoMessage() {}
 
 func (x *Limit_Weight) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[53]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4498,7 @@ type Progress_Sample struct {
 
 func (x *Progress_Sample) Reset() {
 	*x = Progress_Sample{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4229,7 +4510,7 @@ func (x *Progress_Sample) String() string {
 func (*Progress_Sample) ProtoMessage() {}
 
 func (x *Progress_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[55]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4630,7 @@ type GetStatusResponse_Link struct {
 
 func (x *GetStatusResponse_Link) Reset() {
 	*x = GetStatusResponse_Link{}
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4361,7 +4642,7 @@ func (x *GetStatusResponse_Link) String() string {
 func (*GetStatusResponse_Link) ProtoMessage() {}
 
 func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_coordinator_proto_msgTypes[56]
+	mi := &file_tieline_v1_coordinator_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4374,7 +4655,7 @@ func (x *GetStatusResponse_Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse_Link.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse_Link) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{51, 0}
+	return file_tieline_v1_coordinator_proto_rawDescGZIP(), []int{56, 0}
 }
 
 func (x *GetStatusResponse_Link) GetTo() string {
@@ -4531,7 +4812,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\tSTAGE_FIX\x10\x03\x12\x10\n" +
 	"\fSTAGE_SETTLE\x10\x04\x12\x11\n" +
 	"\rSTAGE_CONFIRM\x10\x05\x12\x11\n" +
-	"\rSTAGE_PUBLISH\x10\x06\"\xbd\f\n" +
+	"\rSTAGE_PUBLISH\x10\x06\"\x89\r\n" +
 	"\x03Run\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.tieline.v1.SubmitRunRequestR\arequest\x128\n" +
@@ -4562,7 +4843,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bwarnings\x18\x19 \x03(\tR\bwarnings\x12!\n" +
 	"\fsubmitted_by\x182 \x01(\tR\vsubmittedBy\x12!\n" +
 	"\fcancelled_by\x183 \x01(\tR\vcancelledBy\x12#\n" +
-	"\rgrid_revision\x184 \x01(\x04R\fgridRevision\x12<\n" +
+	"\rgrid_revision\x184 \x01(\x04R\fgridRevision\x12\x1f\n" +
+	"\voperator_of\x18n \x01(\tR\n" +
+	"operatorOf\x12)\n" +
+	"\x10private_scenario\x18o \x01(\bR\x0fprivateScenario\x12<\n" +
 	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"e\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -4707,16 +4991,31 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x10CancelRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"6\n" +
 	"\x11CancelRunResponse\x12!\n" +
-	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"I\n" +
+	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\"\x9d\x01\n" +
 	"\x12GetScheduleRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
-	"\bin_force\x18( \x01(\bR\ainForce\"G\n" +
+	"\bin_force\x18( \x01(\bR\ainForce\x12\x19\n" +
+	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01\x12-\n" +
+	"\x04wait\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04waitB\b\n" +
+	"\x06_after\"G\n" +
 	"\x13GetScheduleResponse\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.tieline.v1.ScheduleR\bschedule\"[\n" +
 	"\x19RevokeStandingVoteRequest\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x1c\n" +
-	"\x1aRevokeStandingVoteResponse\"v\n" +
+	"\x1aRevokeStandingVoteResponse\"p\n" +
+	"\x05Quota\x12\x12\n" +
+	"\x04area\x18\x01 \x01(\tR\x04area\x12\x12\n" +
+	"\x04most\x18\x02 \x01(\rR\x04most\x12+\n" +
+	"\x03per\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03per\x12\x12\n" +
+	"\x04used\x18\x04 \x01(\rR\x04used\"f\n" +
+	"\x0fSetQuotaRequest\x12'\n" +
+	"\x05quota\x18\x01 \x01(\v2\x11.tieline.v1.QuotaR\x05quota\x12*\n" +
+	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x12\n" +
+	"\x10SetQuotaResponse\"\x13\n" +
+	"\x11ListQuotasRequest\"?\n" +
+	"\x12ListQuotasResponse\x12)\n" +
+	"\x06quotas\x18\x01 \x03(\v2\x11.tieline.v1.QuotaR\x06quotas\"v\n" +
 	"\x13SetTimetableRequest\x123\n" +
 	"\ttimetable\x18\x01 \x01(\v2\x15.tieline.v1.TimetableR\ttimetable\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\"\x16\n" +
@@ -4763,7 +5062,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06damage\x18\x06 \x01(\tR\x06damage\x12'\n" +
 	"\x0farchive_trouble\x18\x14 \x01(\tR\x0earchiveTroubleB\f\n" +
 	"\n" +
-	"_days_left2\x87\f\n" +
+	"_days_left2\x9b\r\n" +
 	"\x12CoordinatorService\x12E\n" +
 	"\bLoadGrid\x12\x1b.tieline.v1.LoadGridRequest\x1a\x1c.tieline.v1.LoadGridResponse\x12K\n" +
 	"\n" +
@@ -4779,7 +5078,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\bGetTrace\x12\x1b.tieline.v1.GetTraceRequest\x1a\x1c.tieline.v1.GetTraceResponse\x12E\n" +
 	"\bListRuns\x12\x1b.tieline.v1.ListRunsRequest\x1a\x1c.tieline.v1.ListRunsResponse\x12H\n" +
 	"\tCancelRun\x12\x1c.tieline.v1.CancelRunRequest\x1a\x1d.tieline.v1.CancelRunResponse\x12N\n" +
-	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12Q\n" +
+	"\vGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12E\n" +
+	"\bSetQuota\x12\x1b.tieline.v1.SetQuotaRequest\x1a\x1c.tieline.v1.SetQuotaResponse\x12K\n" +
+	"\n" +
+	"ListQuotas\x12\x1d.tieline.v1.ListQuotasRequest\x1a\x1e.tieline.v1.ListQuotasResponse\x12Q\n" +
 	"\fSetTimetable\x12\x1f.tieline.v1.SetTimetableRequest\x1a .tieline.v1.SetTimetableResponse\x12Q\n" +
 	"\fGetTimetable\x12\x1f.tieline.v1.GetTimetableRequest\x1a .tieline.v1.GetTimetableResponse\x12c\n" +
 	"\x12RevokeStandingVote\x12%.tieline.v1.RevokeStandingVoteRequest\x1a&.tieline.v1.RevokeStandingVoteResponse\x12H\n" +
@@ -4802,7 +5104,7 @@ func file_tieline_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_tieline_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(Progress_Stage)(0),                // 0: tieline.v1.Progress.Stage
 	(Run_Outcome)(0),                   // 1: tieline.v1.Run.Outcome
@@ -4855,158 +5157,172 @@ var file_tieline_v1_coordinator_proto_goTypes = []any{
 	(*GetScheduleResponse)(nil),        // 48: tieline.v1.GetScheduleResponse
 	(*RevokeStandingVoteRequest)(nil),  // 49: tieline.v1.RevokeStandingVoteRequest
 	(*RevokeStandingVoteResponse)(nil), // 50: tieline.v1.RevokeStandingVoteResponse
-	(*SetTimetableRequest)(nil),        // 51: tieline.v1.SetTimetableRequest
-	(*SetTimetableResponse)(nil),       // 52: tieline.v1.SetTimetableResponse
-	(*GetTimetableRequest)(nil),        // 53: tieline.v1.GetTimetableRequest
-	(*GetTimetableResponse)(nil),       // 54: tieline.v1.GetTimetableResponse
-	(*GetStatusRequest)(nil),           // 55: tieline.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 56: tieline.v1.GetStatusResponse
-	(*StoreHealth)(nil),                // 57: tieline.v1.StoreHealth
-	(*Limit_Weight)(nil),               // 58: tieline.v1.Limit.Weight
-	nil,                                // 59: tieline.v1.Progress.SolvesEntry
-	(*Progress_Sample)(nil),            // 60: tieline.v1.Progress.Sample
-	(*GetStatusResponse_Link)(nil),     // 61: tieline.v1.GetStatusResponse.Link
-	(*Tie)(nil),                        // 62: tieline.v1.Tie
-	(*timestamppb.Timestamp)(nil),      // 63: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 64: google.protobuf.Duration
-	(*Flow)(nil),                       // 65: tieline.v1.Flow
-	(*Ticket)(nil),                     // 66: tieline.v1.Ticket
-	(*Expiry)(nil),                     // 67: tieline.v1.Expiry
-	(*ListAuditRequest)(nil),           // 68: tieline.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),          // 69: tieline.v1.ListAuditResponse
+	(*Quota)(nil),                      // 51: tieline.v1.Quota
+	(*SetQuotaRequest)(nil),            // 52: tieline.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),           // 53: tieline.v1.SetQuotaResponse
+	(*ListQuotasRequest)(nil),          // 54: tieline.v1.ListQuotasRequest
+	(*ListQuotasResponse)(nil),         // 55: tieline.v1.ListQuotasResponse
+	(*SetTimetableRequest)(nil),        // 56: tieline.v1.SetTimetableRequest
+	(*SetTimetableResponse)(nil),       // 57: tieline.v1.SetTimetableResponse
+	(*GetTimetableRequest)(nil),        // 58: tieline.v1.GetTimetableRequest
+	(*GetTimetableResponse)(nil),       // 59: tieline.v1.GetTimetableResponse
+	(*GetStatusRequest)(nil),           // 60: tieline.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 61: tieline.v1.GetStatusResponse
+	(*StoreHealth)(nil),                // 62: tieline.v1.StoreHealth
+	(*Limit_Weight)(nil),               // 63: tieline.v1.Limit.Weight
+	nil,                                // 64: tieline.v1.Progress.SolvesEntry
+	(*Progress_Sample)(nil),            // 65: tieline.v1.Progress.Sample
+	(*GetStatusResponse_Link)(nil),     // 66: tieline.v1.GetStatusResponse.Link
+	(*Tie)(nil),                        // 67: tieline.v1.Tie
+	(*timestamppb.Timestamp)(nil),      // 68: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 69: google.protobuf.Duration
+	(*Flow)(nil),                       // 70: tieline.v1.Flow
+	(*Ticket)(nil),                     // 71: tieline.v1.Ticket
+	(*Expiry)(nil),                     // 72: tieline.v1.Expiry
+	(*ListAuditRequest)(nil),           // 73: tieline.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),          // 74: tieline.v1.ListAuditResponse
 }
 var file_tieline_v1_coordinator_proto_depIdxs = []int32{
-	62,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
-	63,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
+	67,  // 0: tieline.v1.Grid.ties:type_name -> tieline.v1.Tie
+	68,  // 1: tieline.v1.Grid.start:type_name -> google.protobuf.Timestamp
 	10,  // 2: tieline.v1.Grid.outages:type_name -> tieline.v1.TieOutage
 	10,  // 3: tieline.v1.Grid.forgotten_outages:type_name -> tieline.v1.TieOutage
 	10,  // 4: tieline.v1.Grid.marked_outages:type_name -> tieline.v1.TieOutage
-	62,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
+	67,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
 	8,   // 6: tieline.v1.Grid.listed_series:type_name -> tieline.v1.TieSeries
-	64,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
+	69,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
 	6,   // 8: tieline.v1.Grid.limits:type_name -> tieline.v1.Limit
-	58,  // 9: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
-	58,  // 10: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
+	63,  // 9: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
+	63,  // 10: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
 	8,   // 11: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
-	63,  // 12: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
-	63,  // 13: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	63,  // 14: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	68,  // 12: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
+	68,  // 13: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	68,  // 14: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
 	13,  // 15: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
 	8,   // 16: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
-	63,  // 17: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
+	68,  // 17: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
 	12,  // 18: tieline.v1.GridPatch.limits:type_name -> tieline.v1.LimitPatch
 	6,   // 19: tieline.v1.LimitPatch.limit:type_name -> tieline.v1.Limit
-	62,  // 20: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	65,  // 21: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	63,  // 22: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	67,  // 20: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	70,  // 21: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	68,  // 22: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
 	7,   // 23: tieline.v1.Schedule.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	63,  // 24: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
-	63,  // 25: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
+	68,  // 24: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
+	68,  // 25: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
 	0,   // 26: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	59,  // 27: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	60,  // 28: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	64,  // 27: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	65,  // 28: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
 	37,  // 29: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	63,  // 30: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	63,  // 31: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	63,  // 32: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	68,  // 30: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	68,  // 31: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	68,  // 32: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
 	16,  // 33: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
 	1,   // 34: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
 	2,   // 35: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	65,  // 36: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	63,  // 37: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	70,  // 36: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	68,  // 37: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
 	20,  // 38: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
 	7,   // 39: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	64,  // 40: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	64,  // 41: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	64,  // 42: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	64,  // 43: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	64,  // 44: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	69,  // 40: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	69,  // 41: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	69,  // 42: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	69,  // 43: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	69,  // 44: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
 	18,  // 45: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
 	3,   // 46: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	63,  // 47: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	63,  // 48: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	68,  // 47: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	68,  // 48: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
 	4,   // 49: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
 	5,   // 50: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	66,  // 51: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	71,  // 51: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
 	5,   // 52: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
 	37,  // 53: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
 	11,  // 54: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	66,  // 55: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	66,  // 56: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	71,  // 55: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	71,  // 56: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
 	10,  // 57: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
 	10,  // 58: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
 	10,  // 59: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
-	66,  // 60: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	71,  // 60: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
 	10,  // 61: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	63,  // 62: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	68,  // 62: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
 	5,   // 63: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
 	9,   // 64: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
-	66,  // 65: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	64,  // 66: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	63,  // 67: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	71,  // 65: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	69,  // 66: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	68,  // 67: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
 	18,  // 68: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
 	17,  // 69: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	64,  // 70: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	69,  // 70: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
 	17,  // 71: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
 	17,  // 72: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	60,  // 73: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	65,  // 73: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
 	17,  // 74: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
 	17,  // 75: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	14,  // 76: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	66,  // 77: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
-	19,  // 78: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	66,  // 79: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	19,  // 80: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	20,  // 81: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	20,  // 82: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	61,  // 83: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	67,  // 84: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	57,  // 85: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	15,  // 86: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
-	0,   // 87: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	21,  // 88: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	23,  // 89: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	25,  // 90: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	27,  // 91: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	29,  // 92: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	31,  // 93: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	33,  // 94: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	35,  // 95: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	37,  // 96: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	39,  // 97: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	41,  // 98: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	43,  // 99: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	45,  // 100: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	47,  // 101: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	51,  // 102: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	53,  // 103: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	49,  // 104: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
-	68,  // 105: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	55,  // 106: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	22,  // 107: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	24,  // 108: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	26,  // 109: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	28,  // 110: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	30,  // 111: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	32,  // 112: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	34,  // 113: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	36,  // 114: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	38,  // 115: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	40,  // 116: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	42,  // 117: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	44,  // 118: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	46,  // 119: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	48,  // 120: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	52,  // 121: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	54,  // 122: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	50,  // 123: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
-	69,  // 124: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	56,  // 125: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	107, // [107:126] is the sub-list for method output_type
-	88,  // [88:107] is the sub-list for method input_type
-	88,  // [88:88] is the sub-list for extension type_name
-	88,  // [88:88] is the sub-list for extension extendee
-	0,   // [0:88] is the sub-list for field type_name
+	69,  // 76: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
+	14,  // 77: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	71,  // 78: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
+	69,  // 79: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
+	51,  // 80: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
+	71,  // 81: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
+	51,  // 82: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
+	19,  // 83: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	71,  // 84: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	19,  // 85: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	20,  // 86: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	20,  // 87: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	66,  // 88: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	72,  // 89: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	62,  // 90: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	15,  // 91: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
+	0,   // 92: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	21,  // 93: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	23,  // 94: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	25,  // 95: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	27,  // 96: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	29,  // 97: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	31,  // 98: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	33,  // 99: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	35,  // 100: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	37,  // 101: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	39,  // 102: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	41,  // 103: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	43,  // 104: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	45,  // 105: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	47,  // 106: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	52,  // 107: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
+	54,  // 108: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
+	56,  // 109: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	58,  // 110: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	49,  // 111: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
+	73,  // 112: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	60,  // 113: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	22,  // 114: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	24,  // 115: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	26,  // 116: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	28,  // 117: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	30,  // 118: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	32,  // 119: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	34,  // 120: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	36,  // 121: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	38,  // 122: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	40,  // 123: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	42,  // 124: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	44,  // 125: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	46,  // 126: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	48,  // 127: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	53,  // 128: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
+	55,  // 129: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
+	57,  // 130: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	59,  // 131: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	50,  // 132: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
+	74,  // 133: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	61,  // 134: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	114, // [114:135] is the sub-list for method output_type
+	93,  // [93:114] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }
@@ -5025,15 +5341,16 @@ func file_tieline_v1_coordinator_proto_init() {
 		(*Improvement_GapShare)(nil),
 	}
 	file_tieline_v1_coordinator_proto_msgTypes[26].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[52].OneofWrappers = []any{}
-	file_tieline_v1_coordinator_proto_msgTypes[55].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[42].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[57].OneofWrappers = []any{}
+	file_tieline_v1_coordinator_proto_msgTypes[60].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_coordinator_proto_rawDesc), len(file_tieline_v1_coordinator_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   57,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

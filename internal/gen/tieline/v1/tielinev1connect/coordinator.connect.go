@@ -77,6 +77,12 @@ const (
 	// CoordinatorServiceGetScheduleProcedure is the fully-qualified name of the CoordinatorService's
 	// GetSchedule RPC.
 	CoordinatorServiceGetScheduleProcedure = "/tieline.v1.CoordinatorService/GetSchedule"
+	// CoordinatorServiceSetQuotaProcedure is the fully-qualified name of the CoordinatorService's
+	// SetQuota RPC.
+	CoordinatorServiceSetQuotaProcedure = "/tieline.v1.CoordinatorService/SetQuota"
+	// CoordinatorServiceListQuotasProcedure is the fully-qualified name of the CoordinatorService's
+	// ListQuotas RPC.
+	CoordinatorServiceListQuotasProcedure = "/tieline.v1.CoordinatorService/ListQuotas"
 	// CoordinatorServiceSetTimetableProcedure is the fully-qualified name of the CoordinatorService's
 	// SetTimetable RPC.
 	CoordinatorServiceSetTimetableProcedure = "/tieline.v1.CoordinatorService/SetTimetable"
@@ -113,16 +119,21 @@ type CoordinatorServiceClient interface {
 	// run is refused until this has been called. At other times it does nothing.
 	ConfirmFiles(context.Context, *v1.ConfirmFilesRequest) (*v1.ConfirmFilesResponse, error)
 	// SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
+	// An operator may submit only what-ifs, within its area's quota.
 	SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error)
 	// GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long.
 	GetRun(context.Context, *v1.GetRunRequest) (*v1.GetRunResponse, error)
 	// GetTrace reads a line for each round that a run has finished, whether or not it has an outcome.
 	GetTrace(context.Context, *v1.GetTraceRequest) (*v1.GetTraceResponse, error)
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
-	// CancelRun refuses a run, unless it already has an outcome.
+	// CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs.
 	CancelRun(context.Context, *v1.CancelRunRequest) (*v1.CancelRunResponse, error)
-	// GetSchedule is a linearizable read of one whole version.
+	// GetSchedule is a linearizable read of one whole version. It can also wait for the next.
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
+	// SetQuota says how many what-ifs an area's operator may submit. Until it is called, none.
+	SetQuota(context.Context, *v1.SetQuotaRequest) (*v1.SetQuotaResponse, error)
+	// ListQuotas lists the quotas that are above zero. An operator gets only its own.
+	ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error)
 	// SetTimetable replaces the timetable, from its next slot on.
 	SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error)
 	// GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
@@ -231,6 +242,18 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("GetSchedule")),
 			connect.WithClientOptions(opts...),
 		),
+		setQuota: connect.NewClient[v1.SetQuotaRequest, v1.SetQuotaResponse](
+			httpClient,
+			baseURL+CoordinatorServiceSetQuotaProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("SetQuota")),
+			connect.WithClientOptions(opts...),
+		),
+		listQuotas: connect.NewClient[v1.ListQuotasRequest, v1.ListQuotasResponse](
+			httpClient,
+			baseURL+CoordinatorServiceListQuotasProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("ListQuotas")),
+			connect.WithClientOptions(opts...),
+		),
 		setTimetable: connect.NewClient[v1.SetTimetableRequest, v1.SetTimetableResponse](
 			httpClient,
 			baseURL+CoordinatorServiceSetTimetableProcedure,
@@ -280,6 +303,8 @@ type coordinatorServiceClient struct {
 	listRuns           *connect.Client[v1.ListRunsRequest, v1.ListRunsResponse]
 	cancelRun          *connect.Client[v1.CancelRunRequest, v1.CancelRunResponse]
 	getSchedule        *connect.Client[v1.GetScheduleRequest, v1.GetScheduleResponse]
+	setQuota           *connect.Client[v1.SetQuotaRequest, v1.SetQuotaResponse]
+	listQuotas         *connect.Client[v1.ListQuotasRequest, v1.ListQuotasResponse]
 	setTimetable       *connect.Client[v1.SetTimetableRequest, v1.SetTimetableResponse]
 	getTimetable       *connect.Client[v1.GetTimetableRequest, v1.GetTimetableResponse]
 	revokeStandingVote *connect.Client[v1.RevokeStandingVoteRequest, v1.RevokeStandingVoteResponse]
@@ -413,6 +438,24 @@ func (c *coordinatorServiceClient) GetSchedule(ctx context.Context, req *v1.GetS
 	return nil, err
 }
 
+// SetQuota calls tieline.v1.CoordinatorService.SetQuota.
+func (c *coordinatorServiceClient) SetQuota(ctx context.Context, req *v1.SetQuotaRequest) (*v1.SetQuotaResponse, error) {
+	response, err := c.setQuota.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListQuotas calls tieline.v1.CoordinatorService.ListQuotas.
+func (c *coordinatorServiceClient) ListQuotas(ctx context.Context, req *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error) {
+	response, err := c.listQuotas.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetTimetable calls tieline.v1.CoordinatorService.SetTimetable.
 func (c *coordinatorServiceClient) SetTimetable(ctx context.Context, req *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error) {
 	response, err := c.setTimetable.CallUnary(ctx, connect.NewRequest(req))
@@ -477,16 +520,21 @@ type CoordinatorServiceHandler interface {
 	// run is refused until this has been called. At other times it does nothing.
 	ConfirmFiles(context.Context, *v1.ConfirmFilesRequest) (*v1.ConfirmFilesResponse, error)
 	// SubmitRun accepts a run durably. The same key again returns the same run and starts no other.
+	// An operator may submit only what-ifs, within its area's quota.
 	SubmitRun(context.Context, *v1.SubmitRunRequest) (*v1.SubmitRunResponse, error)
 	// GetRun reads a run. With `wait` it returns at the outcome, or with the progress after that long.
 	GetRun(context.Context, *v1.GetRunRequest) (*v1.GetRunResponse, error)
 	// GetTrace reads a line for each round that a run has finished, whether or not it has an outcome.
 	GetTrace(context.Context, *v1.GetTraceRequest) (*v1.GetTraceResponse, error)
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
-	// CancelRun refuses a run, unless it already has an outcome.
+	// CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs.
 	CancelRun(context.Context, *v1.CancelRunRequest) (*v1.CancelRunResponse, error)
-	// GetSchedule is a linearizable read of one whole version.
+	// GetSchedule is a linearizable read of one whole version. It can also wait for the next.
 	GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error)
+	// SetQuota says how many what-ifs an area's operator may submit. Until it is called, none.
+	SetQuota(context.Context, *v1.SetQuotaRequest) (*v1.SetQuotaResponse, error)
+	// ListQuotas lists the quotas that are above zero. An operator gets only its own.
+	ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error)
 	// SetTimetable replaces the timetable, from its next slot on.
 	SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error)
 	// GetTimetable reads the timetable, its next slot, and what became of the earlier ones.
@@ -591,6 +639,18 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("GetSchedule")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceSetQuotaHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceSetQuotaProcedure,
+		svc.SetQuota,
+		connect.WithSchema(coordinatorServiceMethods.ByName("SetQuota")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceListQuotasHandler := connect.NewUnaryHandlerSimple(
+		CoordinatorServiceListQuotasProcedure,
+		svc.ListQuotas,
+		connect.WithSchema(coordinatorServiceMethods.ByName("ListQuotas")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceSetTimetableHandler := connect.NewUnaryHandlerSimple(
 		CoordinatorServiceSetTimetableProcedure,
 		svc.SetTimetable,
@@ -651,6 +711,10 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceCancelRunHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetScheduleProcedure:
 			coordinatorServiceGetScheduleHandler.ServeHTTP(w, r)
+		case CoordinatorServiceSetQuotaProcedure:
+			coordinatorServiceSetQuotaHandler.ServeHTTP(w, r)
+		case CoordinatorServiceListQuotasProcedure:
+			coordinatorServiceListQuotasHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSetTimetableProcedure:
 			coordinatorServiceSetTimetableHandler.ServeHTTP(w, r)
 		case CoordinatorServiceGetTimetableProcedure:
@@ -724,6 +788,14 @@ func (UnimplementedCoordinatorServiceHandler) CancelRun(context.Context, *v1.Can
 
 func (UnimplementedCoordinatorServiceHandler) GetSchedule(context.Context, *v1.GetScheduleRequest) (*v1.GetScheduleResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.GetSchedule is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) SetQuota(context.Context, *v1.SetQuotaRequest) (*v1.SetQuotaResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.SetQuota is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) ListQuotas(context.Context, *v1.ListQuotasRequest) (*v1.ListQuotasResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tieline.v1.CoordinatorService.ListQuotas is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) SetTimetable(context.Context, *v1.SetTimetableRequest) (*v1.SetTimetableResponse, error) {

@@ -1,0 +1,43 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+var errVoid = fmt.Errorf("%w: its number was given up when the coordinator was restored", ErrNotFound)
+
+// Versions is a group's sequence of versions: a Ledger or an Area.
+type Versions interface {
+	Latest(context.Context) (uint64, error)
+	Schedule(ctx context.Context, number uint64) (*pb.Schedule, error)
+	// CountKey is written whenever the group gains a version.
+	CountKey() string
+}
+
+func (Ledger) CountKey() string { return latestKey }
+func (Area) CountKey() string   { return installedKey }
+
+// Next reads the first version after a number, passing over those that a restore gave up. It returns nil if
+// there is none yet. The latest version is asked for last, so that an area which is cut off still gives what it has.
+func Next(ctx context.Context, versions Versions, after uint64) (*pb.Schedule, error) {
+	for latest := uint64(0); ; {
+		schedule, err := versions.Schedule(ctx, max(after, after+1)) // It must not wrap round to 0, the latest.
+		if errors.Is(err, errVoid) {
+			after++
+			continue
+		}
+		if !errors.Is(err, ErrNotFound) || latest > after {
+			return schedule, err
+		}
+		if latest, err = versions.Latest(ctx); err != nil || latest == after {
+			return nil, err
+		}
+		if latest < after { // To wait would be to miss the versions up to that one.
+			return nil, fmt.Errorf("after: version %d: %w: the latest is %d", after, ErrNotFound, latest)
+		}
+	}
+}
