@@ -17,9 +17,9 @@ import psutil
 from prometheus_client.parser import text_string_to_metric_families
 from tieline.cli.options import solve_floors
 from tieline.client import Access, Coordinator, UnavailableError
-from tieline.operations.cluster.processes import program
 from tieline.operations.party.enrolment import monitor_at
 from tieline.operations.party.party import Party, replica_name
+from tieline.operations.programs import program
 
 FIRST_PORT = 9400
 REPLICAS = 3

@@ -13,6 +13,7 @@ from typing import Any
 import psutil
 from tieline.client import group_client
 from tieline.operations.cluster import Cluster, processes
+from tieline.operations.programs import program
 
 from tests.chains.forked import ForkedCommand
 from tests.cluster.rig import Done
@@ -101,7 +102,7 @@ class LocalCluster:
     def _daemon(self, command: str, group: str | None) -> None:
         replica = Cluster.open(self._dir).replicas(group)[0]
         self.note(f"$ tielined {command} {replica.name}")
-        words = processes.program("tielined"), command, replica.config, self._folder / "backup"
+        words = program("tielined"), command, replica.config, self._folder / "backup"
         done = subprocess.run(list(map(str, words)), capture_output=True, text=True, check=False)
         assert done.returncode == 0, f"{command} failed: {done.stderr}"
 

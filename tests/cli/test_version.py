@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from tieline.client.protocol import PROTOCOL
-from tieline.operations.cluster.processes import program
+from tieline.operations.programs import program
 
 from tests.docs.markdown import ROOT
 

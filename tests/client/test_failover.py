@@ -12,7 +12,7 @@ import pytest
 from tieline.client import BadRequestError, Coordinator, Endpoint, MismatchError, UnavailableError
 from tieline.client import coordinator as coordinator_module
 from tieline.client.protocol import PROTOCOL
-from tieline.operations.cluster.processes import program
+from tieline.operations.programs import program
 from tieline.v1 import coordinator_pb2 as pb
 
 from tests.client.servers import Servers

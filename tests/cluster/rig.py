@@ -13,7 +13,8 @@ from typing import Any
 
 from tieline.client import Coordinator, group_client
 from tieline.generate import Networks, Settings, generate
-from tieline.operations.cluster import Cluster, processes
+from tieline.operations.cluster import Cluster
+from tieline.operations.programs import program
 from tieline.reference.audit import audit
 from tieline.study import load_study, read_result
 from tieline.v1.coordinator_pb2 import Run
@@ -49,7 +50,7 @@ class Command:
     """`tieline`, started in the background."""
 
     def __init__(self, *arguments: object) -> None:
-        words = [str(word) for word in (processes.program("tieline"), *arguments)]
+        words = [str(word) for word in (program("tieline"), *arguments)]
         pipe = subprocess.PIPE
         self._process = subprocess.Popen(words, stdout=pipe, stderr=pipe, text=True)
 

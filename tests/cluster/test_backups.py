@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from tieline.client import Gateway, UnavailableError
 from tieline.operations.cluster import Cluster, Node, processes
+from tieline.operations.programs import program
 
 from tests.cluster.rig import BASIN, NORTH, Rig, tieline
 from tests.privacy import nodes
@@ -49,7 +50,7 @@ def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(ri
     shutil.rmtree(archive)
     (warning,) = eventually(lambda: rig("status", "--json").json()["warnings"])
     assert "cannot use its archive" in warning
-    command = [str(processes.program("tielined")), "backup", str(replica.config), str(backup)]
+    command = [str(program("tielined")), "backup", str(replica.config), str(backup)]
     assert b"--without-archive" in subprocess.run(command, capture_output=True, check=False).stderr
 
     # The spares would make up for files that the backup lacks.
@@ -72,11 +73,11 @@ def test_a_backup_goes_through_a_link_and_replaces_nothing_but_a_file(tmp_path: 
         replica = Cluster.open(rig.folder).replicas(None)[0]
         nodes.back_up(replica, link)
         assert [file.read_text() for file in tmp_path.glob("stored.*")] == ["last week's backup"]
-        tielined, before = processes.program("tielined"), stored.read_bytes()
+        tielined, before = program("tielined"), stored.read_bytes()
         subprocess.run([tielined, "backup", "--keep", "1", replica.config, link], check=True)
         assert [file.read_bytes() for file in tmp_path.glob("stored.*")] == [before]
         for path in (pipe, dangling):
-            command = [str(processes.program("tielined")), "backup", str(replica.config), str(path)]
+            command = [str(program("tielined")), "backup", str(replica.config), str(path)]
             done = subprocess.run(command, capture_output=True, text=True, check=False)
             assert done.returncode
             assert str(path) in done.stderr
@@ -127,7 +128,7 @@ def test_the_archive_and_the_store_can_come_from_two_backups(rig: Rig) -> None:
     rig.commit()
     rig.commit()
     eventually((archive / f"version/{version + 1:012}.gz").exists)
-    tielined = processes.program("tielined")
+    tielined = program("tielined")
     nodes.back_up(replica, weekly := replica.folder / "weekly")
     daily = replica.folder / "daily"
     subprocess.run([tielined, "backup", "--without-archive", replica.config, daily], check=True)
@@ -156,7 +157,7 @@ def test_a_system_without_versions_refuses_another_systems_backups(
             shutil.rmtree(replica.data_dir)
             (replica.folder / "trust.json.group").unlink(missing_ok=True)  # as on a new machine
             command = [
-                str(processes.program("tielined")),
+                str(program("tielined")),
                 "restore",
                 str(replica.config),
                 str(backup),
@@ -213,7 +214,7 @@ def founded_again(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Rig]:
 def restore(replica: Node, backup: Path, *options: str) -> subprocess.CompletedProcess[str]:
     nodes.stop(replica)
     shutil.rmtree(replica.data_dir, ignore_errors=True)
-    command = [processes.program("tielined"), "restore", *options, replica.config, backup]
+    command = [program("tielined"), "restore", *options, replica.config, backup]
     return subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
 
 

@@ -81,7 +81,7 @@ def test_nodes_started_by_hand_take_part(tmp_path: Path) -> None:
         eventually(lambda: not any(map(processes.is_alive, doomed)))
         started = {
             name: subprocess.Popen(
-                [processes.program(program), verb, "node.json"], cwd=rig.folder / "nodes" / name
+                [program(program), verb, "node.json"], cwd=rig.folder / "nodes" / name
             )
             for name, (program, verb) in by_hand.items()
         }

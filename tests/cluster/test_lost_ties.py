@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from tieline.client import Coordinator, Gateway, UnavailableError
 from tieline.operations.cluster import Cluster, processes
+from tieline.operations.programs import program
 from tieline.v1.coordinator_pb2 import Run
 
 from tests.privacy import nodes
@@ -51,9 +52,7 @@ def restore(cluster, party, *options):
     nodes.stop(node)
     shutil.rmtree(node.data_dir)
     backup = node.folder / "backup"
-    subprocess.run(
-        [processes.program("tielined"), "restore", *options, node.config, backup], check=True
-    )
+    subprocess.run([program("tielined"), "restore", *options, node.config, backup], check=True)
     processes.start(node)
 
 

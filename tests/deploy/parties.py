@@ -19,8 +19,8 @@ from typing import Any
 from tieline.cli.app import app
 from tieline.client import Access, Coordinator
 from tieline.client.improving import improvement
-from tieline.operations.cluster.processes import program
 from tieline.operations.party.party import Party, replica_name
+from tieline.operations.programs import program
 from tieline.v1.coordinator_pb2 import Run
 from typer.testing import CliRunner
 

@@ -13,7 +13,7 @@ from tests.cluster.rig import tieline
 def test_a_folder_that_systemd_would_not_find_is_refused(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(enrolment, "_UNITS_FOLDER", tmp_path)
+    monkeypatch.setattr(enrolment, "UNITS_FOLDER", tmp_path)
     for name in ("zürich-gateway-0", "north gateway"):
         with pytest.raises(BadRequestError, match="systemd"):
             enrolment.request(tmp_path / name)

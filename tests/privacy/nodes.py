@@ -10,6 +10,7 @@ from pathlib import Path
 from tieline.common import files
 from tieline.operations.cluster import Cluster, Node, Settings, lifecycle, processes
 from tieline.operations.cluster.founding import found
+from tieline.operations.programs import program
 
 from tests.privacy.markers import AREAS, write_study
 
@@ -40,7 +41,7 @@ def stop(node: Node) -> None:
 def give_a_new_store(node: Node) -> None:
     stop(node)
     shutil.rmtree(node.data_dir)
-    subprocess.run([processes.program("tielined"), "init", node.config], check=True)
+    subprocess.run([program("tielined"), "init", node.config], check=True)
 
 
 def back_up(node: Node, file: Path) -> None:
@@ -56,4 +57,4 @@ def restore(node: Node, file: Path) -> None:
 
 
 def _maintain(verb: str, node: Node, file: Path) -> None:
-    subprocess.run([processes.program("tielined"), verb, node.config, file], check=True)
+    subprocess.run([program("tielined"), verb, node.config, file], check=True)

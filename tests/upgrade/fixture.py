@@ -14,7 +14,8 @@ from typing import Any
 
 import pytest
 from tieline.client import Coordinator, Gateway
-from tieline.operations.cluster import Cluster, Node, lifecycle, processes
+from tieline.operations.cluster import Cluster, Node, lifecycle
+from tieline.operations.programs import program
 
 from tests.cluster.rig import Done, tieline, write_json
 from tests.upgrade.make_fixture import VERSIONS
@@ -52,9 +53,7 @@ class Fixture:
         for replica in replicas:
             shutil.rmtree(replica.data_dir)
         file = self.root / "backups" / backup / replicas[0].name.removesuffix("-0")
-        subprocess.run(
-            [processes.program("tielined"), "restore", replicas[0].config, file], check=True
-        )
+        subprocess.run([program("tielined"), "restore", replicas[0].config, file], check=True)
 
     def result(self, version: int) -> dict[str, Any]:
         """As `schedule --out` has it, without the time that a command takes to start."""

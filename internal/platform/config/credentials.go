@@ -86,7 +86,7 @@ func (n *Node) checkHost(certificate tls.Certificate) error {
 
 // Reload takes up a new certificate or a later trust file. After an error the old ones stay in use.
 func (n *Node) Reload() error {
-	return errors.Join(n.reloadTrust(), n.reloadCertificate(), n.saveCard())
+	return errors.Join(n.reloadTrust(), n.saveRenewal(), n.reloadCertificate(), n.saveCard())
 }
 
 // reloadTrust asks for no signature: whoever can write the file can also replace the program.
@@ -103,6 +103,18 @@ func (n *Node) reloadTrust() error {
 		return nil
 	}
 	return errors.Join(err, n.saveTrust(current.Document))
+}
+
+// saveRenewal goes by the certificate on disk, so that it never overwrites one for a new key.
+func (n *Node) saveRenewal() error {
+	held, err := n.readCertificate()
+	if err != nil {
+		return nil // reloadCertificate reports it.
+	}
+	if chain := n.Credentials.Trust().RenewalOf(held.Leaf); chain != nil {
+		return savePublic(n.TLS.Cert, chain)
+	}
+	return nil
 }
 
 func (n *Node) reloadCertificate() error {

@@ -38,6 +38,8 @@ type Member struct {
 type Trust struct {
 	Own      *Card   `json:"own"`
 	Partners []*Card `json:"partners"`
+	// Renewals are the party's own, oldest first.
+	Renewals []Renewal `json:"renewals"`
 
 	// Document is the file as it was read.
 	Document          []byte `json:"-"`
@@ -77,17 +79,26 @@ func ParseTrust(document []byte) (*Trust, error) {
 			return nil, fmt.Errorf("the authorities of %q: %w", card.Area, err)
 		}
 	}
+	for i := range t.Renewals {
+		if err := t.Renewals[i].parse(); err != nil {
+			return nil, fmt.Errorf("the renewals: %w", err)
+		}
+	}
 	return t, nil
+}
+
+func parseFirst(text string) (*x509.Certificate, error) {
+	block, _ := pem.Decode([]byte(text))
+	if block == nil {
+		return nil, errors.New("one is not in PEM")
+	}
+	return x509.ParseCertificate(block.Bytes)
 }
 
 func (c *Card) parseAuthorities() error {
 	c.roots = x509.NewCertPool()
 	for _, text := range c.Authorities {
-		block, _ := pem.Decode([]byte(text))
-		if block == nil {
-			return errors.New("one is not in PEM")
-		}
-		authority, err := x509.ParseCertificate(block.Bytes)
+		authority, err := parseFirst(text)
 		if err != nil {
 			return err
 		}

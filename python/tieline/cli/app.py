@@ -11,6 +11,7 @@ from tieline.cli import (
     conform,
     demo,
     imports,
+    invitations,
     login,
     nodes,
     outages,
@@ -93,5 +94,8 @@ for panel, commands in PANELS.items():
     for command in commands:
         app.command(rich_help_panel=panel)(command)
 
+parties.party_app.command()(invitations.setup)
+parties.party_app.command()(invitations.invite)
+parties.enrol_app.command()(invitations.join)
 app.add_typer(parties.party_app, name="party", rich_help_panel="Deployment")
 app.add_typer(parties.enrol_app, name="enrol", rich_help_panel="Deployment")

@@ -28,6 +28,11 @@ enrol_app = typer.Typer(help="Get a certificate for a node or a person.", no_arg
 
 Own = Annotated[Path, Argument(metavar="PARTY", help="The folder with your certificate authority.")]
 Holder = Annotated[Path, Argument(metavar="FOLDER", help="The node's or person's folder.")]
+Replicas = Annotated[
+    list[str],
+    Option(metavar="HOST[:PORT]", help="A replica's address. Give this option 1, 3 or 5 times."),
+]
+Area = Annotated[str, Option(help="The area's name. Leave it out for the coordination service.")]
 Role = Annotated[
     str,
     Option(
@@ -54,26 +59,19 @@ _PUBLISH_S = 10.0
 @party_app.command()
 def found(
     folder: Own,
-    replica: Annotated[
-        list[str],
-        Option(
-            metavar="HOST[:PORT]", help="A replica's address. Give this option 1, 3 or 5 times."
-        ),
-    ],
-    area: Annotated[
-        str, Option(help="The area's name. Leave it out for the coordination service.")
-    ] = "",
+    replica: Replicas,
+    area: Area = "",
     as_json: options.Json = False,
 ) -> None:
     """Create your certificate authority, and the card that introduces it to other parties."""
     from tieline.operations.party.party import Party
 
     if area:
-        _check_area_name(area)
+        check_area_name(area)
     party = Party.found(folder, area or None, replica)
     places = {r.name: r.api for r in party.trust.own.replicas}
     lines = [f"{name} is to run at {api}." for name, api in places.items()]
-    _say(as_json, [*lines, _card_line(party)], replicas=places, fingerprint=party.card.fingerprint)
+    _say(as_json, [*lines, card_line(party)], replicas=places, fingerprint=party.card.fingerprint)
 
 
 @party_app.command()
@@ -93,11 +91,9 @@ def admit(
     as_json: options.Json = False,
 ) -> None:
     """Trust another party's card, or accept a newer card from a party that you trust."""
-    from tieline.operations.party.cards import read_card, read_signatures
+    from tieline.operations.party.cards import read_signatures
 
-    sent = read_card(card)
-    if fingerprint.lower().replace("-", "") != sent.fingerprint.replace("-", ""):
-        raise BadRequestError(f"--fingerprint: is not that of {card}. Ask for both again")
+    sent = confirmed_card(card, fingerprint)
     with _changing(folder) as party:
         _check_sender(party, sent, area)
         party.admit(sent, read_signatures(card))
@@ -107,9 +103,7 @@ def admit(
 @party_app.command()
 def expel(
     folder: Own,
-    area: Annotated[
-        str, Option(help="The area's name. Leave it out for the coordination service.")
-    ] = "",
+    area: Area = "",
     as_json: options.Json = False,
 ) -> None:
     """Stop trusting another party. No run that needs it can commit until it is admitted again."""
@@ -157,8 +151,30 @@ def enrol(
 ) -> None:
     """Request, sign and install a certificate in one step, for a folder on this machine."""
     with _signing(folder) as party:
-        party.enrol(holder, role, name, days, **_settings(settings or [], role))
+        party.enrol(holder, role, name, days, **node_settings(settings or [], role))
     _say(as_json, [f"{holder} now holds the credentials of {name}."], name=name, role=role)
+
+
+@party_app.command()
+def renew(
+    folder: Own,
+    names: Annotated[
+        list[str] | None,
+        Argument(metavar="[NAME]...", help="Nodes or people to renew now, even if not due."),
+    ] = None,
+    as_json: options.Json = False,
+) -> None:
+    """Renew the certificates that are due. Their holders keep their keys, and need no visit."""
+    from tieline.client.renewals import take_up_personal
+    from tieline.operations.party.expiry import due
+
+    with _signing(folder) as party:
+        replies = exchange.publish(folder).values()
+        running = (each.holder for reply in replies for each in reply.expiries)
+        renewed = sorted({*due(party, running), *(names or ())})
+        party.renew(renewed)
+        take_up_personal(folder)
+    _publish(party, as_json, *[f"Renewed {name}." for name in renewed] or ["Nothing was due."])
 
 
 @party_app.command()
@@ -169,7 +185,7 @@ def revoke(
         bool,
         Option(
             "--superseded",
-            help="Revoke only the certificates that have been renewed. Without NAME, do this "
+            help="Revoke only the keys that have been replaced. Without NAME, do this "
             "for every node and person.",
         ),
     ] = False,
@@ -192,7 +208,7 @@ def revoke(
             revoked = party.revoke(name)
     lines = [f"Revoked certificate {issued.generation} of {issued.name}." for issued in revoked]
     if party.card != card:
-        lines.append(_card_line(party))
+        lines.append(card_line(party))
     _publish(party, as_json, *lines or ["There was nothing to revoke."])
 
 
@@ -217,7 +233,7 @@ def move(
                 if told
                 else "The old machine cannot tell the workers: enrol each of them again."
             )
-    _publish(party, as_json, *lines, _card_line(party))
+    _publish(party, as_json, *lines, card_line(party))
 
 
 @party_app.command()
@@ -225,7 +241,9 @@ def rotate(folder: Own, as_json: options.Json = False) -> None:
     """Start to replace your authority. Next, renew every certificate and run `retire`."""
     with _changing(folder) as party:
         party.rotate()
-    _publish(party, as_json, "Now renew every certificate.", _card_line(party))
+    _publish(
+        party, as_json, "Now renew every certificate: see `tieline party renew`.", card_line(party)
+    )
 
 
 @party_app.command()
@@ -234,7 +252,7 @@ def retire(folder: Own, as_json: options.Json = False) -> None:
     with _changing(folder) as party:
         _check_renewed(party, party.register.names())
         party.retire()
-    _publish(party, as_json, "The old authority is retired.", _card_line(party))
+    _publish(party, as_json, "The old authority is retired.", card_line(party))
 
 
 @party_app.command()
@@ -245,10 +263,12 @@ def status(folder: Own, as_json: options.Json = False) -> None:
     It is 3 if they have, but a certificate or an authority expires within 30 days.
     """
     from tieline.cli import expiries, screen
+    from tieline.client.renewals import take_up_personal
     from tieline.operations.party import expiry
     from tieline.operations.party.party import Party
 
     party, replies = Party(folder), exchange.publish(folder)
+    take_up_personal(folder)
     shown = {reply.certificate for reply in replies.values()}
     replicas: list[dict[str, object]] = [
         {"replica": name, "release": reply.release or None, "state": reply.trouble or "ready"}
@@ -305,7 +325,7 @@ def accept(
     from tieline.operations.party import enrolment
 
     answer = enrolment.Grant.read(grant)
-    enrolment.accept(holder, answer, **_settings(settings or [], answer.role))
+    enrolment.accept(holder, answer, **node_settings(settings or [], answer.role))
     line = f"{holder} now holds the credentials of {answer.name}."
     _say(as_json, [line], name=answer.name, role=answer.role)
 
@@ -325,10 +345,11 @@ def _signing(folder: Path) -> Iterator[Party]:
 
     Trust.read(folder)
     with files.locked(folder / ".lock"):
-        yield Party(folder)
+        (party := Party(folder)).register_renewals()
+        yield party
 
 
-def _settings(pairs: list[str], role: str) -> dict[str, object]:
+def node_settings(pairs: list[str], role: str) -> dict[str, object]:
     from tieline.operations.party.enrolment import NODE_ROLES
 
     if pairs and role not in NODE_ROLES:
@@ -342,7 +363,16 @@ def _settings(pairs: list[str], role: str) -> dict[str, object]:
         raise BadRequestError(f"--set: must be FIELD=JSON: {error}") from None
 
 
-def _check_area_name(area: str) -> None:
+def confirmed_card(path: Path, fingerprint: str) -> Card:
+    from tieline.operations.party.cards import read_card
+
+    card = read_card(path)
+    if fingerprint.lower().replace("-", "") != card.fingerprint.replace("-", ""):
+        raise BadRequestError(f"--fingerprint: is not that of {path}. Ask for both again")
+    return card
+
+
+def check_area_name(area: str) -> None:
     """A party cannot be renamed, and takes part in no run unless a grid can list its area."""
     from tieline.study.fields import check_file_name
 
@@ -392,7 +422,7 @@ def _check_renewed(party: Party, names: list[str]) -> None:
             )
 
 
-def _card_line(party: Party) -> str:
+def card_line(party: Party) -> str:
     to = "the coordination service" if party.card.area else "every area"
     return f"Send {party.folder / 'card.json'} to {to}. Fingerprint: {party.card.fingerprint}"
 

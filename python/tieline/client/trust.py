@@ -71,18 +71,30 @@ def compact(document: object) -> bytes:
 
 
 @dataclass(frozen=True)
+class Renewal:
+    """A later certificate for a key that its holder already has."""
+
+    name: str
+    generation: int
+    certificate: str  # in PEM, with its chain
+
+
+@dataclass(frozen=True)
 class Trust:
     """A party's own card and those that it has admitted, signed by its authority."""
 
     own: Card
     partners: tuple[Card, ...]
     document: bytes
+    renewals: tuple[Renewal, ...] = ()  # oldest first
 
     @classmethod
     def parse(cls, document: bytes, source: object) -> Self:
         try:
             cards = json.loads(document)["trust"]
-            return cls(Card.of(cards["own"]), tuple(map(Card.of, cards["partners"])), document)
+            partners = tuple(map(Card.of, cards["partners"]))
+            renewals = tuple(Renewal(**fields) for fields in cards.get("renewals", ()))
+            return cls(Card.of(cards["own"]), partners, document, renewals)
         except (ValueError, KeyError, TypeError) as error:
             raise BadRequestError(f"{source}: is not a trust file: {error!r}") from None
 

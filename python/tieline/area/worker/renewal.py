@@ -41,13 +41,19 @@ def _earliest_expiry_s(tls: Tls) -> float:
 
 
 def _follow(config: WorkerConfig, gateways: Replicas[WorkerServiceStub]) -> NoReturn:
+    searched = 0  # the serial of the trust file
     while True:
         time.sleep(INTERVAL_S)
         try:
             if config.tls.trust:
                 folder = config.tls.trust.parent
                 request = ExchangeTrustRequest(serial=Trust.read(folder).own.serial)
-                exchange.take_latest(folder, exchange.ask(gateways.channels, request))
+                trust = exchange.take_latest(folder, exchange.ask(gateways.channels, request))
+                if trust.renewals and trust.own.serial != searched:
+                    from tieline.client.renewals import take_up  # slow to import
+
+                    take_up(trust, config.tls.cert)
+                    searched = trust.own.serial
             if gateways.refresh(config.endpoint(), _LINGER_S):
                 log.info("took up new credentials")
         except Exception as error:

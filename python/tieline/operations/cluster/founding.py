@@ -11,10 +11,10 @@ from pathlib import Path
 
 from tieline.client import BadRequestError, UnavailableError
 from tieline.common import files
-from tieline.operations.cluster import processes
 from tieline.operations.cluster.layout import Cluster, Node, Settings
 from tieline.operations.party.enrolment import monitor_at
 from tieline.operations.party.party import Party
+from tieline.operations.programs import program
 
 # Nobody is there to renew a local cluster's certificates.
 _DAYS = 3650
@@ -138,7 +138,7 @@ def _settings(cluster: Cluster, node: Node, solver: str) -> dict[str, object]:
 
 
 def _initialise(node: Node) -> None:
-    command = [str(processes.program("tielined")), "init", str(node.config)]
+    command = [str(program("tielined")), "init", str(node.config)]
     done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
     if done.returncode:
         raise UnavailableError(f"{node.name} could not be founded: {done.stderr.strip()}")

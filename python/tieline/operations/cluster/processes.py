@@ -3,8 +3,6 @@
 import ctypes
 import os
 import subprocess
-import sys
-import sysconfig
 import time
 from collections.abc import Iterable
 from contextlib import suppress
@@ -16,6 +14,7 @@ from tieline.client import UnavailableError
 from tieline.common import changed
 from tieline.common.named_code import named_folders
 from tieline.operations.cluster.layout import Node
+from tieline.operations.programs import program
 
 # How long a node may take to stop in good order. It loses nothing by being killed.
 _STOP_S = 3.0
@@ -26,20 +25,6 @@ _PIDFD_OPEN, _PROCESS_MRELEASE = 434, 448
 # Go wakes a spare thread for every message. Dozens of gateways on one machine have no processors to
 # spare, and with one thread each they use a quarter less.
 _GATEWAY_THREADS = {"GOMAXPROCS": "1"}
-
-
-def program(name: str) -> Path:
-    """One of the programs that are installed with this package."""
-    # Outside a virtual environment, pip puts them in the system's or the user's scripts folder.
-    schemes = sysconfig.get_default_scheme(), sysconfig.get_preferred_scheme("user")
-    folders = [
-        str(Path(sys.executable).parent),
-        *(sysconfig.get_path("scripts", s) for s in schemes),
-    ]
-    for folder in folders:
-        if (path := Path(folder, name)).exists():
-            return path
-    raise UnavailableError(f"{name} is missing: install Tieline's wheel, or run `make install`")
 
 
 def start(node: Node) -> psutil.Process:

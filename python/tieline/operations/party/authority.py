@@ -18,7 +18,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from tieline.client import BadRequestError
 from tieline.client.signatures import ECDSA
-from tieline.client.trust import Card, Trust, compact
+from tieline.client.trust import Card, Renewal, Trust, compact
 from tieline.common import files
 
 Key = ec.EllipticCurvePrivateKey
@@ -98,11 +98,25 @@ class Authority:
     def signature(self, message: bytes) -> bytes:
         return self.key.sign(message, ECDSA)
 
-    def sign(self, own: Card, partners: tuple[Card, ...], **unsigned: object) -> Trust:
+    def sign(
+        self,
+        own: Card,
+        partners: tuple[Card, ...],
+        renewals: tuple[Renewal, ...] = (),
+        /,
+        **unsigned: object,
+    ) -> Trust:
         cards = {"own": asdict(own), "partners": [asdict(card) for card in partners]}
+        if renewals:
+            cards["renewals"] = [asdict(renewal) for renewal in renewals]
         signature = base64.b64encode(self.signature(compact(cards))).decode()
         document = json.dumps({"trust": cards, "signature": signature, **unsigned}, indent=2) + "\n"
-        return Trust(own, partners, document.encode())
+        return Trust(own, partners, document.encode(), renewals)
+
+
+def term(certificate: x509.Certificate) -> timedelta:
+    """For how long a certificate was issued."""
+    return certificate.not_valid_after_utc - certificate.not_valid_before_utc - _CLOCK_SLACK
 
 
 def common_name(text: str) -> x509.Name:

@@ -20,7 +20,7 @@ from tieline.operations.party import authority
 REQUEST = "request.pem"
 _PENDING_KEY = "request.key"
 # The systemd units find a node's folder here, by the name of their instance.
-_UNITS_FOLDER = Path("/var/lib/tieline")
+UNITS_FOLDER = Path("/var/lib/tieline")
 NODE_ROLES = ("coordinator", "gateway", "worker")
 
 
@@ -61,7 +61,7 @@ class Grant:
 def request(folder: Path) -> Path:
     """Writes a request for a new key. Any key in use stays so until the answer is accepted."""
     is_plain = re.fullmatch(r"[A-Za-z0-9:_.-]+", folder.resolve().name)
-    if folder.resolve().parent == _UNITS_FOLDER and not is_plain and not (folder / FILE).exists():
+    if folder.resolve().parent == UNITS_FOLDER and not is_plain and not (folder / FILE).exists():
         raise BadRequestError(
             f"{folder}: systemd would look for this folder under another name. Name it with ASCII "
             "letters, digits and hyphens. It need not have the node's name"

@@ -5,8 +5,11 @@ from datetime import UTC, datetime, timedelta
 
 from cryptography import x509
 
+from tieline.client.renewals import personal_certificates
 from tieline.client.trust import Card
+from tieline.operations.party.authority import term
 from tieline.operations.party.party import Party
+from tieline.operations.party.register import Issued
 from tieline.v1.trust_pb2 import Expiry
 
 _NOTICE = timedelta(days=30)
@@ -30,6 +33,29 @@ def of_party(party: Party) -> Iterable[Expiry]:
         for newest in party.register.of(name)[-1:]:
             if newest.serial not in trust.own.revoked:
                 yield _expiry(name, newest.certificate.not_valid_after_utc, of_authority=False)
+
+
+def due(party: Party, running: Iterable[str]) -> list[str]:
+    """The holders that are in the last third of their term, or under an authority being replaced.
+
+    Only the replicas, the workers that are running and the party's own folder count. So the
+    certificate of a forgotten machine runs out, and so does that of a person who has left.
+    """
+    own, now = party.trust.own, datetime.now(UTC)
+    issuer = x509.load_pem_x509_certificate(own.authorities[-1].encode()).subject
+    nodes = {*running, *(replica.name for replica in own.replicas)}
+    own_keys = [
+        x509.load_pem_x509_certificate(path.read_bytes()).public_key()
+        for path in personal_certificates(party.folder)
+    ]
+
+    def is_due(newest: Issued) -> bool:
+        held = newest.certificate
+        is_wanted = newest.name in nodes or held.public_key() in own_keys
+        is_old = 3 * (held.not_valid_after_utc - now) < term(held) or held.issuer != issuer
+        return is_wanted and is_old and newest.serial not in own.revoked
+
+    return [n for n in party.register.names() if any(map(is_due, party.register.of(n)[-1:]))]
 
 
 def _expiry(holder: str, at: datetime, *, of_authority: bool) -> Expiry:

@@ -19,9 +19,9 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from tieline.client import BadRequestError
-from tieline.client.trust import FILE, Card, Replica, Trust, server_name
+from tieline.client.trust import FILE, Card, Renewal, Replica, Trust, server_name
 from tieline.operations.party import authority, cards, enrolment
-from tieline.operations.party.authority import PEM, Authority
+from tieline.operations.party.authority import PEM, Authority, term
 from tieline.operations.party.enrolment import Grant
 from tieline.operations.party.register import Issued, Register
 
@@ -56,7 +56,7 @@ class Party:
         for name in ["ca.pem", CARD, *own]:
             if (folder / name).exists():
                 raise BadRequestError(f"{folder / name}: would be replaced: give another folder")
-        replicas = tuple(_at(replica_name(area, i), at) for i, at in enumerate(addresses))
+        replicas = tuple(replica_at(replica_name(area, i), at) for i, at in enumerate(addresses))
         _check_apart(replicas)
         party, first = cls(folder), Authority.new()
         authority.write_key(folder / "ca.key", first.key)
@@ -98,16 +98,8 @@ class Party:
 
     def in_force(self) -> list[Issued]:
         """The certificates that are neither revoked nor expired, and whose authority stands."""
-        own, now = self.trust.own, datetime.now(UTC)
-        issuers = _issuers(own)
-        return [
-            issued
-            for name in self.register.names()
-            for issued in self.register.of(name)
-            if issued.serial not in own.revoked
-            and issued.certificate.not_valid_after_utc > now
-            and issued.certificate.issuer in issuers
-        ]
+        own, names = self.trust.own, self.register.names()
+        return [i for name in names for i in self.register.of(name) if _is_in_force(i, own)]
 
     def has_replicas(self) -> bool:
         """Whether any has been enrolled, and so may be running."""
@@ -141,8 +133,32 @@ class Party:
 
     def sign(self, request: Path, role: str, name: str, days: int = DAYS) -> Grant:
         """Issues a certificate. Only the key is taken from the request."""
+        self._check_holder(self.trust.own, role, name, self.register.of(name))
+        return self._issue(self._unrevoked_key(request), role, name, days)
+
+    def renew(self, names: Iterable[str]) -> None:
+        """Certifies each holder's newest key for as long again, in a new trust file."""
+        trust, newest = self.trust, [self._issued_to(name)[-1] for name in names]
+        for issued in (issued for issued in newest if issued.serial in trust.own.revoked):
+            raise BadRequestError(f"{issued.name} has been revoked, so it must be enrolled again")
+        renewals = []
+        for issued in newest:
+            key = issued.certificate.public_key()
+            assert isinstance(key, ec.EllipticCurvePublicKey)
+            grant = self._issue(key, issued.role, issued.name, term(issued.certificate).days)
+            generation = self.register.of(issued.name)[-1].generation
+            renewals.append(Renewal(issued.name, generation, grant.certificate))
+        if renewals:
+            self._sign_trust(trust.own, trust.partners, *renewals)
+
+    def register_renewals(self) -> None:
+        """Lets a folder from a backup revoke what has been renewed since."""
+        for renewal in self.trust.renewals:
+            if all(i.generation != renewal.generation for i in self.register.of(renewal.name)):
+                self.register.add(_issued_by(renewal))
+
+    def _issue(self, key: ec.EllipticCurvePublicKey, role: str, name: str, days: int) -> Grant:
         trust, earlier = self.trust, self.register.of(name)
-        self._check_holder(trust.own, role, name, earlier)
         generation = earlier[-1].generation + 1 if earlier else 1
         hosts: list[str] = []
         for index, replica in enumerate(trust.own.replicas):
@@ -157,7 +173,7 @@ class Party:
                 hosts += (server_name(index, g + 1) for g in range(generation)[-_MOST_GENERATIONS:])
         *older, issuer = self._authorities(trust.own)
         holder = authority.uri(trust.own.area, role, name)
-        certificate = issuer.issue(self._unrevoked_key(request), holder, days, hosts)
+        certificate = issuer.issue(key, holder, days, hosts)
         self.register.add(Issued(name, generation, certificate))
         chain = [certificate, *(old.vouch_for(issuer) for old in older)]
         token = (self.folder / "monitor.token").read_text() if role in enrolment.NODE_ROLES else ""
@@ -178,15 +194,21 @@ class Party:
         return self._revoke(self.trust.own, self._issued_to(name))
 
     def revoke_superseded(self, names: list[str]) -> list[Issued]:
-        """Revokes all but the newest certificate of each of these holders."""
-        return self._revoke(self.trust.own, [i for n in names for i in self._issued_to(n)[:-1]])
+        """Revokes the certificates of all but the newest key of each of these holders."""
+        superseded = [
+            issued
+            for *earlier, newest in map(self._issued_to, names)
+            for issued in earlier
+            if issued.certificate.public_key() != newest.certificate.public_key()
+        ]
+        return self._revoke(self.trust.own, superseded)
 
     def move(self, name: str, address: str) -> list[Issued]:
         """Gives a replica another address, and revokes what its old machine holds."""
         own = self.trust.own
-        _check_replica(own, name)
+        check_replica(own, name)
         replicas = tuple(
-            replace(_at(name, address), generation=r.generation) if r.name == name else r
+            replace(replica_at(name, address), generation=r.generation) if r.name == name else r
             for r in own.replicas
         )
         _check_apart(replicas)
@@ -259,7 +281,7 @@ class Party:
         if earlier and earlier[0].role != role:
             raise BadRequestError(f"--name: {name} already has the role {earlier[0].role}")
         if role == replica_role:
-            _check_replica(own, name)
+            check_replica(own, name)
         elif any(replica.name == name for replica in own.replicas):
             raise BadRequestError(f"--name: {name} is a replica's")
 
@@ -273,17 +295,32 @@ class Party:
             found.append(Authority(authority.read_key(key), certificate))
         return found
 
-    def _sign_trust(self, own: Card, partners: tuple[Card, ...]) -> None:
+    def _sign_trust(self, own: Card, partners: tuple[Card, ...], *fresh: Renewal) -> None:
         """The oldest authority signs, because every node knows it."""
         signers, own = self._authorities(own), replace(own, serial=own.serial + 1)
         card = self._public_part(own)
         passed_on = {} if own.area else {"card": cards.for_gateways(card, signers)}
-        signers[0].sign(own, partners, **passed_on).write(self.folder)
+        held = self.trust.renewals if (self.folder / FILE).exists() else ()
+        renewals = tuple(r for r in (*held, *fresh) if _is_in_force(_issued_by(r), own))
+        signers[0].sign(own, partners, renewals, **passed_on).write(self.folder)
         if card != self._sent_card():
             cards.write_card(self.folder / CARD, card, signers)
 
     def _sent_card(self) -> Card | None:
         return cards.read_card(self.folder / CARD) if (self.folder / CARD).exists() else None
+
+
+def _is_in_force(issued: Issued, own: Card) -> bool:
+    return (
+        issued.serial not in own.revoked
+        and issued.certificate.not_valid_after_utc > datetime.now(UTC)
+        and issued.certificate.issuer in _issuers(own)
+    )
+
+
+def _issued_by(renewal: Renewal) -> Issued:
+    certificate = x509.load_pem_x509_certificate(renewal.certificate.encode())
+    return Issued(renewal.name, renewal.generation, certificate)
 
 
 def _concerns_partners(issued: Issued, own: Card) -> bool:
@@ -301,7 +338,7 @@ def _issuers(own: Card) -> list[x509.Name]:
     return [x509.load_pem_x509_certificate(pem.encode()).subject for pem in own.authorities]
 
 
-def _at(name: str, address: str) -> Replica:
+def replica_at(name: str, address: str) -> Replica:
     match = _ADDRESS.fullmatch(address)
     if not match or not 0 < (port := int(match["port"] or _DEFAULT_PORT)) < 2**16 - 1:
         raise BadRequestError(f"{address!r} is not HOST or HOST:PORT")
@@ -313,7 +350,7 @@ def _check_apart(replicas: tuple[Replica, ...]) -> None:
         raise BadRequestError("two replicas would share a port: each uses its own and the next")
 
 
-def _check_replica(own: Card, name: str) -> None:
+def check_replica(own: Card, name: str) -> None:
     if name not in (names := [replica.name for replica in own.replicas]):
         raise BadRequestError(f"{name!r} is not one of the replicas: {', '.join(names)}")
 

@@ -47,5 +47,17 @@ class Register:
         path = self._holder(issued.name) / f"{issued.generation}.pem"
         files.write(path, issued.certificate.public_bytes(PEM))
 
+    def mark_unused(self, name: str, *, unused: bool) -> None:
+        """Notes whether a holder's newest certificate is with a machine that may not start yet."""
+        mark = self._holder(name) / f"{self.of(name)[-1].generation}.unused"
+        if unused:
+            files.write(mark, b"")
+        else:
+            mark.unlink()
+
+    def may_be_in_use(self, name: str) -> bool:
+        """Whether a node may ever have run with one of a holder's certificates."""
+        return len(self.of(name)) > len(list(self._holder(name).glob("*.unused")))
+
     def _holder(self, name: str) -> Path:
         return self.folder / quote(name, safe="").replace(".", "%2E")
