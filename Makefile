@@ -23,9 +23,8 @@ install: go ## Leave tieline and tielined in .venv/bin
 	python -c 'from tieline.solvers.columns import fill_cache; fill_cache()'
 
 wheel: go ## Build dist/tieline-*.whl for this platform, with the daemon inside
-	CGO_ENABLED=0 go build -buildvcs=false -trimpath -ldflags '-s -w' -o build/wheel/tielined ./cmd/tielined
 	rm -f dist/tieline-*.whl
-	TIELINE_DAEMON=build/wheel/tielined pip wheel --quiet --no-deps --wheel-dir dist .
+	pip wheel --quiet --no-deps --wheel-dir dist .
 	@ls dist/tieline-*.whl
 
 demo: install ## Start a cluster, commit a schedule for twelve areas, show it and stop
