@@ -9,7 +9,7 @@ from itertools import islice
 
 import pytest
 from tieline import Client, UnavailableError
-from tieline.operations.cluster import processes
+from tieline.operations.programs import program
 
 from tests.cluster.rig import DEADLINE_S, NORTH, Rig
 
@@ -25,7 +25,7 @@ def rig(tmp_path_factory) -> Iterator[Rig]:
 
 @contextmanager
 def followed(folder, *options):
-    words = [processes.program("tieline"), "schedule", "--follow", "--dir", folder, *options]
+    words = [program("tieline"), "schedule", "--follow", "--dir", folder, *options]
     words += ["--timeout", DEADLINE_S]
     with subprocess.Popen([*map(str, words)], stdout=subprocess.PIPE) as command:
         try:

@@ -15,6 +15,7 @@ from tieline.client.trust import Trust
 from tieline.generate import Settings, generate
 from tieline.operations.cluster import Cluster, processes
 from tieline.operations.party.party import Party
+from tieline.operations.programs import program
 
 from tests.cluster.rig import BASIN, NORTH, Rig, tieline, write_json
 from tests.deploy.parties import cut_down, new_host
@@ -81,9 +82,9 @@ def test_nodes_started_by_hand_take_part(tmp_path: Path) -> None:
         eventually(lambda: not any(map(processes.is_alive, doomed)))
         started = {
             name: subprocess.Popen(
-                [program(program), verb, "node.json"], cwd=rig.folder / "nodes" / name
+                [program(command), verb, "node.json"], cwd=rig.folder / "nodes" / name
             )
-            for name, (program, verb) in by_hand.items()
+            for name, (command, verb) in by_hand.items()
         }
         assert rig.commit() == 1
         rig.up()
