@@ -92,6 +92,9 @@ AT_GATEWAY = {
     f"WorkerService/{method}": {"area/north/worker"}
     for method in ("TakeJob", "GetInputs", "KeepJob", "FinishJob", "Probe")
 }
+AT_GATEWAY["ExplanationService/GetExplanation"] = {"area/north/operator"}
+AT_GATEWAY["ExplanationService/TakeQuestion"] = {"area/north/worker"}
+AT_GATEWAY["ExplanationService/AnswerQuestion"] = {"area/north/worker"}
 AT_GATEWAY["FolderService/LoadFolder"] = {"area/north/operator"}
 AT_GATEWAY["ControlRoomService/CreateLogin"] = {"area/north/operator"}
 AT_GATEWAY["ControlRoomService/GetChanges"] = {"area/north/operator"}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -40,9 +41,10 @@ type border struct {
 	log        *slog.Logger
 	mismatches rpc.Mismatches
 	// peers has a client for each replica of the group, in the order of its members.
-	peers           []*http.Client
-	gatewayReplicas gatewayReplicas
-	doubt           doubt
+	peers            []*http.Client
+	gatewayReplicas  gatewayReplicas
+	doubt            doubt
+	filesUnconfirmed atomic.Bool
 
 	mu      sync.Mutex
 	current *session

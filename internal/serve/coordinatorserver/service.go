@@ -144,6 +144,7 @@ func (s *Service) Handler() http.Handler {
 func (s *Service) Run(ctx context.Context) error {
 	go s.clock.Run(ctx)
 	go s.border.keeper.Watch(ctx)
+	go s.border.watchConfirmation(ctx)
 	return s.replica.Lead(ctx, s.border.lead)
 }
 

@@ -21,6 +21,7 @@ import (
 	"tieline/internal/protocol/pool"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/serve/presence"
+	"tieline/internal/serve/questions"
 	"tieline/internal/serve/rpc"
 )
 
@@ -41,6 +42,7 @@ type leadership struct {
 	doubt       *publish.Doubt
 	log         *slog.Logger
 	mismatches  rpc.Mismatches
+	questions   questions.Service
 	current     atomic.Pointer[session]
 }
 

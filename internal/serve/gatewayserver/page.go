@@ -33,6 +33,7 @@ func (s *Service) Page() http.Handler {
 	calls := http.NewServeMux()
 	calls.Handle(api.NewControlRoomServiceHandler(s.room, controlroom.PageOptions()))
 	calls.Handle(api.NewGatewayServiceHandler(s, controlroom.PageOptions()))
+	calls.Handle(api.NewExplanationServiceHandler(&s.leadership.questions, controlroom.PageOptions()))
 	return s.room.Page(controlroom.Site{
 		Front: "area.html", Policy: policy, Calls: calls,
 		Reads: []string{
@@ -42,6 +43,7 @@ func (s *Service) Page() http.Handler {
 			api.GatewayServiceGetScheduleProcedure,
 			api.GatewayServiceGetPlanProcedure,
 			api.GatewayServiceGetFailureProcedure,
+			api.ExplanationServiceGetExplanationProcedure,
 		},
 	})
 }

@@ -34,30 +34,33 @@ var (
 	workers   = []identity.Role{identity.Worker}
 
 	policy = rpc.Policy{
-		api.GatewayServiceLoadAreaProcedure:        operators,
-		api.FolderServiceLoadFolderProcedure:       operators,
-		api.GatewayServiceGetAreaProcedure:         operators,
-		api.GatewayServiceConfirmFilesProcedure:    operators,
-		api.GatewayServiceListScenariosProcedure:   operators,
-		api.GatewayServiceGetScheduleProcedure:     operators,
-		api.GatewayServiceGetPlanProcedure:         operators,
-		api.GatewayServiceGetFailureProcedure:      operators,
-		api.GatewayServiceAcceptTiesProcedure:      operators,
-		api.GatewayServiceCapWhatIfsProcedure:      operators,
-		api.GatewayServiceGetAcceptanceProcedure:   operators,
-		api.GatewayServiceListAnsweredProcedure:    operators,
-		api.GatewayServiceLeaveProcedure:           operators,
-		api.GatewayServiceForgetEpochProcedure:     operators,
-		api.GatewayServiceListAuditProcedure:       operators,
-		api.GatewayServiceGetStatusProcedure:       operators,
-		api.ControlRoomServiceCreateLoginProcedure: operators,
-		api.ControlRoomServiceGetChangesProcedure:  operators,
-		api.ControlRoomServiceGetHealthProcedure:   {identity.Operator, identity.Gateway},
-		api.WorkerServiceTakeJobProcedure:          workers,
-		api.WorkerServiceGetInputsProcedure:        workers,
-		api.WorkerServiceKeepJobProcedure:          workers,
-		api.WorkerServiceProbeProcedure:            workers,
-		api.WorkerServiceFinishJobProcedure:        workers,
+		api.GatewayServiceLoadAreaProcedure:           operators,
+		api.FolderServiceLoadFolderProcedure:          operators,
+		api.GatewayServiceGetAreaProcedure:            operators,
+		api.GatewayServiceConfirmFilesProcedure:       operators,
+		api.GatewayServiceListScenariosProcedure:      operators,
+		api.GatewayServiceGetScheduleProcedure:        operators,
+		api.GatewayServiceGetPlanProcedure:            operators,
+		api.GatewayServiceGetFailureProcedure:         operators,
+		api.GatewayServiceAcceptTiesProcedure:         operators,
+		api.GatewayServiceCapWhatIfsProcedure:         operators,
+		api.GatewayServiceGetAcceptanceProcedure:      operators,
+		api.GatewayServiceListAnsweredProcedure:       operators,
+		api.GatewayServiceLeaveProcedure:              operators,
+		api.GatewayServiceForgetEpochProcedure:        operators,
+		api.GatewayServiceListAuditProcedure:          operators,
+		api.GatewayServiceGetStatusProcedure:          operators,
+		api.ControlRoomServiceCreateLoginProcedure:    operators,
+		api.ControlRoomServiceGetChangesProcedure:     operators,
+		api.ControlRoomServiceGetHealthProcedure:      {identity.Operator, identity.Gateway},
+		api.ExplanationServiceGetExplanationProcedure: operators,
+		api.ExplanationServiceTakeQuestionProcedure:   workers,
+		api.ExplanationServiceAnswerQuestionProcedure: workers,
+		api.WorkerServiceTakeJobProcedure:             workers,
+		api.WorkerServiceGetInputsProcedure:           workers,
+		api.WorkerServiceKeepJobProcedure:             workers,
+		api.WorkerServiceProbeProcedure:               workers,
+		api.WorkerServiceFinishJobProcedure:           workers,
 	}
 )
 
@@ -92,7 +95,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 		s.area.Doubt = &publish.Doubt{}
 		s.leadership.doubt = s.area.Doubt
 	}
-	s.room = s.newRoom(log)
+	s.room, s.leadership.questions.Versions = s.newRoom(log), s
 	r.LocateBy(func(own *placement.Position) {
 		own.Coordinator = coordinator.distance(coordinator.routes())
 		own.Workers = placement.ToWorkers(workerLinks.Distances())
@@ -106,6 +109,7 @@ func (s *Service) Handler() http.Handler {
 	mux.Handle(api.NewGatewayServiceHandler(s, rpc.Options(maxRequestBytes)))
 	mux.Handle(api.NewFolderServiceHandler(s, rpc.Options(maxRequestBytes)))
 	mux.Handle(api.NewWorkerServiceHandler(s.leadership, rpc.Options(maxRequestBytes)))
+	mux.Handle(api.NewExplanationServiceHandler(&s.leadership.questions, rpc.Options(maxRequestBytes)))
 	mux.Handle(controlroom.API(s.room))
 	return policy.Guard(s.node.Area, &s.leadership.mismatches, mux)
 }

@@ -329,12 +329,15 @@ class GetChangesResponse(_message.Message):
     FILES_CHANGED_FIELD_NUMBER: _builtins.int
     UNIT_OUTAGES_FIELD_NUMBER: _builtins.int
     REFUSED_RUNS_FIELD_NUMBER: _builtins.int
+    COORDINATOR_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     """The latest version, or 0."""
     incomparable: _builtins.str
     """Why today's public files cannot be compared with the version's, as when its scenario has been deleted."""
     files_changed: _builtins.bool
     """At a gateway: the area's file, its outages or its patch for the version's scenario have changed since."""
+    coordinator_unconfirmed: _builtins.bool
+    """The coordinator was restored, and refuses every publishing run before it reaches the area."""
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[_border_pb2.Tie]:
         """At the coordinator: the ties that grid.json, the version's scenario or the outages now describe otherwise than the
@@ -358,10 +361,11 @@ class GetChangesResponse(_message.Message):
         files_changed: _builtins.bool = ...,
         unit_outages: _abc.Iterable[Global___GetChangesResponse.UnitOutage] | None = ...,
         refused_runs: _abc.Iterable[_acceptance_pb2.AnsweredRun] | None = ...,
+        coordinator_unconfirmed: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["files_changed", b"files_changed", "incomparable", b"incomparable", "refused_runs", b"refused_runs", "ties", b"ties", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["coordinator_unconfirmed", b"coordinator_unconfirmed", "files_changed", b"files_changed", "incomparable", b"incomparable", "refused_runs", b"refused_runs", "ties", b"ties", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -704,9 +704,11 @@ type GetChangesResponse struct {
 	// Those in the area's file, whether or not the version's run had them.
 	UnitOutages []*GetChangesResponse_UnitOutage `protobuf:"bytes,5,rep,name=unit_outages,json=unitOutages,proto3" json:"unit_outages,omitempty"`
 	// The publishing runs that were submitted after the version's, reached the area, and ended without a version. Newest first.
-	RefusedRuns   []*AnsweredRun `protobuf:"bytes,6,rep,name=refused_runs,json=refusedRuns,proto3" json:"refused_runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RefusedRuns []*AnsweredRun `protobuf:"bytes,6,rep,name=refused_runs,json=refusedRuns,proto3" json:"refused_runs,omitempty"`
+	// The coordinator was restored, and refuses every publishing run before it reaches the area.
+	CoordinatorUnconfirmed bool `protobuf:"varint,7,opt,name=coordinator_unconfirmed,json=coordinatorUnconfirmed,proto3" json:"coordinator_unconfirmed,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetChangesResponse) Reset() {
@@ -779,6 +781,13 @@ func (x *GetChangesResponse) GetRefusedRuns() []*AnsweredRun {
 		return x.RefusedRuns
 	}
 	return nil
+}
+
+func (x *GetChangesResponse) GetCoordinatorUnconfirmed() bool {
+	if x != nil {
+		return x.CoordinatorUnconfirmed
+	}
+	return false
 }
 
 type GetHealthRequest struct {
@@ -1421,14 +1430,15 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\x127\n" +
 	"\x0ephysical_flows\x18\x05 \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\"\x13\n" +
-	"\x11GetChangesRequest\"\x8c\x03\n" +
+	"\x11GetChangesRequest\"\xc5\x03\n" +
 	"\x12GetChangesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\"\n" +
 	"\fincomparable\x18\x03 \x01(\tR\fincomparable\x12#\n" +
 	"\rfiles_changed\x18\x04 \x01(\bR\ffilesChanged\x12L\n" +
 	"\funit_outages\x18\x05 \x03(\v2).tieline.v1.GetChangesResponse.UnitOutageR\vunitOutages\x12:\n" +
-	"\frefused_runs\x18\x06 \x03(\v2\x17.tieline.v1.AnsweredRunR\vrefusedRuns\x1ad\n" +
+	"\frefused_runs\x18\x06 \x03(\v2\x17.tieline.v1.AnsweredRunR\vrefusedRuns\x127\n" +
+	"\x17coordinator_unconfirmed\x18\a \x01(\bR\x16coordinatorUnconfirmed\x1ad\n" +
 	"\n" +
 	"UnitOutage\x12\x12\n" +
 	"\x04unit\x18\x01 \x01(\tR\x04unit\x12\x1f\n" +
