@@ -5,7 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from typing import TYPE_CHECKING, Self
 
 from tieline.client import BadRequestError
@@ -41,6 +41,8 @@ class ScheduleData:
     end_prices_per_mwh: Mapping[str, Mapping[str, Sequence[float]]] = field(default_factory=dict)
     agreed: Mapping[str, Sequence[bool]] = field(default_factory=dict)  # see `prices_agreed`
     shadow_prices_per_mwh: Mapping[str, Sequence[float]] = field(default_factory=dict)  # by limit
+    day: date | None = None  # if it is one local delivery day
+    revision: int = 1  # counts the versions that have planned that day
 
     @classmethod
     def from_message(cls, detail: GetDetailResponse) -> Self:

@@ -5,9 +5,10 @@ import os
 import re
 import shlex
 from contextlib import suppress
-from datetime import datetime, timedelta
+from datetime import date, datetime, timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
+from zoneinfo import ZoneInfo
 
 from typer import Argument, Option
 
@@ -110,6 +111,20 @@ def time(option: str, text: str) -> datetime:
         if (found := datetime.fromisoformat(text)).tzinfo and 2000 <= found.year < 2200:
             return found
     raise BadRequestError(f"{option}: {text!r} is not a time with its zone, like 2030-01-31T00:00Z")
+
+
+def day(text: str) -> date:
+    try:
+        return date.fromisoformat(text)
+    except ValueError:
+        raise BadRequestError(f"--day: {text!r} is not a date, like 2030-01-31") from None
+
+
+def zone(name: str) -> ZoneInfo:
+    try:
+        return ZoneInfo(name)
+    except (KeyError, ValueError, OSError):
+        raise BadRequestError(f"--zone: {name!r} is not a time zone, like Europe/Berlin") from None
 
 
 def solve_floors(texts: list[str]) -> dict[str, float]:
