@@ -93,6 +93,9 @@ class Call:
     bids: Mapping[str, Sequence[Bid]]  # by tie, one for each open period
     time_limit_s: float  # return the best plan found by then
     warm_start: Dispatch | None = None  # the plan with which this same call ran out of time
+    # Only if the area has a twin. `warm_start` is then the engine's latest plan, for nearly the
+    # same bids. It may keep that plan's unit commitment and solve only the dispatch.
+    may_redispatch: bool = False
 
 
 @dataclass(frozen=True)
@@ -107,6 +110,7 @@ class Result:
     # Whether the time limit ended the search. Such a plan is used only within 2% of its `bound`.
     timed_out: bool | None = None
     relative_gap: float | None = None  # the search's own, such as 0.01, if there is no `bound`
+    redispatched: bool = False  # it kept the unit commitment, as the call allowed
 
 
 class Charge(NamedTuple):

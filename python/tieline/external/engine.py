@@ -46,7 +46,10 @@ class ProgramEngine(Engine):
 
     def plan(self, call: Call) -> Result | None:
         bids = {tie: list(map(_bid, row)) for tie, row in call.bids.items()}
-        start = {"warm_start": _tables(call.warm_start)} if call.warm_start else {}
+        start: dict[str, object] = (
+            {"warm_start": _tables(call.warm_start)} if call.warm_start else {}
+        )
+        start |= {"may_redispatch": True} if call.may_redispatch else {}
         answer = self._ask("plan", PlanAnswer, bids=bids, time_limit_s=call.time_limit_s, **start)
         if answer.timed_out and not (answer.exports_mw or answer.plan):
             raise OutOfTimeError

@@ -67,7 +67,9 @@ class PlanRequest(_Request):
     time_limit_s: float
     """Answer by then with the best plan found."""
     warm_start: Dispatch | None = None
-    """Only in a request that is repeated with more time: the answer that ran out of time."""
+    """In a request that is repeated with more time: the answer that ran out of time."""
+    may_redispatch: bool = False
+    """Only with a twin: warm_start is the latest answer, and its unit commitment may be kept."""
 
 
 class PlanAnswer(_Message):
@@ -87,6 +89,8 @@ class PlanAnswer(_Message):
     """Whether the time limit ended the search. Such a plan is used only within 2% of its bound."""
     relative_gap: Number | None = None
     """The search's own, such as 0.01, from a program that gives no bound."""
+    redispatched: bool = False
+    """The unit commitment was kept, as may_redispatch allowed."""
     infeasible: bool = False
     """No plan exists within the bids' limits."""
 

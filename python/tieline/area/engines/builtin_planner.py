@@ -45,6 +45,10 @@ class DivingPlanner:
         found = self._whole_plan(diver.terms, node.solution.on > 0.5)
         return replace(found, timed_out=not diver.left_s, own_bound=lowest)
 
+    def redispatch(self, bids: Bids, time_limit_s: float, start: WholePlan) -> WholePlan:
+        found = self._whole_plan(self._terms_of(bids), self._commitment(start) > 0)
+        return replace(found, redispatched=True)
+
     def _diver(self, bids: Bids, time_limit_s: float) -> Diver:
         terms = self._terms_of(bids)
         return Diver(self._solver, self._problem, terms, 0, time_limit_s, self._settings)

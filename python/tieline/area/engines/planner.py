@@ -78,6 +78,7 @@ class WholePlan:
     own_bound: float | None = None  # what the engine measures its gap from, proven or not
     relative_gap: float | None = None  # as it states that gap, if it has no such bound
     dispatch: Dispatch | None = None  # the plan in the engine's own terms, for a warm start
+    redispatched: bool = False  # the engine kept an earlier plan's unit commitment
 
 
 class Planner(Protocol):
@@ -94,4 +95,8 @@ class Planner(Protocol):
 
         Raise OutOfTimeError if it has found none yet. Any other exception is the engine's failure.
         """
+        ...
+
+    def redispatch(self, bids: Bids, time_limit_s: float, start: WholePlan) -> WholePlan:
+        """Keep the unit commitment of `start`. An engine that cannot do that plans afresh."""
         ...

@@ -1,6 +1,7 @@
 """An operator's engine that only takes bids, with its answers checked for shape and limits."""
 
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -55,10 +56,19 @@ class OwnPlanner:
         self.terms = TermsReader(self.ties, self._periods, price, DEAREST_IN_TYPICAL_PRICES * price)
 
     def plan(self, bids: Bids, time_limit_s: float, start: WholePlan | None = None) -> WholePlan:
+        return self._call(bids, time_limit_s, start, may_redispatch=False)
+
+    def redispatch(self, bids: Bids, time_limit_s: float, start: WholePlan) -> WholePlan:
+        found = self._call(bids, time_limit_s, start, may_redispatch=True)
+        return replace(found, bound=None) if found.redispatched else found
+
+    def _call(
+        self, bids: Bids, time_limit_s: float, start: WholePlan | None, *, may_redispatch: bool
+    ) -> WholePlan:
         limit_s = time_limit_s if time_limit_s < np.inf else self.first_limit_s
         call = bids.call(self.ties, limit_s, start.dispatch if start else None)
         with interrupted_if_hung(max(self._engine.time_limit_s, limit_s)):
-            result = self._engine.plan(call)
+            result = self._engine.plan(replace(call, may_redispatch=may_redispatch))
         if result is None:
             raise NoSolutionError("the engine finds no plan within the bids' limits")
         ties, periods, prices = [tie.name for tie in self.ties], self._periods, None
@@ -84,6 +94,7 @@ class OwnPlanner:
             own_bound=result.bound,
             relative_gap=result.relative_gap,
             dispatch=Dispatch(dict(zip(ties, exports_mw, strict=True)), series),
+            redispatched=may_redispatch and bool(result.redispatched),
         )
 
     def _check_limits(self, bids: Bids, exports_mw: Floats) -> None:
