@@ -25,6 +25,7 @@ from tieline.api.trace_round import Round
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.solver_choice import BIDS_ONLY, load_solver
 from tieline.area.tasks.responder import Responder
+from tieline.area.worker.config import share_of_floor
 from tieline.reference.audit import starting_flows
 from tieline.study import Result, Study
 from tieline.v1.border_pb2 import Task
@@ -74,6 +75,7 @@ class Setting:
     from_period: int = 0
     bids_only: tuple[str, ...] = ()  # the areas whose solver is reached as an integer-only engine
     engine: str = BIDS_ONLY  # that solver
+    twins: tuple[str, ...] = ()  # the areas that have their own relaxation as a twin
     without: tuple[str, ...] = ()  # parts of the method to switch off, by name
     improve_for_s: float | None = None  # as in `tieline run`
     processor_limit_s: float = math.inf  # of all areas together; the run is then given up
@@ -203,7 +205,8 @@ class _Stage:
                 print(reply.failure)
             self._processor_s += seconds
             floor_s = self._setting.floor(name.area, self._now_s)
-            least_s = TICK_S if reply.answer.no_solver_call else floor_s
+            share = share_of_floor(reply.answer)
+            least_s = share * floor_s if share else TICK_S
             due_s = self._now_s + (least_s if self._setting.floors_only else max(seconds, least_s))
             heapq.heappush(self._arrivals, (due_s, name, reply.answer.state))
 
@@ -256,6 +259,7 @@ def _inputs(study: Study, area: str, setting: Setting) -> bytes:
         area_json=study.area_json[area],
         patch_json=study.patch_json[area],
         base_plan_json=base.plan_json[area] if base else b"",
+        twin=area in setting.twins,
     ).SerializeToString()
 
 

@@ -55,7 +55,7 @@ func (b *branch) convergedPrices(a *area) table.Table {
 // keeps, which no solve has priced.
 func (b *branch) proposeInCall(a *area, task *pb.Task) {
 	budget, makesPlan := b.run.Budget, task.GetPlan() != nil || task.GetConfirm() != nil
-	if task.GetKeep() != nil || makesPlan && (a.IntegerOnly || budget.slowToAppraise(a.Index) || budget.late()) {
+	if task.GetKeep() != nil || makesPlan && (a.IntegerOnly || b.run.twinned(a) || budget.slowToAppraise(a.Index) || budget.late()) {
 		task.ProposedPrices = b.convergedPrices(a).Flatten()
 	}
 }
@@ -81,7 +81,7 @@ func (r *Run) appraise(main *branch) {
 		a.State = r.Best.States[i]
 		s.Lowest = append(s.Lowest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(-1)))
 		s.Highest = append(s.Highest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(1)))
-		if a.Ties == 0 || r.isHeld(i) || r.Budget.slowToAppraise(i) && r.Best.hasPrices(i) {
+		if a.Ties == 0 || r.isHeld(i) || (r.Budget.slowToAppraise(i) || r.twinned(a)) && r.Best.hasPrices(i) {
 			s.settle(r, i)
 		}
 	}

@@ -43,6 +43,9 @@ func startCommitting(b *branch) stage {
 		b.Attempt.SettledAgain = true // There is nobody to fix or to settle.
 		return startConfirming(b)
 	}
+	if onlyTwins(b) {
+		return startSettling(b)
+	}
 	if b.departs() {
 		if next := startTrading(b); next != nil {
 			return next

@@ -157,6 +157,7 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 			if searches(task) || a.IntegerOnly {
 				task.SearchSeconds = b.run.Budget.searchSeconds(a.Index)
 			}
+			b.run.addressTwin(a, task)
 			b.proposeInCall(a, task)
 			b.Calls[a.Index] = &call{Round: b.Round + 1, Task: storedTask{task}, Left: b.run.Budget.Left}
 			if last == nil || task.GetTransit() == nil { // A round is named for its solver calls.

@@ -50,11 +50,15 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 	if b.Tracing != nil {
 		b.Tracing.WaitedFor = name.Area
 	}
+	if r.noteSource(a, open.Task.task, answer, open.Left-left) {
+		r.advance()
+		return nil
+	}
 	if answer.GetStatus() != pb.Answer_STATUS_STATE_LOST && !answer.GetNoSolverCall() {
 		r.Solves[a.Index]++
 		// A side branch's call may have waited for a worker, and an offer is as much work as dozens of other calls.
 		// An appraisal must not change the pace that the next run inherits.
-		if b.isMain() && open.Task.task.GetOffer() == nil && !tightens(open.Task.task) && b.Stage.name() != appraiseStage {
+		if b.isMain() && !behindTwin(answer) && open.Task.task.GetOffer() == nil && !tightens(open.Task.task) && b.Stage.name() != appraiseStage {
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
 		}
 	}
@@ -146,7 +150,7 @@ func (b *branch) retry(a *area, failed *call) {
 func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	switch answer.GetStatus() {
 	case pb.Answer_STATUS_BAD_INPUT, pb.Answer_STATUS_SOLVER_FAILED, pb.Answer_STATUS_STATE_LOST,
-		pb.Answer_STATUS_INFEASIBLE:
+		pb.Answer_STATUS_INFEASIBLE, pb.Answer_STATUS_HAS_TWIN, pb.Answer_STATUS_TWIN_FAILED:
 		return nil
 	case pb.Answer_STATUS_PLANS_ONLY:
 		if task.GetPlan() != nil || task.GetConfirm() != nil || task.GetBound() != nil || task.GetCertify() != nil {

@@ -17,7 +17,7 @@ import (
 const checkpointFormat = "tieline method 5\n"
 
 func init() {
-	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &feasibilityCheck{}, &outbidding{}, &appraising{}} {
+	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &feasibilityCheck{}, &outbidding{}, &appraising{}} {
 		gob.Register(s)
 	}
 }

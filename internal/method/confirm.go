@@ -45,6 +45,9 @@ type confirming struct {
 }
 
 func startConfirming(b *branch) stage {
+	if closesByWalls(b) {
+		return startClosing(b)
+	}
 	b.Market.presumeSlowAreas()
 	sparing := mustSpare(b)
 	c := &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas)), Sparing: sparing}

@@ -30,6 +30,7 @@ type shared struct {
 
 	Budget *budget
 	Solves []uint32 // by area
+	Twins  []twin   // by area
 	Base   inheritance
 	// Equilibrium is where pricing ended. It is nil until the prices have converged.
 	Equilibrium *equilibrium
@@ -72,7 +73,7 @@ func New(problem Problem) *Run {
 		Settings: settings, Names: grid.GetAreas(), Coupling: coupling.New(grid, problem.FromPeriod, problem.Base...),
 		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
-		NoOffer: make([]bool, len(grid.GetAreas())),
+		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())),
 	}}
 	for k, tie := range r.Coupling.RealTies() {
 		copy(r.PastMW[k], tie.FlowIn(problem.Base))
@@ -222,7 +223,7 @@ func (r *Run) Progress() *pb.Progress {
 		progress.MismatchMw = r.Best.MismatchMW
 	}
 	for i, name := range r.Names {
-		progress.Solves[name] = r.Solves[i]
+		progress.Solves[name] = r.Solves[i] - r.Twins[i].Solves
 		if slices.ContainsFunc(r.Branches, func(b *branch) bool { return b.Calls[i] != nil }) {
 			progress.WaitingFor = append(progress.WaitingFor, name)
 		}

@@ -25,6 +25,7 @@ const (
 	keepStage                  // see whether the base version is still good enough
 	priceStage                 // find prices at which the areas' convex relaxations agree
 	planStage                  // have the slow areas solve their whole problems
+	probeStage                 // have engines correct their approximate twins
 	fixStage                   // fix the units on or off, a few at a time
 	tradeStage                 // have areas choose their unit commitments in turn, against the others' offers
 	settleStage                // bring the flows together with every unit fixed
@@ -70,16 +71,20 @@ var transitions = []transition{
 
 	{keepStage, finished, keptCheaply, endRun},
 	{keepStage, finished, always, negotiate},
+	{keepStage, needsPlans, twinsAreUntried, negotiate},
 	{keepStage, needsPlans, always, startHolding},
 	{keepStage, stuck, always, negotiate},
 
 	{priceStage, misled, always, startCold},
 	{priceStage, needsPlans, always, startPlanning},
+	{priceStage, finished, needsProbe, startProbing},
 	{priceStage, finished, baseMayStand, startKeeping},
 	{priceStage, finished, always, startAttempt},
 
 	{planStage, finished, always, startPricing},
 	{planStage, replanned, always, startCommitting},
+
+	{probeStage, finished, always, startPricing},
 
 	{fixStage, slowed, (*branch).isMain, interruptAttempt},
 	{fixStage, slowed, always, endBranch},
@@ -96,6 +101,7 @@ var transitions = []transition{
 
 	{confirmStage, finished, keptCheaply, endRun},
 	{confirmStage, finished, holding, negotiate},
+	{confirmStage, finished, onlyTwins, endRun},
 	{confirmStage, finished, worthRelieving, startRelieving},
 	{confirmStage, finished, worthSettlingAgain, startSettlingAgain},
 	{confirmStage, finished, goodEnough, endRun},
@@ -103,6 +109,7 @@ var transitions = []transition{
 	{confirmStage, finished, always, endBranch},
 	{confirmStage, unsettled, always, resumeSettling},
 	{confirmStage, stuck, holding, negotiate},
+	{confirmStage, stuck, twinsHaveFailed, priceWithoutTwins},
 	{confirmStage, stuck, mayRepairBase, startRepairing},
 	{confirmStage, stuck, feasibilityInDoubt, startFeasibilityCheck},
 	{confirmStage, stuck, worthAnotherAttempt, startMoreAttempts},
@@ -153,6 +160,7 @@ var publicStages = map[stageName]pb.Progress_Stage{
 	quoteStage:       pb.Progress_STAGE_PRICE,
 	keepStage:        pb.Progress_STAGE_PRICE,
 	planStage:        pb.Progress_STAGE_PRICE,
+	probeStage:       pb.Progress_STAGE_PRICE,
 	priceStage:       pb.Progress_STAGE_PRICE,
 	outbiddingStage:  pb.Progress_STAGE_PRICE,
 	fixStage:         pb.Progress_STAGE_FIX,

@@ -14,8 +14,8 @@ from pydantic import (
 )
 
 from tieline.common.arrays import Bools
-from tieline.study.documents import Source, check_removals, parse
-from tieline.study.errors import FieldError
+from tieline.study.documents import Source, check_removals, parse, validated
+from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import (
     MOST_PERIODS,
     Amount,
@@ -38,6 +38,7 @@ from tieline.study.patch_start import check_same_start
 from tieline.study.plannable import check_curve, check_no_losses, check_zero_limits
 from tieline.study.series import all_series
 from tieline.study.store import Store
+from tieline.study.twin_file import RELAXATION, twins_document
 from tieline.v1 import border_pb2
 
 
@@ -158,6 +159,7 @@ class AreaFile(Model):
     # them, and may name a unit that this revision or scenario lacks.
     recorded_outages: dict[Name, Outages] = Field(default_factory=dict)
     _removed_start: datetime | None = PrivateAttr(default=None)
+    _twin: "AreaFile | str | None" = PrivateAttr(default=None)
 
     @model_validator(mode="after")
     def _check(self) -> Self:
@@ -168,6 +170,11 @@ class AreaFile(Model):
         for name in sorted(self.outages.keys() - self.equipment().keys()):
             raise FieldError("is not a generator, a store or a line", "outages", name)
         return self
+
+    @property
+    def twin(self) -> "AreaFile | str | None":
+        """RELAXATION, or the twin's own file. That is placed in time by itself."""
+        return self._twin
 
     def equipment(self) -> dict[str, Model]:
         """All that can have an outage. A shared name means a unit, and a line last of all."""
@@ -272,17 +279,36 @@ def parse_area_sources(
 
     def validate(document: dict[str, Any]) -> AreaFile | OwnFile:
         check_consent(brief, document)
+        document = dict(document)
+        twin = document.pop("twin", None)
         if "solver" in document:
             own = OwnFile(document)
             if only_solver is not None:
                 own.check_solver(only_solver)
             if not stored and own.solver != "pypsa":  # The built-in solver may stand in for that.
                 check_no_losses(brief)
-            if own_network(own.check(brief), brief) is None:
+            if own_network(engine := own.check(brief), brief) is None:
                 check_single_bus(brief, document)
-            return own
+            if twin == RELAXATION and not own.has_relaxation(engine):
+                raise FieldError(f"must name a file, since {own.solver} cannot be relaxed", "twin")
+            return OwnFile(document, read_twin(document, twin))
+        read = document
         if isinstance(unpatched, AreaFile):
-            document = _with_read_units(document, unpatched, patch.decode() if patch else {})
+            read = _with_read_units(document, unpatched, patch.decode() if patch else {})
+        area = built_in(read)
+        area._twin = read_twin(document, twin)
+        return area
+
+    def read_twin(document: dict[str, Any], twin: object) -> AreaFile | str | None:
+        if twin is None or twin == RELAXATION:
+            return None if twin is None else RELAXATION
+        try:
+            fields = AreaFile.model_fields
+            return validated(lambda own: built_in(twins_document(own, twin, fields)), document, "")
+        except InputError as error:
+            raise FieldError(error.reason, "twin", *filter(None, [error.field])) from None
+
+    def built_in(document: dict[str, Any]) -> AreaFile:
         AreaFile.check_known(document)
         area = AreaFile.over(document, brief.periods)
         if not stored:
@@ -303,7 +329,8 @@ def parse_area_sources(
     check_removals(AreaFile if isinstance(area, AreaFile) else None, source, patch)
     if not isinstance(area, AreaFile):  # Here too, no scenario puts a unit back in service.
         recorded = "recorded_outages" in patch.decode() and source.decode().get("recorded_outages")
-        return OwnFile(area.document | {"recorded_outages": recorded}) if recorded else area
+        document = area.document | {"recorded_outages": recorded}
+        return OwnFile(document, area.twin) if recorded else area
     return _with_dates(_with_recorded_outages(area, source, patch), source, patch)
 
 

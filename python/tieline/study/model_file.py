@@ -7,6 +7,7 @@ from pathlib import Path
 
 from tieline.study.documents import Source
 from tieline.study.errors import InputError
+from tieline.study.twin_file import with_twin_packed
 
 SOLVER = "model-file"
 SUFFIXES = (".lp", ".mps")
@@ -15,6 +16,8 @@ SUFFIXES = (".lp", ".mps")
 def read_area_source(path: Path) -> Source:
     """Read an area's file or a patch on it. Only this reads a `model_file`, and never a worker."""
     source = Source.read(path)
+    if b'"twin"' in source.content and "twin" in (document := source.decode()):
+        source = Source(source.name, json.dumps(with_twin_packed(path, source, document)).encode())
     if b'"model_file"' not in source.content:
         return source
     document = source.decode()

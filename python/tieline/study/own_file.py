@@ -17,7 +17,7 @@ from pydantic import ValidationError
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
 from tieline.common.named_code import allow_solver, is_named
-from tieline.common.solver_interface import Area, Engine
+from tieline.common.solver_interface import Area, Engine, Solver
 from tieline.common.time_limit import interrupted_if_hung, watched_while_loading
 from tieline.external.engine import ProgramEngine
 from tieline.external.program import SOLVER, ExternalProgram
@@ -39,9 +39,10 @@ SHIPPED = {
 
 @dataclass(frozen=True)
 class OwnFile:
-    """A file with a `solver` key. All its other keys but `start` are that solver's business."""
+    """A file with a `solver` key. Its other keys but `start` and `twin` are that solver's."""
 
     document: dict[str, Any]
+    twin: Model | str | None = None  # as in an AreaFile
 
     @property
     def solver(self) -> str:
@@ -67,6 +68,10 @@ class OwnFile:
         periods = brief.periods - brief.from_period if self._start else brief.periods
         trial = border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties)
         return self._read_whole(trial) if self._start and not brief.run else self.open(trial, {})
+
+    def has_relaxation(self, engine: Engine) -> bool:
+        """A model file has one even if some of its integers are no decisions that can be fixed."""
+        return isinstance(engine, Solver) and (engine.can_relax or self.solver == "model-file")
 
     def _read_whole(self, horizon: border_pb2.Brief) -> Engine:
         """Outside a run, nobody knows which periods of a file with a `start` will be used.

@@ -340,6 +340,7 @@ class Task(_message.Message):
     TYPICAL_PRICE_FIELD_NUMBER: _builtins.int
     SEARCH_SECONDS_FIELD_NUMBER: _builtins.int
     PROPOSED_PRICES_FIELD_NUMBER: _builtins.int
+    WITHOUT_TWIN_FIELD_NUMBER: _builtins.int
     QUOTE_FIELD_NUMBER: _builtins.int
     PRICE_FIELD_NUMBER: _builtins.int
     BOUND_FIELD_NUMBER: _builtins.int
@@ -362,6 +363,8 @@ class Task(_message.Message):
     """Near the deadline: how long the area may search for something better than the first unit
     commitment that serves. With 0 it chooses for itself.
     """
+    without_twin: _builtins.bool
+    """An area that has a twin is to answer as if it had none."""
     @_builtins.property
     def proposed_prices(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """A table: the prices near which the coordinator would like Answer.end_prices to be. It comes with an AppraiseTask,
@@ -403,6 +406,7 @@ class Task(_message.Message):
         typical_price: _builtins.float = ...,
         search_seconds: _builtins.float = ...,
         proposed_prices: _abc.Iterable[_builtins.float] | None = ...,
+        without_twin: _builtins.bool = ...,
         quote: Global___QuoteTask | None = ...,
         price: Global___PriceTask | None = ...,
         bound: Global___BoundTask | None = ...,
@@ -420,7 +424,7 @@ class Task(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "quote", b"quote", "settle", b"settle", "survey", b"survey", "transit", b"transit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["appraise", b"appraise", "bound", b"bound", "certify", b"certify", "check", b"check", "confirm", b"confirm", "fix", b"fix", "from_state", b"from_state", "keep", b"keep", "kind", b"kind", "offer", b"offer", "plan", b"plan", "price", b"price", "proposed_prices", b"proposed_prices", "quote", b"quote", "search_seconds", b"search_seconds", "settle", b"settle", "survey", b"survey", "transit", b"transit", "typical_price", b"typical_price", "without_twin", b"without_twin"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_kind: _TypeAlias = _typing.Literal["quote", "price", "bound", "certify", "fix", "settle", "confirm", "keep", "plan", "transit", "survey", "check", "offer", "appraise"]  # noqa: Y015
     _WhichOneofArgType_kind: _TypeAlias = _typing.Literal["kind", b"kind"]  # noqa: Y015
@@ -773,7 +777,9 @@ class ConfirmTask(_message.Message):
     thorough: _builtins.bool
     """Even a large area is to search by branch and bound, where it would otherwise round only once."""
     exact: _builtins.bool
-    """After a thorough search, the area is to try a mixed-integer solver as well."""
+    """After a thorough search, the area is to try a mixed-integer solver as well. One that has a twin calls
+    its engine in full only then and for its first plan, and otherwise redispatches its latest one.
+    """
     from_base: _builtins.bool
     """The area starts from the base version's unit commitment. Unless its state has a bound, it first proves one
     at these multipliers, as for a BoundTask.
@@ -868,12 +874,15 @@ class PlanTask(_message.Message):
     PREMIUMS_FIELD_NUMBER: _builtins.int
     EXPLORING_FIELD_NUMBER: _builtins.int
     SAME_BOUND_FIELD_NUMBER: _builtins.int
+    PROBE_FIELD_NUMBER: _builtins.int
     exploring: _builtins.bool
     """The area will be called again, so this plan may break the ties' ramps."""
     same_bound: _builtins.bool
     """Measure the residual against the bound that the area already has, so that it can be compared with
     that of its earlier plan.
     """
+    probe: _builtins.bool
+    """The plan only serves to correct the area's twin, which answers the next rounds again."""
     @_builtins.property
     def terms(self) -> Global___Terms: ...
     @_builtins.property
@@ -887,10 +896,11 @@ class PlanTask(_message.Message):
         premiums: _abc.Iterable[_builtins.float] | None = ...,
         exploring: _builtins.bool = ...,
         same_bound: _builtins.bool = ...,
+        probe: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["exploring", b"exploring", "premiums", b"premiums", "same_bound", b"same_bound", "terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["exploring", b"exploring", "premiums", b"premiums", "probe", b"probe", "same_bound", b"same_bound", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1016,6 +1026,10 @@ class Answer(_message.Message):
         """One of the area's units or ties has no schedule at all. Its own gateway has the text."""
         STATUS_PLANS_ONLY: Answer._Status.ValueType  # 7
         """The area is integer-only, and this task needs a relaxation or a bound that it does not have."""
+        STATUS_HAS_TWIN: Answer._Status.ValueType  # 8
+        """The area has a twin, which this task would leave unused."""
+        STATUS_TWIN_FAILED: Answer._Status.ValueType  # 9
+        """Its twin has no answer, though its engine may have. Its own gateway has the text."""
 
     class Status(_Status, metaclass=_StatusEnumTypeWrapper): ...
     STATUS_UNSPECIFIED: Answer.Status.ValueType  # 0
@@ -1032,6 +1046,33 @@ class Answer(_message.Message):
     """One of the area's units or ties has no schedule at all. Its own gateway has the text."""
     STATUS_PLANS_ONLY: Answer.Status.ValueType  # 7
     """The area is integer-only, and this task needs a relaxation or a bound that it does not have."""
+    STATUS_HAS_TWIN: Answer.Status.ValueType  # 8
+    """The area has a twin, which this task would leave unused."""
+    STATUS_TWIN_FAILED: Answer.Status.ValueType  # 9
+    """Its twin has no answer, though its engine may have. Its own gateway has the text."""
+
+    class _Source:
+        ValueType = _typing.NewType("ValueType", _builtins.int)
+        V: _TypeAlias = ValueType  # noqa: Y015
+
+    class _SourceEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[Answer._Source.ValueType], _builtins.type):
+        DESCRIPTOR: _descriptor.EnumDescriptor
+        SOURCE_UNSPECIFIED: Answer._Source.ValueType  # 0
+        """The area has no twin, or was told to do without it."""
+        SOURCE_TWIN: Answer._Source.ValueType  # 1
+        SOURCE_REDISPATCH: Answer._Source.ValueType  # 2
+        """Its engine, with the unit commitment of its latest plan."""
+        SOURCE_ENGINE: Answer._Source.ValueType  # 3
+
+    class Source(_Source, metaclass=_SourceEnumTypeWrapper):
+        """A twin is a quick convex model inside an area, which answers the rounds in the place of a slow engine."""
+
+    SOURCE_UNSPECIFIED: Answer.Source.ValueType  # 0
+    """The area has no twin, or was told to do without it."""
+    SOURCE_TWIN: Answer.Source.ValueType  # 1
+    SOURCE_REDISPATCH: Answer.Source.ValueType  # 2
+    """Its engine, with the unit commitment of its latest plan."""
+    SOURCE_ENGINE: Answer.Source.ValueType  # 3
 
     STATUS_FIELD_NUMBER: _builtins.int
     STATE_FIELD_NUMBER: _builtins.int
@@ -1050,6 +1091,7 @@ class Answer(_message.Message):
     OFFERED_MW_FIELD_NUMBER: _builtins.int
     RESIDUAL_CHANGE_FIELD_NUMBER: _builtins.int
     END_PRICES_FIELD_NUMBER: _builtins.int
+    SOURCE_FIELD_NUMBER: _builtins.int
     status: Global___Answer.Status.ValueType
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
@@ -1068,6 +1110,7 @@ class Answer(_message.Message):
     unproven: _builtins.bool
     """For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan.
     For a CertifyTask: `excess_mw` holds only up to some very high price.
+    From an area with a twin: the twin is not known to be a relaxation, or the engine has beaten its bound.
     """
     no_solver_call: _builtins.bool
     """The answer took no optimisation, so it says nothing of the area's pace."""
@@ -1075,6 +1118,7 @@ class Answer(_message.Message):
     """With a validated plan, from an area that makes offers: its optimality residual less that of the last such plan
     on the way to this state, rounded to two digits. Two similar plans often have the same rounded residual.
     """
+    source: Global___Answer.Source.ValueType
     @_builtins.property
     def exports_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables: the area's exports, and the multipliers at which they are its best answer."""
@@ -1128,10 +1172,11 @@ class Answer(_message.Message):
         offered_mw: _abc.Iterable[_builtins.float] | None = ...,
         residual_change: _builtins.float | None = ...,
         end_prices: _abc.Iterable[_builtins.float] | None = ...,
+        source: Global___Answer.Source.ValueType = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "residual_change", b"residual_change"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change", "bounded", b"bounded", "end_prices", b"end_prices", "excess_mw", b"excess_mw", "exports_mw", b"exports_mw", "multipliers", b"multipliers", "no_solver_call", b"no_solver_call", "offered_mw", b"offered_mw", "plans_only", b"plans_only", "relaxed_exports_mw", b"relaxed_exports_mw", "residual", b"residual", "residual_change", b"residual_change", "shortfall", b"shortfall", "source", b"source", "state", b"state", "status", b"status", "thevenin", b"thevenin", "typical_price", b"typical_price", "unproven", b"unproven"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__residual_change: _TypeAlias = _typing.Literal["residual_change"]  # noqa: Y015
     _WhichOneofArgType__residual_change: _TypeAlias = _typing.Literal["_residual_change", b"_residual_change"]  # noqa: Y015

@@ -218,6 +218,7 @@ class GetInputsResponse(_message.Message):
     PATCH_JSON_FIELD_NUMBER: _builtins.int
     BASE_PLAN_JSON_FIELD_NUMBER: _builtins.int
     ROLLED_FROM_PLAN_JSON_FIELD_NUMBER: _builtins.int
+    TWIN_FIELD_NUMBER: _builtins.int
     area: _builtins.str
     area_json: _builtins.bytes
     patch_json: _builtins.bytes
@@ -226,6 +227,8 @@ class GetInputsResponse(_message.Message):
     """The area's plan for `brief.base_version`. Empty if that is 0."""
     rolled_from_plan_json: _builtins.bytes
     """Its plan for `brief.rolled_from_version`. Empty if there is none, or if it has been archived."""
+    twin: _builtins.bool
+    """Set by the worker itself: unless the file names a twin, its own relaxation is one."""
     @_builtins.property
     def brief(self) -> _border_pb2.Brief: ...
     def __init__(
@@ -237,10 +240,11 @@ class GetInputsResponse(_message.Message):
         patch_json: _builtins.bytes = ...,
         base_plan_json: _builtins.bytes = ...,
         rolled_from_plan_json: _builtins.bytes = ...,
+        twin: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["brief", b"brief"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "area_json", b"area_json", "base_plan_json", b"base_plan_json", "brief", b"brief", "patch_json", b"patch_json", "rolled_from_plan_json", b"rolled_from_plan_json"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "area_json", b"area_json", "base_plan_json", b"base_plan_json", "brief", b"brief", "patch_json", b"patch_json", "rolled_from_plan_json", b"rolled_from_plan_json", "twin", b"twin"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -225,6 +225,10 @@ const (
 	Answer_STATUS_INFEASIBLE Answer_Status = 6
 	// The area is integer-only, and this task needs a relaxation or a bound that it does not have.
 	Answer_STATUS_PLANS_ONLY Answer_Status = 7
+	// The area has a twin, which this task would leave unused.
+	Answer_STATUS_HAS_TWIN Answer_Status = 8
+	// Its twin has no answer, though its engine may have. Its own gateway has the text.
+	Answer_STATUS_TWIN_FAILED Answer_Status = 9
 )
 
 // Enum value maps for Answer_Status.
@@ -238,6 +242,8 @@ var (
 		5: "STATUS_NOT_CONFIRMED",
 		6: "STATUS_INFEASIBLE",
 		7: "STATUS_PLANS_ONLY",
+		8: "STATUS_HAS_TWIN",
+		9: "STATUS_TWIN_FAILED",
 	}
 	Answer_Status_value = map[string]int32{
 		"STATUS_UNSPECIFIED":   0,
@@ -248,6 +254,8 @@ var (
 		"STATUS_NOT_CONFIRMED": 5,
 		"STATUS_INFEASIBLE":    6,
 		"STATUS_PLANS_ONLY":    7,
+		"STATUS_HAS_TWIN":      8,
+		"STATUS_TWIN_FAILED":   9,
 	}
 )
 
@@ -276,6 +284,61 @@ func (x Answer_Status) Number() protoreflect.EnumNumber {
 // Deprecated: Use Answer_Status.Descriptor instead.
 func (Answer_Status) EnumDescriptor() ([]byte, []int) {
 	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 0}
+}
+
+// A twin is a quick convex model inside an area, which answers the rounds in the place of a slow engine.
+type Answer_Source int32
+
+const (
+	// The area has no twin, or was told to do without it.
+	Answer_SOURCE_UNSPECIFIED Answer_Source = 0
+	Answer_SOURCE_TWIN        Answer_Source = 1
+	// Its engine, with the unit commitment of its latest plan.
+	Answer_SOURCE_REDISPATCH Answer_Source = 2
+	Answer_SOURCE_ENGINE     Answer_Source = 3
+)
+
+// Enum value maps for Answer_Source.
+var (
+	Answer_Source_name = map[int32]string{
+		0: "SOURCE_UNSPECIFIED",
+		1: "SOURCE_TWIN",
+		2: "SOURCE_REDISPATCH",
+		3: "SOURCE_ENGINE",
+	}
+	Answer_Source_value = map[string]int32{
+		"SOURCE_UNSPECIFIED": 0,
+		"SOURCE_TWIN":        1,
+		"SOURCE_REDISPATCH":  2,
+		"SOURCE_ENGINE":      3,
+	}
+)
+
+func (x Answer_Source) Enum() *Answer_Source {
+	p := new(Answer_Source)
+	*p = x
+	return p
+}
+
+func (x Answer_Source) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Answer_Source) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
+}
+
+func (Answer_Source) Type() protoreflect.EnumType {
+	return &file_tieline_v1_border_proto_enumTypes[4]
+}
+
+func (x Answer_Source) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Answer_Source.Descriptor instead.
+func (Answer_Source) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_v1_border_proto_rawDescGZIP(), []int{21, 1}
 }
 
 type Decline_Cause int32
@@ -348,11 +411,11 @@ func (x Decline_Cause) String() string {
 }
 
 func (Decline_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[4].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
 }
 
 func (Decline_Cause) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[4]
+	return &file_tieline_v1_border_proto_enumTypes[5]
 }
 
 func (x Decline_Cause) Number() protoreflect.EnumNumber {
@@ -398,11 +461,11 @@ func (x Receipt_Upgrade) String() string {
 }
 
 func (Receipt_Upgrade) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[5].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
 }
 
 func (Receipt_Upgrade) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[5]
+	return &file_tieline_v1_border_proto_enumTypes[6]
 }
 
 func (x Receipt_Upgrade) Number() protoreflect.EnumNumber {
@@ -448,11 +511,11 @@ func (x Inquiry_Archived) String() string {
 }
 
 func (Inquiry_Archived) Descriptor() protoreflect.EnumDescriptor {
-	return file_tieline_v1_border_proto_enumTypes[6].Descriptor()
+	return file_tieline_v1_border_proto_enumTypes[7].Descriptor()
 }
 
 func (Inquiry_Archived) Type() protoreflect.EnumType {
-	return &file_tieline_v1_border_proto_enumTypes[6]
+	return &file_tieline_v1_border_proto_enumTypes[7]
 }
 
 func (x Inquiry_Archived) Number() protoreflect.EnumNumber {
@@ -935,6 +998,8 @@ type Task struct {
 	// A table: the prices near which the coordinator would like Answer.end_prices to be. It comes with an AppraiseTask,
 	// and with a task that ends in a plan if the area is to appraise that plan in the same call.
 	ProposedPrices []float64 `protobuf:"fixed64,60,rep,packed,name=proposed_prices,json=proposedPrices,proto3" json:"proposed_prices,omitempty"`
+	// An area that has a twin is to answer as if it had none.
+	WithoutTwin bool `protobuf:"varint,80,opt,name=without_twin,json=withoutTwin,proto3" json:"without_twin,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Task_Quote
@@ -1012,6 +1077,13 @@ func (x *Task) GetProposedPrices() []float64 {
 		return x.ProposedPrices
 	}
 	return nil
+}
+
+func (x *Task) GetWithoutTwin() bool {
+	if x != nil {
+		return x.WithoutTwin
+	}
+	return false
 }
 
 func (x *Task) GetKind() isTask_Kind {
@@ -1815,7 +1887,8 @@ type ConfirmTask struct {
 	Seed uint32 `protobuf:"varint,5,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Even a large area is to search by branch and bound, where it would otherwise round only once.
 	Thorough bool `protobuf:"varint,6,opt,name=thorough,proto3" json:"thorough,omitempty"`
-	// After a thorough search, the area is to try a mixed-integer solver as well.
+	// After a thorough search, the area is to try a mixed-integer solver as well. One that has a twin calls
+	// its engine in full only then and for its first plan, and otherwise redispatches its latest one.
 	Exact bool `protobuf:"varint,7,opt,name=exact,proto3" json:"exact,omitempty"`
 	// The area starts from the base version's unit commitment. Unless its state has a bound, it first proves one
 	// at these multipliers, as for a BoundTask.
@@ -2006,7 +2079,9 @@ type PlanTask struct {
 	Exploring bool `protobuf:"varint,3,opt,name=exploring,proto3" json:"exploring,omitempty"`
 	// Measure the residual against the bound that the area already has, so that it can be compared with
 	// that of its earlier plan.
-	SameBound     bool `protobuf:"varint,4,opt,name=same_bound,json=sameBound,proto3" json:"same_bound,omitempty"`
+	SameBound bool `protobuf:"varint,4,opt,name=same_bound,json=sameBound,proto3" json:"same_bound,omitempty"`
+	// The plan only serves to correct the area's twin, which answers the next rounds again.
+	Probe         bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2065,6 +2140,13 @@ func (x *PlanTask) GetExploring() bool {
 func (x *PlanTask) GetSameBound() bool {
 	if x != nil {
 		return x.SameBound
+	}
+	return false
+}
+
+func (x *PlanTask) GetProbe() bool {
+	if x != nil {
+		return x.Probe
 	}
 	return false
 }
@@ -2273,6 +2355,7 @@ type Answer struct {
 	TypicalPrice float64 `protobuf:"fixed64,21,opt,name=typical_price,json=typicalPrice,proto3" json:"typical_price,omitempty"`
 	// For a BoundTask: nothing is proven. Later residuals are measured against the area's latest plan.
 	// For a CertifyTask: `excess_mw` holds only up to some very high price.
+	// From an area with a twin: the twin is not known to be a relaxation, or the engine has beaten its bound.
 	Unproven bool `protobuf:"varint,22,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The answer took no optimisation, so it says nothing of the area's pace.
 	NoSolverCall bool `protobuf:"varint,23,opt,name=no_solver_call,json=noSolverCall,proto3" json:"no_solver_call,omitempty"`
@@ -2288,7 +2371,8 @@ type Answer struct {
 	ResidualChange *float64 `protobuf:"fixed64,52,opt,name=residual_change,json=residualChange,proto3,oneof" json:"residual_change,omitempty"`
 	// With a validated plan, or for an AppraiseTask: the area's marginal costs at its ties, with that plan's unit
 	// commitment, at some exports within 1 MW of the plan's. A table, or empty. NaN stands for one that is not known.
-	EndPrices     []float64 `protobuf:"fixed64,60,rep,packed,name=end_prices,json=endPrices,proto3" json:"end_prices,omitempty"`
+	EndPrices     []float64     `protobuf:"fixed64,60,rep,packed,name=end_prices,json=endPrices,proto3" json:"end_prices,omitempty"`
+	Source        Answer_Source `protobuf:"varint,80,opt,name=source,proto3,enum=tieline.v1.Answer_Source" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2440,6 +2524,13 @@ func (x *Answer) GetEndPrices() []float64 {
 		return x.EndPrices
 	}
 	return nil
+}
+
+func (x *Answer) GetSource() Answer_Source {
+	if x != nil {
+		return x.Source
+	}
+	return Answer_SOURCE_UNSPECIFIED
 }
 
 // PlanKey names the plans that the areas prepare for one proposal.
@@ -4647,13 +4738,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06day_ms\x18F \x01(\x03R\x05dayMs\x120\n" +
 	"\x14for_another_operator\x18n \x01(\bR\x12forAnotherOperator\x12\x1f\n" +
 	"\vneeds_patch\x18o \x01(\bR\n" +
-	"needsPatch\"\xdb\x06\n" +
+	"needsPatch\"\xfe\x06\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
 	"\rtypical_price\x18\a \x01(\x01R\ftypicalPrice\x12%\n" +
 	"\x0esearch_seconds\x18\x0f \x01(\x01R\rsearchSeconds\x12'\n" +
-	"\x0fproposed_prices\x18< \x03(\x01R\x0eproposedPrices\x12-\n" +
+	"\x0fproposed_prices\x18< \x03(\x01R\x0eproposedPrices\x12!\n" +
+	"\fwithout_twin\x18P \x01(\bR\vwithoutTwin\x12-\n" +
 	"\x05quote\x18\x10 \x01(\v2\x15.tieline.v1.QuoteTaskH\x00R\x05quote\x12-\n" +
 	"\x05price\x18\x11 \x01(\v2\x15.tieline.v1.PriceTaskH\x00R\x05price\x12-\n" +
 	"\x05bound\x18\x12 \x01(\v2\x15.tieline.v1.BoundTaskH\x00R\x05bound\x123\n" +
@@ -4731,13 +4823,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
 	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\x12'\n" +
-	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05termsJ\x04\b\x04\x10\x05\"\x8c\x01\n" +
+	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05termsJ\x04\b\x04\x10\x05\"\xa2\x01\n" +
 	"\bPlanTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
 	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\x12\x1c\n" +
 	"\texploring\x18\x03 \x01(\bR\texploring\x12\x1d\n" +
 	"\n" +
-	"same_bound\x18\x04 \x01(\bR\tsameBound\",\n" +
+	"same_bound\x18\x04 \x01(\bR\tsameBound\x12\x14\n" +
+	"\x05probe\x18\x05 \x01(\bR\x05probe\",\n" +
 	"\vTransitTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"\x0e\n" +
@@ -4748,7 +4841,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"exports_mw\x18\x01 \x03(\x01R\texportsMw\x12\x1d\n" +
 	"\n" +
-	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xaa\x06\n" +
+	"margins_mw\x18\x02 \x03(\x01R\tmarginsMw\"\xe7\a\n" +
 	"\x06Answer\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.tieline.v1.Answer.StatusR\x06status\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\x06R\x05state\x12\x1d\n" +
@@ -4771,7 +4864,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"offered_mw\x182 \x03(\x01R\tofferedMw\x12,\n" +
 	"\x0fresidual_change\x184 \x01(\x01H\x00R\x0eresidualChange\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"end_prices\x18< \x03(\x01R\tendPrices\"\xc2\x01\n" +
+	"end_prices\x18< \x03(\x01R\tendPrices\x121\n" +
+	"\x06source\x18P \x01(\x0e2\x19.tieline.v1.Answer.SourceR\x06source\"\xef\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATUS_SOLVED\x10\x01\x12\x14\n" +
@@ -4780,7 +4874,14 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x11STATUS_STATE_LOST\x10\x04\x12\x18\n" +
 	"\x14STATUS_NOT_CONFIRMED\x10\x05\x12\x15\n" +
 	"\x11STATUS_INFEASIBLE\x10\x06\x12\x15\n" +
-	"\x11STATUS_PLANS_ONLY\x10\aB\x12\n" +
+	"\x11STATUS_PLANS_ONLY\x10\a\x12\x13\n" +
+	"\x0fSTATUS_HAS_TWIN\x10\b\x12\x16\n" +
+	"\x12STATUS_TWIN_FAILED\x10\t\"[\n" +
+	"\x06Source\x12\x16\n" +
+	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vSOURCE_TWIN\x10\x01\x12\x15\n" +
+	"\x11SOURCE_REDISPATCH\x10\x02\x12\x11\n" +
+	"\rSOURCE_ENGINE\x10\x03B\x12\n" +
 	"\x10_residual_changeJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
 	"J\x04\b\x18\x10\x19\"\x81\x02\n" +
 	"\aPlanKey\x12\x10\n" +
@@ -5001,149 +5102,151 @@ func file_tieline_v1_border_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_border_proto_rawDescData
 }
 
-var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_tieline_v1_border_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
 var file_tieline_v1_border_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_tieline_v1_border_proto_goTypes = []any{
 	(Vote)(0),                // 0: tieline.v1.Vote
 	(Tie_Kind)(0),            // 1: tieline.v1.Tie.Kind
 	(FixTask_Rounding)(0),    // 2: tieline.v1.FixTask.Rounding
 	(Answer_Status)(0),       // 3: tieline.v1.Answer.Status
-	(Decline_Cause)(0),       // 4: tieline.v1.Decline.Cause
-	(Receipt_Upgrade)(0),     // 5: tieline.v1.Receipt.Upgrade
-	(Inquiry_Archived)(0),    // 6: tieline.v1.Inquiry.Archived
-	(*Tie)(nil),              // 7: tieline.v1.Tie
-	(*Flow)(nil),             // 8: tieline.v1.Flow
-	(*EndPrices)(nil),        // 9: tieline.v1.EndPrices
-	(*Brief)(nil),            // 10: tieline.v1.Brief
-	(*Task)(nil),             // 11: tieline.v1.Task
-	(*Terms)(nil),            // 12: tieline.v1.Terms
-	(*QuoteTask)(nil),        // 13: tieline.v1.QuoteTask
-	(*PriceTask)(nil),        // 14: tieline.v1.PriceTask
-	(*BoundTask)(nil),        // 15: tieline.v1.BoundTask
-	(*CertifyTask)(nil),      // 16: tieline.v1.CertifyTask
-	(*FixTask)(nil),          // 17: tieline.v1.FixTask
-	(*OfferTask)(nil),        // 18: tieline.v1.OfferTask
-	(*NetBids)(nil),          // 19: tieline.v1.NetBids
-	(*SettleTask)(nil),       // 20: tieline.v1.SettleTask
-	(*ConfirmTask)(nil),      // 21: tieline.v1.ConfirmTask
-	(*KeepTask)(nil),         // 22: tieline.v1.KeepTask
-	(*PlanTask)(nil),         // 23: tieline.v1.PlanTask
-	(*TransitTask)(nil),      // 24: tieline.v1.TransitTask
-	(*AppraiseTask)(nil),     // 25: tieline.v1.AppraiseTask
-	(*SurveyTask)(nil),       // 26: tieline.v1.SurveyTask
-	(*CheckTask)(nil),        // 27: tieline.v1.CheckTask
-	(*Answer)(nil),           // 28: tieline.v1.Answer
-	(*PlanKey)(nil),          // 29: tieline.v1.PlanKey
-	(*Instruction)(nil),      // 30: tieline.v1.Instruction
-	(*GridQuestion)(nil),     // 31: tieline.v1.GridQuestion
-	(*GridVerdict)(nil),      // 32: tieline.v1.GridVerdict
-	(*Agenda)(nil),           // 33: tieline.v1.Agenda
-	(*Order)(nil),            // 34: tieline.v1.Order
-	(*HoldQuestion)(nil),     // 35: tieline.v1.HoldQuestion
-	(*Prepare)(nil),          // 36: tieline.v1.Prepare
-	(*Token)(nil),            // 37: tieline.v1.Token
-	(*Report)(nil),           // 38: tieline.v1.Report
-	(*Decline)(nil),          // 39: tieline.v1.Decline
-	(*Receipt)(nil),          // 40: tieline.v1.Receipt
-	(*LocateRequest)(nil),    // 41: tieline.v1.LocateRequest
-	(*LeaderDistance)(nil),   // 42: tieline.v1.LeaderDistance
-	(*Inquiry)(nil),          // 43: tieline.v1.Inquiry
-	(*Decisions)(nil),        // 44: tieline.v1.Decisions
-	(*Version)(nil),          // 45: tieline.v1.Version
-	(*Certificate)(nil),      // 46: tieline.v1.Certificate
-	(*Origin)(nil),           // 47: tieline.v1.Origin
-	(*Recall)(nil),           // 48: tieline.v1.Recall
-	(*Recollection)(nil),     // 49: tieline.v1.Recollection
-	(*Holding)(nil),          // 50: tieline.v1.Holding
-	(*Agenda_OpenOrder)(nil), // 51: tieline.v1.Agenda.OpenOrder
-	(*Decisions_Ending)(nil), // 52: tieline.v1.Decisions.Ending
+	(Answer_Source)(0),       // 4: tieline.v1.Answer.Source
+	(Decline_Cause)(0),       // 5: tieline.v1.Decline.Cause
+	(Receipt_Upgrade)(0),     // 6: tieline.v1.Receipt.Upgrade
+	(Inquiry_Archived)(0),    // 7: tieline.v1.Inquiry.Archived
+	(*Tie)(nil),              // 8: tieline.v1.Tie
+	(*Flow)(nil),             // 9: tieline.v1.Flow
+	(*EndPrices)(nil),        // 10: tieline.v1.EndPrices
+	(*Brief)(nil),            // 11: tieline.v1.Brief
+	(*Task)(nil),             // 12: tieline.v1.Task
+	(*Terms)(nil),            // 13: tieline.v1.Terms
+	(*QuoteTask)(nil),        // 14: tieline.v1.QuoteTask
+	(*PriceTask)(nil),        // 15: tieline.v1.PriceTask
+	(*BoundTask)(nil),        // 16: tieline.v1.BoundTask
+	(*CertifyTask)(nil),      // 17: tieline.v1.CertifyTask
+	(*FixTask)(nil),          // 18: tieline.v1.FixTask
+	(*OfferTask)(nil),        // 19: tieline.v1.OfferTask
+	(*NetBids)(nil),          // 20: tieline.v1.NetBids
+	(*SettleTask)(nil),       // 21: tieline.v1.SettleTask
+	(*ConfirmTask)(nil),      // 22: tieline.v1.ConfirmTask
+	(*KeepTask)(nil),         // 23: tieline.v1.KeepTask
+	(*PlanTask)(nil),         // 24: tieline.v1.PlanTask
+	(*TransitTask)(nil),      // 25: tieline.v1.TransitTask
+	(*AppraiseTask)(nil),     // 26: tieline.v1.AppraiseTask
+	(*SurveyTask)(nil),       // 27: tieline.v1.SurveyTask
+	(*CheckTask)(nil),        // 28: tieline.v1.CheckTask
+	(*Answer)(nil),           // 29: tieline.v1.Answer
+	(*PlanKey)(nil),          // 30: tieline.v1.PlanKey
+	(*Instruction)(nil),      // 31: tieline.v1.Instruction
+	(*GridQuestion)(nil),     // 32: tieline.v1.GridQuestion
+	(*GridVerdict)(nil),      // 33: tieline.v1.GridVerdict
+	(*Agenda)(nil),           // 34: tieline.v1.Agenda
+	(*Order)(nil),            // 35: tieline.v1.Order
+	(*HoldQuestion)(nil),     // 36: tieline.v1.HoldQuestion
+	(*Prepare)(nil),          // 37: tieline.v1.Prepare
+	(*Token)(nil),            // 38: tieline.v1.Token
+	(*Report)(nil),           // 39: tieline.v1.Report
+	(*Decline)(nil),          // 40: tieline.v1.Decline
+	(*Receipt)(nil),          // 41: tieline.v1.Receipt
+	(*LocateRequest)(nil),    // 42: tieline.v1.LocateRequest
+	(*LeaderDistance)(nil),   // 43: tieline.v1.LeaderDistance
+	(*Inquiry)(nil),          // 44: tieline.v1.Inquiry
+	(*Decisions)(nil),        // 45: tieline.v1.Decisions
+	(*Version)(nil),          // 46: tieline.v1.Version
+	(*Certificate)(nil),      // 47: tieline.v1.Certificate
+	(*Origin)(nil),           // 48: tieline.v1.Origin
+	(*Recall)(nil),           // 49: tieline.v1.Recall
+	(*Recollection)(nil),     // 50: tieline.v1.Recollection
+	(*Holding)(nil),          // 51: tieline.v1.Holding
+	(*Agenda_OpenOrder)(nil), // 52: tieline.v1.Agenda.OpenOrder
+	(*Decisions_Ending)(nil), // 53: tieline.v1.Decisions.Ending
 }
 var file_tieline_v1_border_proto_depIdxs = []int32{
 	1,  // 0: tieline.v1.Tie.kind:type_name -> tieline.v1.Tie.Kind
-	9,  // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
-	7,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
-	8,  // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
-	13, // 4: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
-	14, // 5: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
-	15, // 6: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
-	16, // 7: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
-	17, // 8: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
-	20, // 9: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
-	21, // 10: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
-	22, // 11: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
-	23, // 12: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
-	24, // 13: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
-	26, // 14: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
-	27, // 15: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
-	18, // 16: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
-	25, // 17: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
-	12, // 18: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
-	12, // 19: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
+	10, // 1: tieline.v1.Flow.prices:type_name -> tieline.v1.EndPrices
+	8,  // 2: tieline.v1.Brief.ties:type_name -> tieline.v1.Tie
+	9,  // 3: tieline.v1.Brief.starting_flows:type_name -> tieline.v1.Flow
+	14, // 4: tieline.v1.Task.quote:type_name -> tieline.v1.QuoteTask
+	15, // 5: tieline.v1.Task.price:type_name -> tieline.v1.PriceTask
+	16, // 6: tieline.v1.Task.bound:type_name -> tieline.v1.BoundTask
+	17, // 7: tieline.v1.Task.certify:type_name -> tieline.v1.CertifyTask
+	18, // 8: tieline.v1.Task.fix:type_name -> tieline.v1.FixTask
+	21, // 9: tieline.v1.Task.settle:type_name -> tieline.v1.SettleTask
+	22, // 10: tieline.v1.Task.confirm:type_name -> tieline.v1.ConfirmTask
+	23, // 11: tieline.v1.Task.keep:type_name -> tieline.v1.KeepTask
+	24, // 12: tieline.v1.Task.plan:type_name -> tieline.v1.PlanTask
+	25, // 13: tieline.v1.Task.transit:type_name -> tieline.v1.TransitTask
+	27, // 14: tieline.v1.Task.survey:type_name -> tieline.v1.SurveyTask
+	28, // 15: tieline.v1.Task.check:type_name -> tieline.v1.CheckTask
+	19, // 16: tieline.v1.Task.offer:type_name -> tieline.v1.OfferTask
+	26, // 17: tieline.v1.Task.appraise:type_name -> tieline.v1.AppraiseTask
+	13, // 18: tieline.v1.PriceTask.terms:type_name -> tieline.v1.Terms
+	13, // 19: tieline.v1.FixTask.terms:type_name -> tieline.v1.Terms
 	2,  // 20: tieline.v1.FixTask.rounding:type_name -> tieline.v1.FixTask.Rounding
-	19, // 21: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
-	12, // 22: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
-	12, // 23: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
-	12, // 24: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
+	20, // 21: tieline.v1.OfferTask.bids:type_name -> tieline.v1.NetBids
+	13, // 22: tieline.v1.SettleTask.terms:type_name -> tieline.v1.Terms
+	13, // 23: tieline.v1.KeepTask.terms:type_name -> tieline.v1.Terms
+	13, // 24: tieline.v1.PlanTask.terms:type_name -> tieline.v1.Terms
 	3,  // 25: tieline.v1.Answer.status:type_name -> tieline.v1.Answer.Status
-	33, // 26: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
-	34, // 27: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
-	44, // 28: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
-	48, // 29: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
-	31, // 30: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
-	7,  // 31: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
-	39, // 32: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
-	51, // 33: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
-	37, // 34: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
-	10, // 35: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
-	11, // 36: tieline.v1.Order.task:type_name -> tieline.v1.Task
-	36, // 37: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
-	35, // 38: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
-	29, // 39: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
-	8,  // 40: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
-	37, // 41: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
-	40, // 42: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
-	28, // 43: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
-	0,  // 44: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
-	49, // 45: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
-	39, // 46: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
-	32, // 47: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
-	4,  // 48: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
-	5,  // 49: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
-	6,  // 50: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
-	45, // 51: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
-	52, // 52: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
-	37, // 53: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
-	29, // 54: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
-	8,  // 55: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
-	47, // 56: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
-	7,  // 57: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
-	37, // 58: tieline.v1.Version.salts:type_name -> tieline.v1.Token
-	46, // 59: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
-	37, // 60: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
-	37, // 61: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
-	37, // 62: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
-	37, // 63: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
-	50, // 64: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
-	50, // 65: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
-	45, // 66: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
-	37, // 67: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
-	45, // 68: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
-	45, // 69: tieline.v1.Holding.version:type_name -> tieline.v1.Version
-	7,  // 70: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
-	29, // 71: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
-	38, // 72: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
-	38, // 73: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
-	41, // 74: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
-	43, // 75: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
-	30, // 76: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
-	30, // 77: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
-	42, // 78: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
-	44, // 79: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
-	76, // [76:80] is the sub-list for method output_type
-	72, // [72:76] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	4,  // 26: tieline.v1.Answer.source:type_name -> tieline.v1.Answer.Source
+	34, // 27: tieline.v1.Instruction.agenda:type_name -> tieline.v1.Agenda
+	35, // 28: tieline.v1.Instruction.order:type_name -> tieline.v1.Order
+	45, // 29: tieline.v1.Instruction.decisions:type_name -> tieline.v1.Decisions
+	49, // 30: tieline.v1.Instruction.recall:type_name -> tieline.v1.Recall
+	32, // 31: tieline.v1.Instruction.grid_question:type_name -> tieline.v1.GridQuestion
+	8,  // 32: tieline.v1.GridQuestion.ties:type_name -> tieline.v1.Tie
+	40, // 33: tieline.v1.GridVerdict.decline:type_name -> tieline.v1.Decline
+	52, // 34: tieline.v1.Agenda.open_orders:type_name -> tieline.v1.Agenda.OpenOrder
+	38, // 35: tieline.v1.Agenda.service:type_name -> tieline.v1.Token
+	11, // 36: tieline.v1.Order.brief:type_name -> tieline.v1.Brief
+	12, // 37: tieline.v1.Order.task:type_name -> tieline.v1.Task
+	37, // 38: tieline.v1.Order.prepare:type_name -> tieline.v1.Prepare
+	36, // 39: tieline.v1.Order.hold:type_name -> tieline.v1.HoldQuestion
+	30, // 40: tieline.v1.Prepare.key:type_name -> tieline.v1.PlanKey
+	9,  // 41: tieline.v1.Prepare.flows:type_name -> tieline.v1.Flow
+	38, // 42: tieline.v1.Prepare.salts:type_name -> tieline.v1.Token
+	41, // 43: tieline.v1.Report.receipt:type_name -> tieline.v1.Receipt
+	29, // 44: tieline.v1.Report.answer:type_name -> tieline.v1.Answer
+	0,  // 45: tieline.v1.Report.vote:type_name -> tieline.v1.Vote
+	50, // 46: tieline.v1.Report.recollection:type_name -> tieline.v1.Recollection
+	40, // 47: tieline.v1.Report.decline:type_name -> tieline.v1.Decline
+	33, // 48: tieline.v1.Report.grid_verdict:type_name -> tieline.v1.GridVerdict
+	5,  // 49: tieline.v1.Decline.cause:type_name -> tieline.v1.Decline.Cause
+	6,  // 50: tieline.v1.Receipt.upgrade:type_name -> tieline.v1.Receipt.Upgrade
+	7,  // 51: tieline.v1.Inquiry.archived:type_name -> tieline.v1.Inquiry.Archived
+	46, // 52: tieline.v1.Decisions.versions:type_name -> tieline.v1.Version
+	53, // 53: tieline.v1.Decisions.endings:type_name -> tieline.v1.Decisions.Ending
+	38, // 54: tieline.v1.Decisions.service:type_name -> tieline.v1.Token
+	30, // 55: tieline.v1.Version.key:type_name -> tieline.v1.PlanKey
+	9,  // 56: tieline.v1.Version.flows:type_name -> tieline.v1.Flow
+	48, // 57: tieline.v1.Version.origin:type_name -> tieline.v1.Origin
+	8,  // 58: tieline.v1.Version.ties:type_name -> tieline.v1.Tie
+	38, // 59: tieline.v1.Version.salts:type_name -> tieline.v1.Token
+	47, // 60: tieline.v1.Version.certificate:type_name -> tieline.v1.Certificate
+	38, // 61: tieline.v1.Certificate.service:type_name -> tieline.v1.Token
+	38, // 62: tieline.v1.Certificate.previous:type_name -> tieline.v1.Token
+	38, // 63: tieline.v1.Certificate.tie_hashes:type_name -> tieline.v1.Token
+	38, // 64: tieline.v1.Certificate.nonce:type_name -> tieline.v1.Token
+	51, // 65: tieline.v1.Recollection.installed:type_name -> tieline.v1.Holding
+	51, // 66: tieline.v1.Recollection.prepared:type_name -> tieline.v1.Holding
+	46, // 67: tieline.v1.Recollection.earlier:type_name -> tieline.v1.Version
+	38, // 68: tieline.v1.Recollection.service:type_name -> tieline.v1.Token
+	46, // 69: tieline.v1.Recollection.last:type_name -> tieline.v1.Version
+	46, // 70: tieline.v1.Holding.version:type_name -> tieline.v1.Version
+	8,  // 71: tieline.v1.Holding.ties:type_name -> tieline.v1.Tie
+	30, // 72: tieline.v1.Decisions.Ending.evaluated:type_name -> tieline.v1.PlanKey
+	39, // 73: tieline.v1.BorderService.Attend:input_type -> tieline.v1.Report
+	39, // 74: tieline.v1.BorderService.Relay:input_type -> tieline.v1.Report
+	42, // 75: tieline.v1.BorderService.Locate:input_type -> tieline.v1.LocateRequest
+	44, // 76: tieline.v1.BorderService.Inquire:input_type -> tieline.v1.Inquiry
+	31, // 77: tieline.v1.BorderService.Attend:output_type -> tieline.v1.Instruction
+	31, // 78: tieline.v1.BorderService.Relay:output_type -> tieline.v1.Instruction
+	43, // 79: tieline.v1.BorderService.Locate:output_type -> tieline.v1.LeaderDistance
+	45, // 80: tieline.v1.BorderService.Inquire:output_type -> tieline.v1.Decisions
+	77, // [77:81] is the sub-list for method output_type
+	73, // [73:77] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_border_proto_init() }
@@ -5194,7 +5297,7 @@ func file_tieline_v1_border_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_border_proto_rawDesc), len(file_tieline_v1_border_proto_rawDesc)),
-			NumEnums:      7,
+			NumEnums:      8,
 			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,

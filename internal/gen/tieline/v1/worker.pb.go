@@ -420,8 +420,10 @@ type GetInputsResponse struct {
 	BasePlanJson []byte `protobuf:"bytes,5,opt,name=base_plan_json,json=basePlanJson,proto3" json:"base_plan_json,omitempty"`
 	// Its plan for `brief.rolled_from_version`. Empty if there is none, or if it has been archived.
 	RolledFromPlanJson []byte `protobuf:"bytes,20,opt,name=rolled_from_plan_json,json=rolledFromPlanJson,proto3" json:"rolled_from_plan_json,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set by the worker itself: unless the file names a twin, its own relaxation is one.
+	Twin          bool `protobuf:"varint,80,opt,name=twin,proto3" json:"twin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetInputsResponse) Reset() {
@@ -494,6 +496,13 @@ func (x *GetInputsResponse) GetRolledFromPlanJson() []byte {
 		return x.RolledFromPlanJson
 	}
 	return nil
+}
+
+func (x *GetInputsResponse) GetTwin() bool {
+	if x != nil {
+		return x.Twin
+	}
+	return false
 }
 
 type KeepJobRequest struct {
@@ -845,7 +854,7 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\rwhat_ifs_open\x18\x06 \x01(\bR\vwhatIfsOpenJ\x04\b\x05\x10\x06\"<\n" +
 	"\x10GetInputsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xe5\x01\n" +
+	"\x06inputs\x18\x02 \x01(\tR\x06inputs\"\xf9\x01\n" +
 	"\x11GetInputsResponse\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12'\n" +
 	"\x05brief\x18\x02 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12\x1b\n" +
@@ -853,7 +862,8 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\n" +
 	"patch_json\x18\x04 \x01(\fR\tpatchJson\x12$\n" +
 	"\x0ebase_plan_json\x18\x05 \x01(\fR\fbasePlanJson\x121\n" +
-	"\x15rolled_from_plan_json\x18\x14 \x01(\fR\x12rolledFromPlanJson\"j\n" +
+	"\x15rolled_from_plan_json\x18\x14 \x01(\fR\x12rolledFromPlanJson\x12\x12\n" +
+	"\x04twin\x18P \x01(\bR\x04twin\"j\n" +
 	"\x0eKeepJobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x17\n" +

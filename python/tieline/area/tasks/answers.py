@@ -69,6 +69,34 @@ class Tasks:
             error.doubt(relaxed=state.cost < np.inf, whole=bool(whole))
             raise
 
+    def beside_twin(self, job: Job, twin: State) -> FinishJobRequest:
+        """Probe, keep or confirm, with a residual against the twin's bound."""
+        task, state = job.task, State.blank(self._engine.decisions, *self._terms.shape)
+        state = State.from_bytes(job.state) if job.state else state
+        state = replace(state, bound=twin.bound, bound_multipliers=twin.bound_multipliers)
+        self._terms = reader = self._engine.terms.for_task(task, state.bound_multipliers)
+        source = Answer.SOURCE_REDISPATCH
+        if task.HasField("keep"):
+            reply = self._keep(task, state)
+        else:
+            probes = task.HasField("plan")
+            terms = reader.quadratic(task, task.plan.terms) if probes else reader.exact(task)
+            if probes or task.confirm.exact or not state.on.any():
+                source, optimum = Answer.SOURCE_ENGINE, self._afresh(task, state, terms)
+            else:
+                optimum = self._engine.solve(terms, state.on.astype(np.int8))
+            reply = self._validated(task, state, optimum, remember=False)
+        reply.answer.source = source
+        return reply
+
+    def _afresh(self, task: Task, state: State, terms: Terms) -> Optimum:
+        whole = FixTask(share=1, polish=True, seed=task.confirm.seed)
+        on = self._fixed(task, state, terms, _nothing_fixed(state), whole)[1].on > 0.5
+        optimum = self._engine.solve(terms, on.astype(np.int8))
+        if optimum.shortfall.any() and task.HasField("confirm"):
+            return self._engine.nearest_plan(terms, on, task.confirm, task.search_seconds or np.inf)
+        return optimum
+
     def _quote(self, task: Task, state: State) -> FinishJobRequest:
         state = replace(state, fixings=_nothing_fixed(state))
         optimum = self._engine.solve(self._terms.of_quote(task), state.fixings)

@@ -68,7 +68,7 @@ class EnginePrices:
             limits = np.array([exports_mw - 2 * REACH_MW, exports_mw + 2 * REACH_MW])
         bids = bids_near(exports_mw, limits, *self._proposal(task))
         bids = bids if earlier is None else self.bids(task, bids, earlier)
-        found = self._planner.plan(bids, limit_s, self._as_start(plan, exports_mw))
+        found = self._planner.plan(bids, limit_s, self.as_start(plan, exports_mw))
         is_near = np.abs(found.exports_mw - exports_mw).max(initial=0) < 1.5 * REACH_MW
         # Half a MW beyond a tie's limit or its ramp is only a probe.
         broken = {violation.rule for violation in validate(self._inputs, found.plan).violations}
@@ -85,7 +85,7 @@ class EnginePrices:
         terms = self._planner.terms
         return terms.table(task.proposed_prices), task.typical_price or terms.own_price or 1
 
-    def _as_start(self, plan: Plan, exports_mw: Floats) -> WholePlan:
+    def as_start(self, plan: Plan, exports_mw: Floats) -> WholePlan:
         first, ties = self._inputs.brief.from_period, [tie.name for tie in self._planner.ties]
         series = {name: values[first:] for name, values in plan.series.items()}
         dispatch = Dispatch(dict(zip(ties, exports_mw, strict=True)), series)

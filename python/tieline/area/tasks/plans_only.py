@@ -1,5 +1,6 @@
 """The answers of an integer-only area, whose engine takes bids and returns whole plans."""
 
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -73,6 +74,20 @@ class PlansOnlyTasks:
         reply.answer.plans_only = True
         return reply
 
+    def beside_twin(self, job: Job, twin: State) -> FinishJobRequest:
+        """Probe, keep or confirm, with a residual against the twin's bound."""
+        task, state = job.task, PlanState.blank(0, *self._reader.shape)
+        state = PlanState.from_bytes(job.state) if job.state else state
+        state = replace(state, bound=twin.bound, bound_multipliers=twin.bound_multipliers)
+        if task.HasField("plan"):
+            return self._plan(task, state)
+        if task.HasField("keep"):
+            return self._keep(task, state)
+        start = None
+        if state.plan.size and not task.confirm.exact:
+            start = self._prices.as_start(self._remembered(state), state.planned_mw)
+        return self._planned(task, self._reader.exact(task), state, start)
+
     def _declined(self, state: PlanState) -> FinishJobRequest:
         price = float(f"{self._reader.own_price or 0:.1g}")
         reply = solved(state, Answer(typical_price=price, no_solver_call=True))
@@ -89,13 +104,17 @@ class PlansOnlyTasks:
     def _confirm(self, task: Task, state: PlanState) -> FinishJobRequest:
         return self._planned(task, self._reader.exact(task), state)
 
-    def _planned(self, task: Task, terms: Terms, state: PlanState) -> FinishJobRequest:
+    def _planned(
+        self, task: Task, terms: Terms, state: PlanState, kept: WholePlan | None = None
+    ) -> FinishJobRequest:
         ties = [without_ramps(tie) if task.plan.exploring else tie for tie in self._planner.ties]
         bidding = Bidding(ties, terms, task.typical_price, self._settings)
         bids = self._prices.bids(task, bidding.bids, state.shown_prices())
-        found, verdict = self._good_plan(task, bids, state)
+        found, verdict = self._good_plan(task, bids, state, kept)
         prices = bidding.prices(found, has_network=self._planner.has_network)
         answer = Answer(exports_mw=found.exports_mw.flat, multipliers=(-prices).flat)
+        if found.redispatched:
+            answer.source = Answer.SOURCE_REDISPATCH
         state = replace(state, exports_mw=found.exports_mw, proves=found.bound is not None)
         state = replace(state, lacks_prices=found.prices is None)
         if verdict.cost is not None:
@@ -114,11 +133,17 @@ class PlansOnlyTasks:
         reply.failure = "\n".join(map(str, verdict.violations))
         return reply
 
-    def _good_plan(self, task: Task, bids: Bids, state: PlanState) -> tuple[WholePlan, Verdict]:
+    def _good_plan(
+        self, task: Task, bids: Bids, state: PlanState, kept: WholePlan | None
+    ) -> tuple[WholePlan, Verdict]:
         def search(
             limit_s: float, start: tuple[WholePlan, Verdict] | None
         ) -> Attempt[tuple[WholePlan, Verdict]]:
-            found = _call(self._planner, bids, limit_s, state, start[0] if start else None)
+            found = None
+            if kept and not start:
+                with suppress(NoSolutionError):
+                    found = self._planner.redispatch(bids, limit_s, kept)
+            found = found or _call(self._planner, bids, limit_s, state, start[0] if start else None)
             verdict, gap = validate(self._inputs, found.plan), found.relative_gap
             if verdict.cost is not None and found.own_bound is not None:
                 objective = verdict.cost - bids.earnings(found.exports_mw)
@@ -138,8 +163,11 @@ class PlansOnlyTasks:
         answer = Answer(residual=residual, unproven=unproven, no_solver_call=not state.proves)
         return solved(state, answer)
 
+    def _remembered(self, state: State) -> Plan:
+        return Plan.from_json(self._inputs.name, self._inputs.brief.periods, state.plan.tobytes())
+
     def _appraise(self, task: Task, state: PlanState) -> FinishJobRequest:
-        plan = Plan.from_json(self._inputs.name, self._inputs.brief.periods, state.plan.tobytes())
+        plan = self._remembered(state)
         limit_s, earlier = _limit_s(self._planner, task), state.shown_prices()
         prices = self._prices.in_another_call(task, plan, state.planned_mw, limit_s, earlier)
         return solved(state, Answer(end_prices=[] if prices is None else prices.flat))

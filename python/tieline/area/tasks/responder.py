@@ -18,6 +18,7 @@ from tieline.area.tasks.answers import Tasks
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice
 from tieline.area.tasks.numbers import check_numbers
 from tieline.area.tasks.plans_only import PlansOnlyTasks
+from tieline.area.tasks.twinned import TwinnedTasks
 from tieline.common.engine_error import EngineError
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.study import InputError
@@ -102,7 +103,14 @@ class Responder:
         return inputs
 
     @cached_property
-    def _tasks(self) -> Tasks | PlansOnlyTasks:
+    def _tasks(self) -> Tasks | PlansOnlyTasks | TwinnedTasks:
+        tasks = self._engines_tasks()
+        if not (self._message.twin or self._inputs.content.twin):
+            return tasks
+        self._builtin = None
+        return TwinnedTasks(self._inputs, tasks, self._message.base_plan_json, self._settings)
+
+    def _engines_tasks(self) -> Tasks | PlansOnlyTasks:
         inputs, base_plan_json = self._inputs, self._message.base_plan_json
         if planner := self._planner(inputs):
             published = inputs.as_published()

@@ -12,9 +12,17 @@ from tieline.client import BadRequestError, Credentials, Endpoint
 from tieline.client.trust import FILE, Trust
 from tieline.common.known_fields import COMMENT_PREFIX, dotted, unknown_fields
 from tieline.external.program import ExternalProgram
+from tieline.v1.border_pb2 import Answer
 
 # Our own solvers wait for nothing but the machine.
 _IDLE_LIMIT_S = 5.0
+
+
+def share_of_floor(answer: Answer) -> float:
+    """How much of `solve_floor_s` an answer takes at least."""
+    if answer.no_solver_call or answer.source == Answer.SOURCE_TWIN:
+        return 0
+    return 0.1 if answer.source == Answer.SOURCE_REDISPATCH else 1
 
 
 class Tls(BaseModel):
@@ -59,6 +67,9 @@ class WorkerConfig(BaseModel):
     # slows runs, so it is off. Set it to try a deadline or a failover with a slow area.
     # journal/earlier-figures.md has such trials, under "A slow area".
     solve_floor_s: float = Field(default=0.0, ge=0, allow_inf_nan=False)
+    # Gives the area its own relaxation as a twin, to which that floor does not apply. It is for
+    # trials, and so off: an operator names its twin in the area's file. See journal/twins.md.
+    twin: bool = False
     # Replaces a solver that has stopped working. A run whose solver was held as if in a deadlock
     # committed in 7.9 s, where it had been refused at its deadline of 20 s. For the calls of an
     # operator's solver it is off, because a wait for a licence server looks just the same. Set it

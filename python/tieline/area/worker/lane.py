@@ -8,7 +8,7 @@ from concurrent.futures import Future
 from typing import NoReturn
 
 from tieline.area.worker import monitor
-from tieline.area.worker.config import WorkerConfig
+from tieline.area.worker.config import WorkerConfig, share_of_floor
 from tieline.area.worker.lease import Lease
 from tieline.area.worker.priority import Priority
 from tieline.area.worker.solver import Solver
@@ -92,8 +92,9 @@ class Lane(ABC):
             if call.solved.done() and call.solved.exception():
                 solver.abandon()  # Or the same job would get the same error for ever.
             solved_at = solver.clock()
-            if call.solved.done() and not call.solved.result().result.answer.no_solver_call:
-                floor_ends = call.began + self._config.solve_floor_s
+            if call.solved.done():
+                share = share_of_floor(call.solved.result().result.answer)
+                floor_ends = call.began + share * self._config.solve_floor_s
                 while (left_s := floor_ends - solver.clock()) > 0 and not lease.lost.done():
                     lease.wait(Future(), max(left_s, _SHORTEST_WAIT_S))
             if not lease.lost.done():
@@ -106,7 +107,11 @@ class Lane(ABC):
 
     def _read_inputs(self, job: pb.Job) -> pb.GetInputsResponse:
         request = pb.GetInputsRequest(run=job.run, inputs=job.inputs)
-        return self._gateway.call(lambda stub: stub.GetInputs, request, PATIENCE_S)
+        inputs: pb.GetInputsResponse = self._gateway.call(
+            lambda stub: stub.GetInputs, request, PATIENCE_S
+        )
+        inputs.twin = self._config.twin
+        return inputs
 
 
 class WhatIfLane(Lane):

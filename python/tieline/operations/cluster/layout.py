@@ -42,6 +42,7 @@ class Settings:
     bids_only: list[str] = field(default_factory=list)  # areas, or "all"
     # By area: the external program that is its engine, as a worker's node.json has it.
     programs: dict[str, dict[str, Any]] = field(default_factory=dict)
+    twin: list[str] = field(default_factory=list)  # areas, or "all"
 
 
 @dataclass(frozen=True)

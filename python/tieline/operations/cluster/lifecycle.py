@@ -15,6 +15,7 @@ from tieline.operations.cluster import loading, processes
 from tieline.operations.cluster.layout import Cluster, Settings
 from tieline.operations.cluster.study_files import StudyFiles
 from tieline.operations.cluster.survey import Obstacle, Survey, survey
+from tieline.study import OwnFile
 
 log = logging.getLogger(__name__)
 
@@ -111,7 +112,20 @@ def _checked_study(settings: Settings) -> StudyFiles:
         if {area, "all"} & set(settings.bids_only) or area in settings.programs:
             _check_bids_suffice(checked, area)
     _check_programs(checked, settings)
+    _check_twins(checked, settings)
     return checked
+
+
+def _check_twins(checked: StudyFiles, settings: Settings) -> None:
+    study = checked.study
+    for area in sorted(set(settings.twin) - {"all", *study.grid.areas}):
+        raise BadRequestError(f"--twin: {area!r} is not among the areas of grid.json")
+    for area, file in study.areas.items():
+        if not (isinstance(file, OwnFile) and {area, "all"} & set(settings.twin)):
+            continue
+        if not (file.twin or file.has_relaxation(file.check(study.brief(area)))):
+            reason = "cannot be relaxed, so its file must name a twin"
+            raise BadRequestError(f"--twin: the solver of areas/{area}.json {reason}")
 
 
 def _check_bids_suffice(checked: StudyFiles, area: str) -> None:

@@ -1,0 +1,33 @@
+package coupling
+
+import (
+	"slices"
+
+	"tieline/internal/method/table"
+)
+
+// Within returns a coupling that also keeps each period's cuts. The nth cuts of all periods make one more limit.
+func (c *Coupling) Within(cuts [][]Cut) *Coupling {
+	walled := &Coupling{Periods: c.Periods, Ties: c.Ties, Ends: c.Ends, Meshes: c.Meshes, Limits: slices.Clone(c.Limits)}
+	for t, own := range cuts {
+		for n, cut := range own {
+			if len(c.Limits)+n == len(walled.Limits) {
+				walled.Limits = append(walled.Limits, c.emptyLimit())
+			}
+			limit := walled.Limits[len(c.Limits)+n]
+			limit.MostMW[t] = cut.MostMW
+			for i, end := range c.Ends[cut.Area] {
+				limit.Ties[end.Tie].Series[t] = end.Sign * cut.Normal[i]
+			}
+		}
+	}
+	return walled
+}
+
+func (c *Coupling) emptyLimit() Limit {
+	limit := Limit{MostMW: slices.Repeat([]float64{1}, c.Periods)}
+	for k, series := range table.Zeros(len(c.Ties), c.Periods) {
+		limit.Ties = append(limit.Ties, Weight{k, series})
+	}
+	return limit
+}

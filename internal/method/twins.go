@@ -1,0 +1,135 @@
+package method
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// A twin is a quick convex model inside an area, which answers the rounds in the place of its slow engine. To the stages
+// that area is as quick as any other, except that it fixes no unit until it confirms: see closing.go. This file says
+// how far a twin is believed. journal/twins.md has the measurements.
+
+// A twin is what the run knows of an area's.
+type twin struct {
+	// Known says that the area has one, and Dropped that the run does without it.
+	Known, Dropped bool
+	// Unproven says that it is no relaxation of the engine's model.
+	Unproven bool
+	// Call is how long the engine's last full call took.
+	Call time.Duration
+	// Solves counts the twin's answers, and Probes the engine's that have corrected it. Probe is the last of those.
+	Solves uint32
+	Probes int
+	Probe  point
+}
+
+const (
+	// As shares of the value traded: the regret at which an approximate twin is no longer believed, and the proven gap
+	// at which firm targets have cost more than a slow engine's calls would.
+	mostRegret, mostFirmGap = 0.01, 0.04
+	// A run without twins takes about so many calls.
+	callsWithoutTwins = 16
+)
+
+func (t twin) inUse() bool       { return t.Known && !t.Dropped }
+func (t twin) approximate() bool { return t.inUse() && t.Unproven }
+
+func (r *Run) twinned(a *area) bool { return r.Twins[a.Index].inUse() }
+func (r *Run) usesTwins() bool      { return slices.ContainsFunc(r.Twins, twin.inUse) }
+
+// noteSource takes in what an answer says of the area's twin. It reports whether the run has started over.
+func (r *Run) noteSource(a *area, task *pb.Task, answer *pb.Answer, took time.Duration) bool {
+	t := &r.Twins[a.Index]
+	if t.Dropped || answer.GetSource() == pb.Answer_SOURCE_UNSPECIFIED {
+		return false
+	}
+	wasKnown := t.Known
+	if t.Known, t.Unproven = true, t.Unproven || answer.GetUnproven() && task.GetCertify() == nil; t.Unproven && r.Equilibrium != nil {
+		r.Equilibrium.Market.Areas[a.Index].Unproven = true
+	}
+	if answer.GetSource() == pb.Answer_SOURCE_ENGINE && !answer.GetNoSolverCall() {
+		t.Call = took
+	}
+	switch status := answer.GetStatus(); {
+	case r.Best != nil && r.Best.Appraised:
+		return false
+	case status == pb.Answer_STATUS_TWIN_FAILED:
+		t.Dropped = true
+	case status == pb.Answer_STATUS_HAS_TWIN && !wasKnown: // The run has inherited what the area was like without it.
+		if a.IntegerOnly, r.Budget.Paces[a.Index] = false, (pace{}); r.Equilibrium != nil {
+			r.Equilibrium.Market.Areas[a.Index].IntegerOnly = false
+		}
+	default:
+		if !behindTwin(answer) && !answer.GetNoSolverCall() && status != pb.Answer_STATUS_STATE_LOST {
+			t.Solves++
+		}
+		return false
+	}
+	r.reprice()
+	return true
+}
+
+// behindTwin reports whether an answer is an engine's, and so says nothing of the pace at which its twin takes the rounds.
+func behindTwin(answer *pb.Answer) bool { return answer.GetSource() > pb.Answer_SOURCE_TWIN }
+
+// addressTwin completes a task. An area that is asked for plans is one whose twin is itself too slow.
+func (r *Run) addressTwin(a *area, task *pb.Task) {
+	t := &r.Twins[a.Index]
+	t.Dropped = t.Dropped || t.Known && task.GetPlan() != nil && !task.GetPlan().GetProbe()
+	task.WithoutTwin = t.Dropped
+}
+
+// twinsHaveMisled reports whether the engines' plans are much dearer than their twins foretold, and then starts the run over.
+func twinsHaveMisled(b *branch) bool {
+	r := b.run
+	if !r.usesTwins() || holding(b) || r.Best != nil && !r.Best.Held {
+		return false
+	}
+	var call time.Duration
+	for _, t := range r.Twins {
+		call = max(call, t.Call)
+	}
+	most := math.Inf(1)
+	switch {
+	case slices.ContainsFunc(r.Twins, twin.approximate):
+		most = mostRegret
+	case r.Budget.userTimeEndsIn(callsWithoutTwins*call) || r.Budget.spare() < callsWithoutTwins*call:
+	case call < time.Second:
+		most = r.goodEnoughGap() / r.Equilibrium.ValueTraded
+	default:
+		most = mostFirmGap
+	}
+	if r.within(b.Market.gap(), most) {
+		return false
+	}
+	r.dropTwins()
+	r.reprice()
+	return true
+}
+
+// onlyTwins reports whether no area has units to fix, so that every attempt would be the same.
+func onlyTwins(b *branch) bool {
+	return b.run.usesTwins() && b.Market.every(func(a *area) bool { return b.run.twinned(a) || b.run.isHeld(a.Index) })
+}
+
+func twinsHaveFailed(b *branch) bool { return b.run.usesTwins() && b.isMain() && b.run.Best == nil }
+
+func (r *Run) dropTwins() {
+	for i, t := range r.Twins {
+		if r.Twins[i].Dropped = t.Known; t.Call > 0 {
+			r.Budget.Paces[i] = pace{Last: t.Call, Counted: [2]time.Duration{t.Call, t.Call}}
+		}
+	}
+}
+
+// priceWithoutTwins has the engines themselves take the rounds, from the prices that their twins have found.
+func priceWithoutTwins(b *branch) stage {
+	r, next := b.run, returnToPricing(b)
+	r.dropTwins()
+	r.Equilibrium, r.Best = nil, nil
+	b.Market.forgetStates()
+	return next
+}

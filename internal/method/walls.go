@@ -1,0 +1,67 @@
+package method
+
+import (
+	"math"
+	"slices"
+
+	"gonum.org/v1/gonum/floats"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
+	"tieline/internal/method/table"
+)
+
+// An area that misses a firm target, or meets it only at a good part of the premium, is at the edge of what it can do.
+// The rise in its prices is the normal of that edge, as in a feasibility cut of Benders' method. Flows that lie inside all
+// such walls close a mismatch in one step, where the pump would hand it from area to area. journal/twins.md has the measurements.
+
+// walls has those of each period.
+type walls [][]coupling.Cut
+
+const (
+	// A price that has risen by this share of the premium shows a wall although the target was met.
+	strainedShare = 0.4
+	// After a miss the flows stay inside the wall by a margin, and by a share of the miss up to a limit.
+	wallMarginMW, wallShare, mostWallMarginMW = 0.05, 0.02, 1
+)
+
+// with returns these walls and those that the area's latest answer shows. The margins grow by the given factor.
+func (w walls) with(a *area, task *pb.ConfirmTask, caution float64) walls {
+	w = slices.Clone(w)
+	offered, premiums := table.Unflatten(task.GetMultipliers(), a.Ties, len(w)), table.Unflatten(task.GetPremiums(), a.Ties, len(w))
+	for t := range w {
+		normal, exportsMW, missedMW, strained := make([]float64, a.Ties), make([]float64, a.Ties), 0.0, false
+		for i := range a.Ties {
+			normal[i], exportsMW[i] = offered[i][t]-a.MarginalCosts[i][t], a.Latest.ExportsMW[i][t]
+			if offMW := a.offTargetMW(i, t); math.Abs(offMW) > firmMW { // Not every solver has prices to show that with.
+				normal[i], missedMW = math.Copysign(max(premiums[i][t], math.Abs(normal[i])), -offMW), missedMW+math.Abs(offMW)
+			}
+			strained = strained || math.Abs(normal[i]) > strainedShare*premiums[i][t]
+		}
+		if strained {
+			floats.Scale(1/floats.Norm(normal, math.Inf(1)), normal)
+			cut := coupling.Cut{Area: a.Index, Normal: normal, MostMW: floats.Dot(normal, exportsMW)}
+			if missedMW > 0 {
+				cut.MostMW -= caution * min(wallMarginMW+wallShare*missedMW, mostWallMarginMW)
+			}
+			w[t] = append(slices.Clip(w[t]), cut)
+		}
+	}
+	return w
+}
+
+// nearest returns the flows inside the walls that cost least to move to from the anchor. Walls may contradict each other
+// or the ties' limits, and then give way.
+func (w walls) nearest(m *market, anchorMW table.Table) table.Table {
+	const splitShare = 0.1
+	curves := make([]coupling.Curve, len(m.Areas))
+	for i, a := range m.Areas {
+		slope := m.openingWeight(a)
+		curves[i] = coupling.Curve{
+			ExportsMW: m.coupling.Exports(i, anchorMW), Multipliers: table.Zeros(a.Ties, len(w)),
+			Net: slices.Repeat([]float64{slope}, len(w)), Split: slices.Repeat([]float64{splitShare * slope}, len(w)),
+		}
+	}
+	walled := m.coupling.Within(w)
+	return m.coupling.Project(walled.Project(walled.Clear(curves, anchorMW)))
+}

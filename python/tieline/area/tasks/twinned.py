@@ -1,0 +1,154 @@
+"""The answers of an area with a twin. The twin takes the rounds, and the engine makes the plans."""
+
+import logging
+from collections.abc import Iterator
+from contextlib import contextmanager
+from copy import deepcopy
+from functools import cached_property
+from typing import NamedTuple, Self
+
+from tieline.area.engines.search_settings import SearchSettings
+from tieline.area.engines.twin import Correction, Twin, is_approximate
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.tasks.answers import Tasks
+from tieline.area.tasks.plans_only import PlansOnlyTasks
+from tieline.area.tasks.state import State
+from tieline.v1.border_pb2 import Answer, Task
+from tieline.v1.worker_pb2 import FinishJobRequest, Job
+
+log = logging.getLogger(__name__)
+
+_NOISE = 1e-6  # of an area's cost: by so much a plan may beat a true bound, within its tolerances
+_LENGTH_BYTES = 8
+
+
+class Memory(NamedTuple):
+    """The state of such an area: the twin's own, the engine's, and the twin's correction."""
+
+    twin: bytes
+    engine: bytes
+    correction: bytes
+
+    @classmethod
+    def from_bytes(cls, data: bytes) -> Self:
+        parts = []
+        for _ in cls._fields:
+            end = _LENGTH_BYTES + int.from_bytes(data[:_LENGTH_BYTES])
+            parts.append(data[_LENGTH_BYTES:end])
+            data = data[end:]
+        return cls(*parts)
+
+    def to_bytes(self) -> bytes:
+        return b"".join(len(part).to_bytes(_LENGTH_BYTES) + part for part in self)
+
+
+class _TwinError(Exception):
+    """An approximate twin has no answer. That says nothing of the area."""
+
+
+class TwinnedTasks:
+    """Gives each task to the twin or to the engine."""
+
+    def __init__(
+        self,
+        inputs: AreaInputs,
+        engine: Tasks | PlansOnlyTasks,
+        base_plan_json: bytes,
+        settings: SearchSettings,
+    ) -> None:
+        self._inputs, self._engine, self._approximate = inputs, engine, is_approximate(inputs)
+        self._base_plan_json, self._settings = base_plan_json, settings
+
+    def do(self, job: Job) -> FinishJobRequest:
+        task, kind, memory = job.task, job.task.WhichOneof("kind"), Memory.from_bytes(job.state)
+        # An approximate twin cannot prove that there is no agreement.
+        if task.without_twin or kind == "appraise" or (kind == "certify" and self._approximate):
+            reply = self._engine.do(Job(task=task, state=memory.engine))
+            return _remembering(reply, memory._replace(engine=reply.state))
+        try:
+            if task.plan.probe:
+                return self._probe(task, memory)
+            if kind == "plan":
+                return _declined(Answer.STATUS_HAS_TWIN)
+            if kind == "keep":
+                return self._keep(task, memory)
+            return (self._by_engine if kind == "confirm" else self._by_twin)(task, memory)
+        except _TwinError:
+            log.exception("the run goes on without the area's twin")
+            return _declined(Answer.STATUS_TWIN_FAILED)
+
+    def _by_twin(self, task: Task, memory: Memory) -> FinishJobRequest:
+        with self._corrected(memory):
+            reply = self._twins_tasks.do(Job(task=task, state=memory.twin))
+        reply.answer.source = Answer.SOURCE_TWIN
+        reply.answer.unproven |= self._approximate
+        if reply.answer.exports_mw:  # The flows are on the move, so the next plan is a new one.
+            memory = memory._replace(engine=b"")
+        return _remembering(reply, memory._replace(twin=reply.state))
+
+    def _by_engine(self, task: Task, memory: Memory) -> FinishJobRequest:
+        job = Job(task=task, state=memory.engine)
+        reply = self._engine.beside_twin(job, State.from_bytes(memory.twin))
+        answer, state = reply.answer, State.from_bytes(reply.state)
+        answer.source = answer.source or Answer.SOURCE_ENGINE
+        beats_bound = bool(reply.plan_json) and state.residual() < -_NOISE * abs(state.cost)
+        answer.unproven = self._approximate or bool(beats_bound)
+        return _remembering(reply, memory._replace(engine=reply.state))
+
+    def _probe(self, task: Task, memory: Memory) -> FinishJobRequest:
+        reply = self._by_engine(task, memory)
+        found = State.from_bytes(Memory.from_bytes(reply.state).engine)
+        with self._corrected(memory) as twin:
+            terms = twin.terms.for_task(task, found.bound_multipliers).quadratic(
+                task, task.plan.terms
+            )
+            multipliers = twin.terms.table(reply.answer.multipliers)
+            cost = found.cost if reply.plan_json else None
+            twin.learn(terms, found.exports_mw, multipliers, cost)
+        return _remembering(reply, memory._replace(correction=twin.correction.to_bytes()))
+
+    def _keep(self, task: Task, memory: Memory) -> FinishJobRequest:
+        """An approximate twin cannot judge the old plan until the engine has corrected it."""
+        if not task.keep.HasField("terms") and memory.twin:
+            return self._by_engine(task, memory)
+        twins, engines = deepcopy(task), deepcopy(task)
+        twins.ClearField("proposed_prices")
+        engines.keep.ClearField("terms")
+        priced = self._by_twin(twins, memory)
+        if self._approximate or not priced.plan_json:
+            priced.answer.status, priced.plan_json = Answer.STATUS_NOT_CONFIRMED, b""
+            return priced
+        reply = self._by_engine(engines, Memory.from_bytes(priced.state))
+        reply.answer.relaxed_exports_mw[:] = priced.answer.relaxed_exports_mw
+        reply.answer.multipliers[:] = priced.answer.multipliers
+        return reply
+
+    @contextmanager
+    def _corrected(self, memory: Memory) -> Iterator[Twin]:
+        try:
+            twin = self._twin
+            twin.correction = Correction.from_bytes(memory.correction, twin.terms.shape)
+            yield twin
+        except Exception as error:
+            if self._approximate:
+                raise _TwinError from error
+            raise
+
+    @cached_property
+    def _twin(self) -> Twin:
+        return Twin(self._inputs, self._settings)
+
+    @cached_property
+    def _twins_tasks(self) -> Tasks:
+        published = None if self._approximate else self._inputs.as_published()
+        prover = Twin(published, self._settings) if published else None
+        return Tasks(self._inputs, self._twin, self._base_plan_json, prover)
+
+
+def _remembering(reply: FinishJobRequest, memory: Memory) -> FinishJobRequest:
+    reply.state = memory.to_bytes()
+    return reply
+
+
+def _declined(status: Answer.Status.ValueType) -> FinishJobRequest:
+    return FinishJobRequest(answer=Answer(status=status, source=Answer.SOURCE_TWIN))
