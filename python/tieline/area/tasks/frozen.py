@@ -1,0 +1,202 @@
+"""A plan with given flows on every tie, on which an area's standing vote rests.
+
+It is the plan for the next roll, or a new one after the area's files have changed.
+journal/standing-plans.md has the measurements.
+"""
+
+from collections.abc import Callable, Iterator
+from copy import deepcopy
+from dataclasses import replace
+
+import numpy as np
+
+from tieline.area.engines.engine import Engine
+from tieline.area.engines.own.model import NoSolutionError
+from tieline.area.engines.patience import Attempt, until_good
+from tieline.area.engines.planner import Bids, Planner, WholePlan
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import SHED, Plan
+from tieline.area.model.ramp_start import TOLERATED_MW
+from tieline.area.model.rolling import Row, roll
+from tieline.area.validator import Violation, validate
+from tieline.area.validator.findings import TOLERANCE_MW, Findings
+from tieline.area.validator.shape import check_past
+from tieline.common.arrays import Floats
+from tieline.external.program import ExternalProgram
+from tieline.solvers.problem import InfeasibleAreaError
+from tieline.solvers.relaxation import FREE
+from tieline.study import AreaFile, InputError, OwnFile, parse_area
+from tieline.study.meshed import meshed_ties
+from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, FixTask, Task
+from tieline.v1.worker_pb2 import FinishJobRequest, FrozenTask, GetInputsResponse
+
+# Around a period that is short, the units may at first change within so many periods.
+_MARGIN_PERIODS = 4
+
+# A plan, and the inputs by which it is to be judged.
+_Candidate = tuple[AreaInputs, Plan]
+
+
+class FrozenJob:
+    """One FrozenTask. Data that a file lacks raise InputError, and are never made up."""
+
+    def __init__(
+        self,
+        message: GetInputsResponse,
+        task: FrozenTask,
+        solver: str,
+        planner_of: Callable[[AreaInputs], Planner | None],
+        engine_of: Callable[[AreaInputs], Engine],
+    ) -> None:
+        self._name, self._run, self._task = message.area, message.brief, task
+        self._planner_of, self._engine_of = planner_of, engine_of
+        self._program = ExternalProgram.from_solver(solver)
+        self._base = self._read(task.base_plan_json)
+        self._hint = self._read(task.hint_plan_json) if task.hint_plan_json else None
+        self._brief = _at_own_flows(task, self._base)
+        self._file = parse_area(
+            self._name, task.brief, message.area_json, message.patch_json, solver
+        )
+
+    def do(self) -> FinishJobRequest:
+        """Answer with the first plan that the validator accepts."""
+        if meshed_ties(self._brief):
+            reason = "does not count while loops of ties with reactances pass through the area"
+            raise InputError(f"areas/{self._name}.json", "standing_vote", reason)
+        faults: list[Violation] = []
+        is_tail = roll(self._base, self._brief) is not self._base
+        for judged, found in self._tails() if is_tail else self._replans():
+            plan = replace(found, initial=judged.initial)
+            if not (faults := [*validate(judged, plan).violations] or self._shedding(judged, plan)):
+                answer = Answer(status=Answer.STATUS_SOLVED)
+                return FinishJobRequest(answer=answer, plan_json=plan.to_json())
+        failure = "; ".join(["no plan was found at the frozen flows", *map(str, faults[:2])])
+        return FinishJobRequest(answer=Answer(status=Answer.STATUS_NOT_CONFIRMED), failure=failure)
+
+    def _tails(self) -> Iterator[_Candidate]:
+        """A run's first open period has allowances, as for a unit that trips. The roll that uses
+        this plan begins earlier, so the tail must follow from the rest without any."""
+        shift = self._brief.periods - self._brief.from_period
+        judged = self._inputs(self._file, max(self._run.from_period - shift, 0))
+        inputs = self._inputs(_unmeasured(self._file), self._brief.from_period)
+        if self._hint:
+            if not inputs.own and _continues(inputs, self._hint):
+                yield judged, self._hint
+            inputs = replace(inputs, base=_guided(inputs, self._hint))
+        for plan in self._plans(inputs, guided=self._hint is not None):
+            yield judged, plan
+
+    def _replans(self) -> Iterator[_Candidate]:
+        inputs = self._inputs(self._file, self._brief.from_period)
+        if not inputs.own:  # An operator's check need not expect a plan for another file.
+            yield inputs, self._base
+        if not (inputs.own or self._brief.start_unix_ms):
+            # No clock says which periods have passed, so all before the change are kept.
+            broken = [each.period or 0 for each in validate(inputs, self._base).violations]
+            if (first := min(broken, default=0)) > self._brief.from_period:
+                later = self._inputs(self._file, first)
+                yield from ((later, plan) for plan in self._plans(later, guided=True))
+        yield from ((inputs, plan) for plan in self._plans(inputs, guided=True))
+
+    def _plans(self, inputs: AreaInputs, *, guided: bool) -> Iterator[Plan]:
+        try:
+            if planner := self._planner_of(inputs):
+                yield _by_bids(inputs, planner)
+            else:
+                yield from _by_search(inputs, self._engine_of(inputs), guided=guided)
+        except (NoSolutionError, InfeasibleAreaError):
+            return
+
+    def _shedding(self, judged: AreaInputs, plan: Plan) -> list[Violation]:
+        """Neighbours might have served that load, so no vote may rest on shedding more of it."""
+        known = [each.shortage(SHED) for each in (judged.base, self._hint) if each]
+        excess_mw = plan.shortage(SHED) - np.maximum(known[0], known[-1])
+        periods = np.flatnonzero(excess_mw > TOLERANCE_MW).tolist()
+        return [Violation("shortage", self._name, t, "it would shed load") for t in periods]
+
+    def _inputs(self, file: AreaFile | OwnFile, from_period: int) -> AreaInputs:
+        brief = deepcopy(self._brief)
+        brief.from_period = from_period
+        inputs = AreaInputs.over_horizon(self._name, file, brief, self._base)
+        return replace(inputs, program=self._program)
+
+    def _read(self, plan_json: bytes) -> Plan:
+        return Plan.from_json(self._name, self._task.brief.periods, plan_json)
+
+
+def _at_own_flows(task: FrozenTask, base: Plan) -> Brief:
+    """Where the area has its own figure for a flow, it keeps that, which it is known to reach."""
+    brief, rolled = deepcopy(task.brief), roll(base, task.brief)
+    brief.ClearField("starting_flows")  # No tie has a ramp, and the plan has the record.
+    published = {flow.tie: np.array(flow.mw) for flow in task.flows}
+    for tie in brief.ties:
+        mw = published[tie.name]
+        if rolled and (own_mw := rolled.flows_mw.get(tie.name)) is not None:
+            is_own = (np.abs(own_mw - mw) <= TOLERATED_MW) & (rolled is base)
+            is_own[: brief.from_period] = True
+            mw = np.where(is_own, own_mw, mw)
+        tie.limit_mw[:], tie.reverse_limit_mw[:] = mw.tolist(), (-mw).tolist()
+    return brief
+
+
+def _unmeasured(file: AreaFile | OwnFile) -> AreaFile | OwnFile:
+    """A tail starts from the stores' planned levels, which already follow from any measurement."""
+    if isinstance(file, OwnFile):
+        return file
+    stores = {n: store.model_copy(update={"measured": None}) for n, store in file.storage.items()}
+    return file.model_copy(update={"storage": stores})
+
+
+def _continues(inputs: AreaInputs, hint: Plan) -> bool:
+    """The area cannot know when the roll comes, so both of its plans must agree until the tail."""
+    findings = Findings(inputs.name, inputs.brief.from_period)
+    check_past(findings, inputs, hint)
+    return hint.start == inputs.past.start and not findings.violations
+
+
+def _guided(inputs: AreaInputs, hint: Plan) -> Plan:
+    """The base plan, with the hint's decisions in the open periods for an engine to start from."""
+    past, start = inputs.past, inputs.brief.from_period
+
+    def spliced(kept: Row, hinted: Row) -> Row:
+        return np.concatenate([kept[:start], hinted[start:]])
+
+    thermal = {
+        name: replace(unit, on=spliced(unit.on, hint.thermal.get(name, unit).on))
+        for name, unit in past.thermal.items()
+    }
+    series = {name: spliced(row, hint.series.get(name, row)) for name, row in past.series.items()}
+    return replace(past, thermal=thermal, series=series)
+
+
+def _exports_mw(inputs: AreaInputs) -> Floats:
+    brief = inputs.brief
+    rows = [t.limit_mw if t.from_area == inputs.name else t.reverse_limit_mw for t in brief.ties]
+    return np.reshape(rows, (-1, brief.periods))[:, brief.from_period :]
+
+
+def _by_search(inputs: AreaInputs, engine: Engine, *, guided: bool) -> Iterator[Plan]:
+    """A dispatch of the known unit commitment, then a dive, and then ever wider searches."""
+    terms = replace(engine.terms.pinned(Task(), _exports_mw(inputs)), pin_price=0)
+    if guided and (on := engine.base_commitment()) is not None:
+        nearby = ConfirmTask(margin_periods=_MARGIN_PERIODS)
+        yield engine.nearest_plan(terms, on, nearby, np.inf).plan()
+    free = np.full((engine.decisions, engine.terms.shape[1]), FREE, np.int8)
+    _, found = engine.fix(terms, free, FixTask(share=1), np.inf)
+    yield found.plan()
+    for seed, margin in enumerate((_MARGIN_PERIODS, inputs.brief.periods), 1):
+        search = ConfirmTask(margin_periods=margin, seed=seed, thorough=True)
+        found = engine.nearest_plan(terms, found.on > 0.5, search, np.inf)
+        yield found.plan()
+
+
+def _by_bids(inputs: AreaInputs, planner: Planner) -> Plan:
+    """One call, with bids that have no width."""
+    mw = _exports_mw(inputs)
+    bids = Bids(np.stack([mw, mw], axis=-1), np.zeros((*mw.shape, 1)), mw)
+
+    def search(limit_s: float, start: WholePlan | None) -> Attempt[WholePlan]:
+        found = planner.plan(bids, limit_s, start)
+        return Attempt(found, found.timed_out, found.relative_gap)
+
+    return until_good(search, planner.first_limit_s).plan
