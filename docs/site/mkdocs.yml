@@ -48,6 +48,7 @@ nav:
       - docs/loading.md
       - docs/outages.md
       - docs/storage.md
+      - docs/absence.md
       - docs/acceptance.md
   - Connect to it:
       - docs/formats.md

@@ -24,6 +24,7 @@ from tieline.cli import (
     timetable,
     trace,
     views,
+    votes,
 )
 from tieline.client.protocol import PROTOCOL
 
@@ -66,6 +67,7 @@ PANELS: dict[str, tuple[Callable[..., None], ...]] = {
         revisions.revise,
         outages.outage,
         scenarios.scenarios,
+        votes.revoke_vote,
         audit.audit,
     ),
     "What your area answers": (acceptance.accepted, acceptance.answered, acceptance.what_ifs),

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from tieline.cli import expiries, stores
+from tieline.cli import expiries, stores, votes
 from tieline.client import Access, ControlRoom, Coordinator, Endpoint, Gateway, UnavailableError
 from tieline.operations.cluster import Cluster, processes
 from tieline.operations.cluster.survey import awaits_confirmation, survey
@@ -46,6 +46,8 @@ class Health:
     # How far the input files reach in time. That is no fault.
     notes: list[str] = field(default_factory=list)
     series_ends: dict[str, str] = field(default_factory=dict)
+    absent: list[str] = field(default_factory=list)  # from the latest version
+    standing_votes: dict[str, dict[str, object]] = field(default_factory=dict)  # by area
 
     def add(self, name: str, role: str, area: str | None, state: str, **more: object) -> None:
         row = {"name": name, "role": role, "area": area, "pid": None, "address": None}
@@ -79,6 +81,22 @@ class Health:
             f"{name} is held at an earlier plan in the latest version" for name in held
         ]
 
+    def review_votes(
+        self, coordinator: GetStatusResponse | None, gateways: Collection[GetStatusResponse]
+    ) -> None:
+        """The coordinator's record counts. Without it, an area still knows of its own vote."""
+        heard = coordinator or GetStatusResponse()
+        latest = max(status.latest_version for status in (heard, *gateways))
+        recorded = {vote.area: vote for vote in heard.standing_votes}
+        own = {vote.area: vote for status in gateways for vote in status.standing_votes}
+        known = own | recorded
+        self.absent = list(heard.absent_areas)
+        self.standing_votes = {area: votes.facts(vote, latest) for area, vote in known.items()}
+        self.notes += votes.notes(known.values(), latest)
+        self.warnings += [f"version {latest} went on without {area}" for area in self.absent]
+        for area, vote in own.items():
+            self.warnings += votes.own_warnings(vote, recorded.get(area))
+
     def review_files(self, area: str, status: GetStatusResponse) -> None:
         if status.no_file:
             self.obstacles.append(f"{area} has no file: run `tieline load`")
@@ -108,7 +126,8 @@ class Health:
                     outlook.add_gateway(area, gateway, listed)
         self.obstacles += outlook.obstacles
         self.warnings += outlook.warnings
-        self.notes, self.series_ends = outlook.notes(), outlook.series_ends()
+        self.notes += outlook.notes()
+        self.series_ends = outlook.series_ends()
 
     def warn_of_expiries(self, reported: Iterable[Expiry]) -> None:
         self.warnings += expiries.warnings(reported)
@@ -153,6 +172,7 @@ def of_local(cluster: Cluster) -> Health:
     for area in cluster.members:
         health.review_files(area, seen.group(area) or GetStatusResponse())
     coordinator = seen.group(None)
+    health.review_votes(coordinator, [*filter(None, map(seen.group, cluster.members))])
     health.warn_of_links(seen.statuses.values(), coordinator=coordinator is not None)
     health.warn_of_expiries(each for status in seen.statuses.values() for each in status.expiries)
     if coordinator and coordinator.leader in seen.statuses:
@@ -177,8 +197,11 @@ def of_remote(access: Access) -> Health:
                 health.obstacles.append(awaits_confirmation(None))
     except UnavailableError as error:
         health.obstacles.append(f"the coordinator cannot be reached: {error}")
-    for area in access.areas:
+    gateways = [
         _add_own_area(health, area, access.endpoint(area), coordinator=bool(seen.epoch))
+        for area in access.areas
+    ]
+    health.review_votes(_status_of(access.endpoint()) if seen.epoch else None, gateways)
     if overview and not (health.obstacles and overview.latest_version):
         areas = [] if health.obstacles else access.areas
         try:
@@ -188,6 +211,12 @@ def of_remote(access: Access) -> Health:
                 f"the grid could not be compared with the accepted ties: {error}"
             )
     return health
+
+
+def _status_of(coordinator: Endpoint) -> GetStatusResponse | None:
+    with suppress(UnavailableError), Coordinator(coordinator, _PATIENCE_S) as client:
+        return client.status()
+    return None
 
 
 def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Access) -> None:
@@ -223,7 +252,9 @@ def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Acce
     health.warn_of_areas(seen)
 
 
-def _add_own_area(health: Health, area: str, endpoint: Endpoint, *, coordinator: bool) -> None:
+def _add_own_area(
+    health: Health, area: str, endpoint: Endpoint, *, coordinator: bool
+) -> GetStatusResponse:
     def ask(name: str) -> GetStatusResponse | str:
         try:
             with Gateway(endpoint.only(name), _PATIENCE_S) as replica:
@@ -250,3 +281,4 @@ def _add_own_area(health: Health, area: str, endpoint: Endpoint, *, coordinator:
     lack = f"{area} has no {'worker' if group.node else 'ready replica'}"
     if not group.workers and lack not in health.obstacles:
         health.obstacles.append(lack)
+    return group

@@ -1,10 +1,10 @@
 """A run's outcome, as JSON for a program and as text for a person."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from tieline.client.coordinator import seconds_taken, what_is_in_force
-from tieline.client.improving import gap_bound_of, gap_note_of
+from tieline.client.improving import frozen_gap_bound_of, gap_bound_of, gap_note_of
 from tieline.v1.coordinator_pb2 import Progress, Run
 
 
@@ -41,6 +41,8 @@ def report_of(run: Run) -> dict[str, object]:
         "rounds": run.progress.round,
         "solves": dict(sorted(run.progress.solves.items())),
         "held": list(run.held),
+        "absent": list(run.absent),
+        "frozen_gap_bound": frozen_gap_bound_of(run),
         "gap_bound": gap_bound_of(run) if has_schedule else None,
         "wide_gap": run.wide_gap,
         "gap_note": gap_note_of(run),
@@ -58,24 +60,31 @@ def summary_of(run: Run) -> str:
             f"Refused: {run.reason}{by}\nNothing was published; {what_is_in_force(run)}.\n{effort}"
         )
     headline = (
-        f"Committed version {run.version} in every area."
+        f"Committed version {run.version}{'' if run.absent else ' in every area'}."
         if run.version
         else f"Evaluated. Nothing was published; {what_is_in_force(run)}."
     )
-    gap = [_bound_note(gap_bound_of(run)), gap_note_of(run)]
-    return "\n".join(filter(None, [headline, held_note(run.held), *gap, effort]))
+    gap = [
+        _bound_note(gap_bound_of(run), "the central optimum"),
+        gap_note_of(run),
+        _bound_note(frozen_gap_bound_of(run), "the best one that keeps those areas' plans"),
+    ]
+    return "\n".join(filter(None, [headline, *frozen_notes(run.held, run.absent), *gap, effort]))
 
 
-def _bound_note(bound: float | None) -> str | None:
+def _bound_note(bound: float | None, best: str) -> str | None:
     """Rounded up, so that it stays true, unless the excess is only that of binary fractions."""
     if bound is None:
         return None
     most = math.ceil(round(100 * bound, 6)) / 100
-    return f"The schedule costs at most {most:,.2f} more than the central optimum."
+    return f"The schedule costs at most {most:,.2f} more than {best}."
 
 
-def held_note(held: Sequence[str]) -> str | None:
-    return f"Held at their previous plans and flows: {', '.join(held)}." if held else None
+def frozen_notes(held: Sequence[str], absent: Sequence[str]) -> Iterator[str]:
+    if held:
+        yield f"Held at their previous plans and flows: {', '.join(held)}."
+    if absent:
+        yield f"Absent, at the flows of their standing votes: {', '.join(absent)}."
 
 
 def _word(enum_name: str) -> str:

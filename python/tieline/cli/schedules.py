@@ -11,12 +11,13 @@ from typing import Annotated
 from typer import Option
 
 from tieline.cli import options
-from tieline.cli.outcome import held_note
+from tieline.cli.outcome import frozen_notes
 from tieline.client import (
     Access,
     BadRequestError,
     ControlRoom,
     Endpoint,
+    Gateway,
     UnavailableError,
     following,
     group_client,
@@ -46,6 +47,14 @@ def schedule(
         str,
         Option(metavar="TIME", help="Exit with status 4 if no new version comes for this long."),
     ] = "",
+    in_force: Annotated[
+        bool,
+        Option(
+            "--in-force",
+            help="Give your area's flows and plan in force, which it knows even while it is cut "
+            "off with a standing vote. The version's number may then not be the latest.",
+        ),
+    ] = False,
     node: Annotated[str | None, Option(metavar="NAME", help="Ask this replica only.")] = None,
     out: options.Out = None,
     as_json: options.Json = False,
@@ -54,6 +63,8 @@ def schedule(
     waits = follow or after is not None
     if version and waits:
         raise BadRequestError("--version: cannot go with --after or --follow")
+    if in_force and (version or waits):
+        raise BadRequestError("--in-force: cannot go with --version, --after or --follow")
     if timeout and not waits:
         raise BadRequestError("--timeout: needs --after or --follow")
     timeout_s = options.seconds("--timeout", timeout) if timeout else math.inf
@@ -66,6 +77,9 @@ def schedule(
         # An area's own gateway can answer even while the area is cut off.
         area = access.own_area() if access.is_one_area() else None
         endpoint = access.endpoint(area)
+    if in_force:
+        _show(access, area, _in_force(area, endpoint, out), None, as_json=as_json)
+        return
     with group_client(area, endpoint, PATIENCE_S) as source:
         if not waits:
             _show(access, area, source.schedule(version or 0), out, as_json=as_json)
@@ -74,6 +88,16 @@ def schedule(
         for found in islice(following.versions(source, after, timeout_s), None if follow else 1):
             result = out / str(found.version) if out and follow else out
             _show_persistently(access, area, found, result, timeout_s, as_json=as_json)
+
+
+def _in_force(area: str | None, endpoint: Endpoint, out: Path | None) -> Schedule:
+    if not area:
+        raise BadRequestError("--in-force: needs one area's credentials, or a gateway as --node")
+    with Gateway(endpoint, PATIENCE_S) as gateway:
+        found, plan_json = gateway.in_force()
+    if out:
+        results.write(out, found.version, found, {area: plan_json} if plan_json else {})
+    return found
 
 
 def _show_persistently(
@@ -104,15 +128,16 @@ def _show(
     if as_json or not sys.stdout.isatty():
         start = {"start": found.start.ToJsonString()} if found.HasField("start") else {}
         flows = results.flows_by_tie(found.flows)
-        held = {"held": list(found.held)} if found.held else {}
+        lists = {"held": list(found.held), "absent": list(found.absent_areas)}
+        frozen = {key: areas for key, areas in lists.items() if areas}
         prices = results.price_fields(found) if found.version else {}
-        print(json.dumps({"version": found.version, **start, **held, "flows": flows, **prices}))
+        print(json.dumps({"version": found.version, **start, **frozen, "flows": flows, **prices}))
     else:
         from tieline.cli import screen
 
         screen.show_schedule(found)
         gap_note = None if area else _gap_note(access.endpoint(), found.version)
-        for note in filter(None, [held_note(found.held), gap_note]):
+        for note in filter(None, [*frozen_notes(found.held, found.absent_areas), gap_note]):
             print(note)
 
 

@@ -91,6 +91,9 @@ def generate(
     flow_based: Annotated[
         bool, Option("--flow-based", help="Add a flow-based domain, with two rows for each area.")
     ] = False,
+    standing_votes: Annotated[
+        bool, Option("--standing-votes", help="Have every area let runs go on while it is absent.")
+    ] = False,
     reactances: Reactances = False,
     # study/area_file.py says what this gains, why it is off and when to turn it on.
     share_offers: Annotated[
@@ -126,6 +129,7 @@ def generate(
         contingencies=contingencies,
         losses=losses,
         flow_based=flow_based,
+        standing_votes=standing_votes,
     )
     study = generator.generate(out, settings)
     ties, scenarios = len(study.grid["ties"]), list(study.scenarios)
@@ -249,9 +253,15 @@ def check(
             "overload_mwh": verdict.overload_mwh,
             "physical_error_mw": verdict.physical_error_mw,
         }
-        print(json.dumps({"valid": verdict.valid, **figures, "violations": violations}))
+        lists = {"violations": violations, "unchecked": verdict.unchecked}
+        print(json.dumps({"valid": verdict.valid, **figures, **lists}))
     elif violations:
         print(*violations[:_SHOWN_VIOLATIONS], f"Violations: {len(violations)}.", sep="\n")
+    elif verdict.unchecked:
+        print(
+            f"The result lacks the plans of absent areas: {', '.join(verdict.unchecked)}. "
+            "Every other plan is feasible and agrees with the schedule."
+        )
     else:
         print(f"Every plan is feasible and every tie agrees. The cost is {verdict.cost:,.2f}.")
         if verdict.physical_error_mw is not None:

@@ -211,6 +211,11 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         request = pb.GetTimetableRequest(limit=limit, date=date)
         return self.call(lambda stub: stub.GetTimetable, request, self._patience_s)
 
+    def revoke_standing_vote(self, area: str) -> None:
+        """No run goes on without the area, until it has voted again."""
+        request = pb.RevokeStandingVoteRequest(area=area, ticket=self._ticket())
+        self.change(lambda stub: stub.RevokeStandingVote, request, self._patience_s)
+
     def audit(self, limit: int = 0, before: int = 0) -> list[audit_pb2.AuditEntry]:
         """The newest entries of the audit log, or those below a number. The newest is first."""
         request = audit_pb2.ListAuditRequest(limit=limit, before=before)

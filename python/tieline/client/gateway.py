@@ -79,6 +79,19 @@ class Gateway(Replicas[GatewayServiceStub]):
         """The area's plan for a committed version, as JSON."""
         return self._plan(pb.GetPlanRequest(version=version))
 
+    def in_force(self) -> tuple[coordinator_pb2.Schedule, bytes]:
+        """The flows and the plan that the area is to follow, even while it is cut off with a
+        standing vote. The schedule's version may then not be the latest. Version 0 has no plan."""
+        of_flows = coordinator_pb2.GetScheduleRequest(in_force=True)
+        of_plan = pb.GetPlanRequest(in_force=True)
+        while True:
+            schedule = self.call(lambda stub: stub.GetSchedule, of_flows, self._patience_s).schedule
+            if not schedule.version:
+                return schedule, b""
+            plan = self.call(lambda stub: stub.GetPlan, of_plan, self._patience_s)
+            if plan.version <= schedule.version:  # Otherwise one was installed between the reads.
+                return schedule, plan.json
+
     def what_if_plan(self, run_id: str) -> bytes:
         return self._plan(pb.GetPlanRequest(what_if_run=run_id))
 

@@ -35,6 +35,10 @@ def gap_bound_of(run: Run) -> float | None:
     return run.gap_bound if math.isfinite(run.gap_bound) else None
 
 
+def frozen_gap_bound_of(run: Run) -> float | None:
+    return run.frozen_gap_bound if run.HasField("frozen_gap_bound") else None
+
+
 def gap_note_of(run: Run) -> str | None:
     """A sentence for a schedule whose gap is wide or has no bound."""
     if run.no_gap_bound:

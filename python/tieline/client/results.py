@@ -20,6 +20,8 @@ from tieline.v1.coordinator_pb2 import Run, Schedule
 log = logging.getLogger(__name__)
 
 _WARNING_PATIENCE_S = 3.0
+# An area that was absent from a run is most likely still out of reach.
+_ABSENT_PATIENCE_S = 3.0
 
 Reply = TypeVar("Reply")
 
@@ -81,13 +83,14 @@ def save_run(access: Access, run: Run, out: Path) -> None:
     """Writes the result folder of a committed or evaluated run."""
     start = run.start if start_of(run) else None
     schedule = Schedule(version=run.version, flows=run.flows, start=start, held=run.held)
+    schedule.absent_areas.extend(run.absent)
     schedule.shadow_prices.extend(run.shadow_prices)
     if run.version:
         save_version(access, schedule, areas_in(access, run.version), out, run.request.from_period)
     else:
-        took_part = [area for area in access.gateways if area in run.progress.solves]
+        took_part = [a for a in access.gateways if a in run.progress.solves and a not in run.absent]
         plans = ask_gateways(access, took_part, lambda g, _: g.what_if_plan(run.id))
-        _write(out, None, schedule, plans, run.request.from_period)
+        write(out, None, schedule, plans, run.request.from_period)
 
 
 def save_version(
@@ -106,11 +109,19 @@ def save_version(
                 return None
             raise
 
+    def plan_if_back(gateway: Gateway, area: str) -> bytes | None:
+        if area not in schedule.absent_areas:
+            return plan_if_any(gateway, area)
+        try:
+            with Gateway(access.endpoint(area), _ABSENT_PATIENCE_S) as hasty:
+                return plan_if_any(hasty, area)
+        except UnavailableError:
+            log.warning("%s is absent, so the result lacks its plan", area)
+            return None
+
     asked = areas if schedule.version else []
-    plans = ask_gateways(access, asked, plan_if_any)
-    _write(
-        out, schedule.version, schedule, {area: p for area, p in plans.items() if p}, from_period
-    )
+    plans = ask_gateways(access, asked, plan_if_back)
+    write(out, schedule.version, schedule, {area: p for area, p in plans.items() if p}, from_period)
 
 
 def check_own_scenario(access: Access, coordinator: Coordinator, scenario: str) -> None:
@@ -152,13 +163,18 @@ def warn_of_own_shortages(access: Access, run: Run) -> None:
             shortages.warn(area, shortages.of_entry(entry))
 
 
-def _write(
-    out: Path, version: int | None, schedule: Schedule, plans: dict[str, bytes], from_period: int
+def write(
+    out: Path,
+    version: int | None,
+    schedule: Schedule,
+    plans: dict[str, bytes],
+    from_period: int = 0,
 ) -> None:
     from tieline.study import Result, write_result  # slow to import
 
     flows_mw = flows_by_tie(schedule.flows)
-    held, prices = tuple(schedule.held), {} if version == 0 else price_fields(schedule)
-    write_result(out, Result(version, flows_mw, plans, start_of(schedule), held, **prices))
+    fields = {} if version == 0 else price_fields(schedule)
+    fields |= {"held": tuple(schedule.held), "absent": tuple(schedule.absent_areas)}
+    write_result(out, Result(version, flows_mw, plans, start_of(schedule), **fields))
     for area, plan_json in plans.items():
         shortages.warn(area, shortages.of_document(plan_json, from_period))

@@ -196,6 +196,8 @@ def _area_document(draft: Draft, name: str) -> Document:
         document["share_market_flows"] = True
     if draft.settings.share_offers:
         document["share_offers"] = True
+    if draft.settings.standing_votes:
+        document["standing_vote"] = True
     return document
 
 

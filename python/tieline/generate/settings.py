@@ -73,6 +73,7 @@ class Settings:
     contingencies: bool = False  # whether each network must survive the loss of any line
     losses: bool = False  # on the ties that have no reactance
     flow_based: bool = False
+    standing_votes: bool = False  # see `standing_vote` in study/area_file.py
 
     def __post_init__(self) -> None:
         fewest, most = self.generators

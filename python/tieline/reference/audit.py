@@ -37,6 +37,7 @@ class Audit:
     overload_mwh: float
     # The widest difference between a schedule and a physical flow, if a tie has a reactance.
     physical_error_mw: float | None = None
+    unchecked: tuple[str, ...] = ()  # the absent areas whose plans the result lacks
 
     @property
     def valid(self) -> bool:
@@ -71,7 +72,8 @@ def audit(
     costs: dict[str, float | None] = dict.fromkeys(study.areas)
     plans, loaded, phantom_mw = {}, {}, 0.0
     has_reactances = any(tie.reactance for tie in study.grid.ties.values())
-    for area in sorted(result.plan_json.keys() ^ study.areas.keys()):
+    unchecked = tuple(a for a in study.areas if a in result.absent and a not in result.plan_json)
+    for area in sorted((result.plan_json.keys() ^ study.areas.keys()) - {*unchecked}):
         rule = "missing" if area in study.areas else "unknown"
         findings.violations.append(Violation(rule, area, None, f"its plan is {rule}"))
     for area in (area for area in study.areas if area in result.plan_json):
@@ -96,6 +98,8 @@ def audit(
 
     schedule = _check_schedule(findings, study, result, base)
     _check_limits(findings, study, schedule)
+    if base:
+        _check_frozen(findings, study, schedule, {*result.held, *result.absent}, base)
     mismatch_mw, unsent_mw = _check_agreement(findings, study, schedule, plans)
     error_mw = None
     if loaded.keys() == study.areas.keys() and schedule.keys() == study.grid.ties.keys():
@@ -107,7 +111,7 @@ def audit(
         for name in (SHED, RESERVE_SHORT, OVERLOAD)
     )
     figures = mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh, overload_mwh, error_mw
-    return Audit(tuple(findings.violations), costs, *figures)
+    return Audit(tuple(findings.violations), costs, *figures, unchecked)
 
 
 def _day_ms(study: Study, result: Result) -> int:
@@ -200,6 +204,18 @@ def _check_limits(findings: Findings, study: Study, schedule: dict[str, Floats])
             message = f"the flows pass it by more than {SHARED_LIMIT_MW} MW"
             passed = sum_mw > limit.limit_mw + SHARED_LIMIT_MW
             findings.forbid("shared_limit", [f"limits/{name}"], passed, message)
+
+
+def _check_frozen(
+    findings: Findings, study: Study, schedule: dict[str, Floats], areas: set[str], base: Result
+) -> None:
+    """The ties of held and absent areas keep their flows, as far as the base version reaches."""
+    before = _rolled_flows(study, base) if areas else {}
+    is_known = np.arange(study.grid.periods) < study.grid.periods - _shift(study, base)
+    for name in sorted(schedule.keys() & before.keys()):
+        if areas & {study.grid.ties[name].from_area, study.grid.ties[name].to_area}:
+            moved = (schedule[name] != before[name]) & is_known
+            findings.forbid("frozen", [f"flows/{name}"], moved, "differs from the base version")
 
 
 def _rolled_flows(study: Study, base: Result) -> dict[str, Floats]:

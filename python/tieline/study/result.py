@@ -34,6 +34,7 @@ class Result:
     end_prices: Mapping[str, Mapping[str, Sequence[float | None]]] | None = None
     prices_agreed: Mapping[str, Sequence[bool]] | None = None  # by tie
     shadow_prices: Mapping[str, Sequence[float | None]] | None = None  # by limit, for a MWh
+    absent: Sequence[str] = ()  # the areas whose standing votes counted. It may lack their plans.
 
 
 class _Versioned(Model):
@@ -44,6 +45,7 @@ class _Schedule(_Versioned):
     flows: dict[str, list[Number]]
     start: Time | None = None
     held: list[str] = Field(default_factory=list)
+    absent: list[str] = Field(default_factory=list)
     end_prices: dict[str, dict[str, list[float | None]]] | None = None
     prices_agreed: dict[str, list[bool]] | None = None
     shadow_prices: dict[str, list[float | None]] | None = None
@@ -55,8 +57,9 @@ def write_result(folder: Path, result: Result) -> None:
     documents = {plan.name: _with_version(plan, result.version) for plan in plans}
     flows = {tie: [float(mw) for mw in flow] for tie, flow in result.flows_mw.items()}
     start = {"start": time_text(result.start)} if result.start else {}
-    held = {"held": list(result.held)} if result.held else {}
-    schedule: dict[str, object] = {"version": result.version, **start, **held, "flows": flows}
+    lists = {"held": list(result.held), "absent": list(result.absent)}
+    frozen = {key: areas for key, areas in lists.items() if areas}
+    schedule: dict[str, object] = {"version": result.version, **start, **frozen, "flows": flows}
     prices = {
         "end_prices": result.end_prices,
         "prices_agreed": result.prices_agreed,
@@ -111,6 +114,8 @@ def read_result(folder: Path) -> Result:
         if parse(_Versioned.model_validate, plan).version != schedule.version:
             raise InputError(plan.name, "version", "differs from the version of schedule.json")
     plan_json = {area: plan.content for area, plan in plans.items()}
-    held = tuple(schedule.held)
+    held, absent = tuple(schedule.held), tuple(schedule.absent)
     prices = schedule.end_prices, schedule.prices_agreed, schedule.shadow_prices
-    return Result(schedule.version, schedule.flows, plan_json, schedule.start, held, *prices)
+    return Result(
+        schedule.version, schedule.flows, plan_json, schedule.start, held, *prices, absent
+    )

@@ -39,6 +39,7 @@ class ModelFile(Model):
     # entries. Only the built-in solver makes offers, so `share_offers` gains nothing here.
     share_market_flows: bool = False
     share_offers: bool = False
+    standing_vote: bool = False  # as in study/area_file.py
     # Lets an engine that states no network have several ties with a reactance. The gain was not
     # measured. It is off because Tieline cannot see the model's buses, and a false claim would give
     # wrong physical flows. Turn it on if all the ties meet at one bus. journal/loop-law.md gives

@@ -252,6 +252,7 @@ class NetworkFile(Model):
     # entries. Only the built-in solver makes offers, so `share_offers` gains nothing here.
     share_market_flows: bool = False
     share_offers: bool = False
+    standing_vote: bool = False  # as in study/area_file.py
     # As in adapter/model_file/solver.py, but a PyPSA area states its network and does not need it.
     single_bus: bool = False
     # The ties' reactances are in ohms at this voltage. By default it is that of their buses.

@@ -1,0 +1,69 @@
+"""`revoke-vote`, and what `status` says of standing votes."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import Annotated
+
+from typer import Argument
+
+from tieline.cli import options
+from tieline.cli.exits import tell
+from tieline.client import Access, Coordinator
+from tieline.v1.coordinator_pb2 import StandingVote
+
+
+def revoke_vote(
+    area: Annotated[str, Argument(metavar="AREA", help="The area that has asked for this.")],
+    folder: options.Dir,
+    as_json: options.Json = False,
+) -> None:
+    """End an area's standing vote, so that no run goes on without it."""
+    with Coordinator(Access.open(folder).endpoint()) as coordinator:
+        coordinator.revoke_standing_vote(area)
+    text = f"No run goes on without {area} until it has voted again."
+    tell(text, {"area": area, "revoked": True}, as_json=as_json)
+
+
+def facts(vote: StandingVote, latest_version: int) -> dict[str, object]:
+    return {
+        "version": vote.version,
+        "last_version": vote.last_version,
+        "versions_left": 0 if vote.revoked else max(vote.last_version - latest_version, 0),
+        "until": vote.until.ToJsonString() if vote.HasField("until") else None,
+        "covers_next_roll": vote.HasField("rolled_start"),
+        "revoked": vote.revoked,
+    }
+
+
+def notes(votes: Iterable[StandingVote], latest_version: int) -> Iterator[str]:
+    """One line for all the votes that last equally long."""
+    areas = defaultdict(list)
+    for vote in votes:
+        areas[_state(vote, latest_version)].append(vote.area)
+    for state, names in areas.items():
+        yield f"Standing votes that {state}: {', '.join(names)}."
+
+
+def own_warnings(vote: StandingVote, recorded: StandingVote | None) -> Iterator[str]:
+    """What only the area's gateway knows. `recorded` is the coordinator's copy, if it replied."""
+    area, why = vote.area, f": {vote.trouble}" if vote.trouble else ""
+    if vote.revoked:
+        yield f"{area} has revoked its standing vote{why}"
+        if not (recorded and recorded.revoked):
+            yield (
+                "the coordinator may not know that: telephone a dispatcher, who must run "
+                f"`tieline revoke-vote {area}`"
+            )
+    elif vote.replanning:
+        yield f"{area} has new files, and has yet to plan again at the flows of its standing vote"
+    elif vote.trouble:
+        yield f"the standing vote of {area} does not cover the next roll{why}"
+
+
+def _state(vote: StandingVote, latest_version: int) -> str:
+    if vote.revoked:
+        return "are revoked"
+    if vote.last_version <= latest_version:
+        return "have run out"
+    until = f" and to {vote.until.ToJsonString()}" if vote.HasField("until") else ""
+    return f"last up to version {vote.last_version}{until}"
