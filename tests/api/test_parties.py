@@ -63,6 +63,20 @@ def test_the_areas_accounts_add_up_to_the_whole(rig: Rig, version: int) -> None:
         assert sum(report.gain or 0 for report in reports) > schedule.gap_bound
 
 
+def test_both_ends_state_the_same_congestion_income(rig: Rig, tmp_path: Path) -> None:
+    for area in (NORTH, BASIN):
+        keys, file = rig.folder / "credentials/areas" / area, tmp_path / area
+        done = tieline("report", 2, "--dir", keys, "--no-alone", "--congestion", file, "--json")
+    assert (tmp_path / NORTH).read_text() == (tmp_path / BASIN).read_text()
+    rows, schedule = pd.read_csv(file).set_index(["tie", "period"]), rig.schedule("--version", 2)
+    for trade in done.json()["trades"]:
+        ends = pd.DataFrame(schedule["end_prices"][tie := trade["tie"]])
+        income = (ends["to"] - ends["from"]) * schedule["flows"][tie] / 2
+        assert [*rows.loc[tie, "congestion_income"]] == pytest.approx([*income])
+        assert trade["congestion_income"] == pytest.approx(income[2:].sum())
+    assert rows["congestion_income"].abs().sum() > 1
+
+
 def test_a_report_keeps_to_the_files_that_its_version_was_made_from(
     rig: Rig, north: Path, tmp_path: Path
 ) -> None:

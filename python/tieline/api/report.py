@@ -6,48 +6,42 @@ prices on the area's own ties. No run waits for it, and none of it leaves the ar
 
 from __future__ import annotations
 
-import math
-from dataclasses import dataclass
 from functools import cached_property
 from typing import TYPE_CHECKING
 
-import numpy as np
-
-from tieline.api.exports.tables import plan_csv
+from tieline.api.exports.tables import congestion_csv, plan_csv
 from tieline.api.schedule import Schedule
-from tieline.area.alone import Alone, go_alone
-from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import Plan
-from tieline.area.validator import validate
+from tieline.area.explain.account import Account
+from tieline.area.explain.congestion import Congestion, congestion
+from tieline.area.explain.published import Published
 from tieline.area.validator.cost import shortage_cost
 from tieline.study import AreaFile, parse_area
+from tieline.v1.border_pb2 import EndPrices
+from tieline.v1.explanation_pb2 import OwnVersion
 from tieline.v1.gateway_pb2 import GetPlanResponse
 
 if TYPE_CHECKING:
     from pandas import DataFrame
 
 
-@dataclass(frozen=True)
-class Trade:
-    """What crosses one tie, and what that earns at the tie's border prices."""
+def published_of(schedule: Schedule, held: GetPlanResponse) -> Published:
+    """With the coordinator's flows and prices, since a gateway has none for a what-if."""
+    message = OwnVersion(plan=held)
+    message.schedule.version = held.version
+    for tie in held.inputs.brief.ties:
+        ends = schedule.end_prices_per_mwh.get(tie.name, {})
+        prices = EndPrices(from_per_mwh=ends.get("from"), to_per_mwh=ends.get("to"))
+        message.schedule.flows.add(tie=tie.name, mw=schedule.flows_mw[tie.name], prices=prices)
+        message.schedule.period_minutes = schedule.period_minutes
+    return Published(message)
 
-    tie: str
-    neighbour: str
-    exported_mwh: float
-    imported_mwh: float
-    income: float  # negative for a net payment
 
-
-class Report:
-    """Money and energy count from the run's `from_period` on: the past was not open to it."""
+class Report(Account):
+    """An area's account of a schedule, with its plan as tables."""
 
     def __init__(self, schedule: Schedule, held: GetPlanResponse) -> None:
-        self._inputs = AreaInputs.from_message(held.inputs, stored=True)
-        self._sources = held.inputs
-        self.area = self._inputs.name
-        self.from_period = self._inputs.brief.from_period
-        self.schedule = schedule.of_area(self.area)
-        self.plan = Plan.from_json(self.area, schedule.periods, held.json)
+        self.schedule, self._sources = schedule.of_area(held.inputs.area), held.inputs
+        super().__init__(published_of(self.schedule, held), self.schedule.prices_per_mwh)
 
     @property
     def output(self) -> DataFrame:
@@ -79,11 +73,19 @@ class Report:
     def to_csv(self) -> str:
         return plan_csv(self.plan, self.schedule)
 
-    @cached_property
-    def cost(self) -> float:
-        """Production, start-ups, stores and priced shortages, as the validator prices them."""
-        cost = validate(self._inputs, self.plan).cost
-        return math.nan if cost is None else cost
+    @property
+    def congestion_income(self) -> DataFrame:
+        """By tie over the whole horizon, after the cost of the losses. It is the whole tie's."""
+        incomes = {tie: each.income.tolist() for tie, each in self._congestion().items()}
+        return self.schedule.table(incomes, "tie")
+
+    def congestion_to_csv(self) -> str:
+        """The statement of congestion income. A tie's rows are the same at both of its ends."""
+        return congestion_csv(self._congestion(), self.schedule)
+
+    def _congestion(self) -> dict[str, Congestion]:
+        borders, hours = self._published.borders, self._published.period_hours
+        return {tie: congestion(border, hours) for tie, border in borders.items()}
 
     @property
     def shortage_cost(self) -> float:
@@ -93,40 +95,3 @@ class Report:
     def shortage_mwh(self, name: str) -> float:
         """The total of the plan's series `shed_mw`, `reserve_short_mw` or `overload_mw`."""
         return self.schedule.period_hours * self.plan.total_shortage_mw(name, self.from_period)
-
-    @cached_property
-    def trades(self) -> list[Trade]:
-        return [self._trade(tie.name) for tie in self._inputs.brief.ties]
-
-    @property
-    def income(self) -> float:
-        """Exports less imports, at the border prices. NaN if one of those is not known."""
-        return sum((trade.income for trade in self.trades), 0.0)
-
-    @property
-    def net_cost(self) -> float:
-        return self.cost - self.income
-
-    @cached_property
-    def alone(self) -> Alone:
-        """Solves the area without its ties, which takes seconds."""
-        return go_alone(self._inputs)
-
-    @property
-    def gain(self) -> float | None:
-        """Against the best plan found for going alone. None if there is none."""
-        return None if self.alone.cost is None else self.alone.cost - self.net_cost
-
-    @property
-    def least_gain(self) -> float | None:
-        """Against any plan for going alone. None if it is proven that there is none."""
-        return None if self.alone.least_cost is None else self.alone.least_cost - self.net_cost
-
-    def _trade(self, name: str) -> Trade:
-        schedule, tie = self.schedule, self.schedule.ties[name]
-        sign, neighbour = (1, tie.to_area) if tie.from_area == self.area else (-1, tie.from_area)
-        # The published flow, not the plan's own, so that what one end earns the other pays.
-        mwh = sign * schedule.period_hours * np.array(schedule.flows_mw[name][self.from_period :])
-        prices = schedule.prices_per_mwh.get(name, [np.nan] * schedule.periods)[self.from_period :]
-        exported, imported = (float(np.maximum(way, 0).sum()) for way in (mwh, -mwh))
-        return Trade(name, neighbour, exported, imported, float(mwh @ np.where(mwh, prices, 0)))

@@ -26,6 +26,14 @@ def show(report: Report, *, with_alone: bool) -> None:
             for t in report.trades
         ],
     )
+    screen.show_figures(
+        ["whole tie"],
+        ["losses MWh", "cost of the losses", "congestion income after that"],
+        [
+            (t.tie, *map(_whole, (t.loss_mwh, t.loss_cost, t.congestion_income)))
+            for t in report.trades
+        ],
+    )
     screen.show_shadow_prices({n: p[start:] for n, p in schedule.shadow_prices_per_mwh.items()})
     _line("Production and start-ups", report.cost - report.shortage_cost)
     if report.shortage_cost:

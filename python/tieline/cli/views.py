@@ -31,7 +31,7 @@ Which = Annotated[
         help="A version number or a what-if's identifier. The default is the latest version.",
     ),
 ]
-_BACKGROUND_NICENESS = 19
+BACKGROUND_NICENESS = 19
 
 
 def diff(
@@ -137,6 +137,10 @@ def report(
     plan: Annotated[
         Path | None, Option(metavar="FILE", help="Also write the area's plan here, as CSV.")
     ] = None,
+    congestion: Annotated[
+        Path | None,
+        Option(metavar="FILE", help="Also write each tie's congestion income by period, as CSV."),
+    ] = None,
     alone: Annotated[
         bool,
         Option(help="Also solve the area without its ties, to calculate its gain from trading."),
@@ -147,11 +151,12 @@ def report(
     client = Client(folder)
     area = client.access.own_area(area)
     found = client.report(_fetch(client, which), area)
-    if plan:
-        with replacing_output(plan, private=True) as partial:
-            partial.write_text(found.to_csv(), encoding="utf-8")
+    for file, to_csv in (plan, found.to_csv), (congestion, found.congestion_to_csv):
+        if file:
+            with replacing_output(file, private=True) as partial:
+                partial.write_text(to_csv(), encoding="utf-8")
     if alone:
-        os.nice(_BACKGROUND_NICENESS)  # so as not to delay any workers on this machine
+        os.nice(BACKGROUND_NICENESS)  # so as not to delay any workers on this machine
     if as_json:
         print(json.dumps(_facts(found, with_alone=alone)))
     else:
@@ -160,15 +165,18 @@ def report(
         statement.show(found, with_alone=alone)
 
 
-def _fetch(client: Client, which: str | None) -> Schedule:
+def version_or_run(which: str | None) -> tuple[int, str]:
     """A run's id is never a bare number."""
-    if which is None:
-        return client.schedule()
-    if not which.isdecimal():
-        return client.schedule(run=which)
+    if which is None or not which.isdecimal():
+        return 0, which or ""
     if not 0 < int(which) < 2**63:
         raise BadRequestError(f"there is no version {which}")
-    return client.schedule(int(which))
+    return int(which), ""
+
+
+def _fetch(client: Client, which: str | None) -> Schedule:
+    version, run = version_or_run(which)
+    return client.schedule(version, run=run)
 
 
 def _name(schedule: Schedule) -> dict[str, object]:
@@ -187,7 +195,13 @@ def _facts(found: Report, *, with_alone: bool) -> dict[str, object]:
         "shortage_cost": found.shortage_cost,
         "income": _known(found.income),
         "net_cost": _known(found.net_cost),
-        "trades": [asdict(trade) | {"income": _known(trade.income)} for trade in found.trades],
+        "trades": [
+            {
+                key: _known(value) if isinstance(value, float) else value
+                for key, value in vars(trade).items()
+            }
+            for trade in found.trades
+        ],
     }
     if shadow := found.schedule.shadow_prices_per_mwh:
         facts["shadow_prices"] = {limit: [*map(_known, prices)] for limit, prices in shadow.items()}

@@ -30,6 +30,7 @@ class PypsaTranslation:
             series: Line(bus[line.bus0], bus[line.bus1], reactance, line.s_nom * line.s_max_pu)
             for series, (line, reactance) in file.branches().items()
         }
+        self.lines = list(self._lines)
         self._units = tuple(
             as_unit(name, generator, bus[generator.bus], history, file.snapshot_hours)
             for name, generator in file.generators.items()

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import csv
 import io
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from tieline.api.schedule_data import ScheduleData
+    from tieline.area.explain.congestion import Congestion
     from tieline.area.model.plan import Plan
 
 _PRICE_COLUMNS = "price", "from_price", "to_price", "price_agreed"
@@ -25,6 +26,10 @@ SCHEDULE_COLUMNS = (
 )
 PLAN_COLUMNS = "version", "kind", "name", "period", "start", "mw", "on", "reserve_mw"
 LIMIT_COLUMNS = "version", "limit", "period", "start", "shadow_price"
+CONGESTION_COLUMNS = (
+    *("version", "tie", "from_area", "to_area", "period", "start", "from_price", "to_price"),
+    *("mwh", "loss_mwh", "loss_cost", "congestion_income"),
+)
 
 _FORMULA_SIGNS = "=", "+", "-", "@", "'"
 
@@ -43,6 +48,16 @@ def limits_csv(schedule: ScheduleData) -> str:
         for period, price in enumerate(prices[limit])
     )
     return _csv(LIMIT_COLUMNS, rows)
+
+
+def congestion_csv(by_tie: Mapping[str, Congestion], schedule: ScheduleData) -> str:
+    starts, rows = _starts(schedule), []
+    for name, congestion in by_tie.items():
+        tie, ends = schedule.ties[name], schedule.end_prices_per_mwh.get(name, {})
+        prices = (ends.get(end, [None] * schedule.periods) for end in ("from", "to"))
+        for period, figures in enumerate(zip(starts, *prices, *congestion, strict=True)):
+            rows.append((schedule.version, name, tie.from_area, tie.to_area, period, *figures))
+    return _csv(CONGESTION_COLUMNS, rows)
 
 
 def plan_csv(plan: Plan, schedule: ScheduleData) -> str:

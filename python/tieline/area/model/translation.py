@@ -22,6 +22,11 @@ class Translation(Protocol):
         """The problem's number for each bus."""
         ...
 
+    @property
+    def lines(self) -> Sequence[str]:
+        """The series of each line's flow, in the problem's order."""
+        ...
+
     def problem(self, ties: Sequence[TieEnd]) -> AreaProblem:
         """Return it with these ties, put at their buses."""
         ...

@@ -27,7 +27,7 @@ _OBJECTS_BETWEEN_COLLECTIONS = 100_000
 
 
 def main(descriptor: int, solver: str, priority: Priority) -> None:
-    _die_with_parent()
+    die_with_parent()
     yield_to_replicas()
     worker = Connection(descriptor)
     gc.disable()  # Loading makes next to no garbage.
@@ -62,7 +62,7 @@ def main(descriptor: int, solver: str, priority: Priority) -> None:
             models.keep(inputs, warm[job.inputs])
 
 
-def _die_with_parent() -> None:
+def die_with_parent() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 

@@ -23,6 +23,7 @@ class Priority(StrEnum):
 _BELOW_REPLICAS = 5
 # Linux divides a processor by 1.25 for each step, so a what-if gets a fifteenth of a contended one.
 _BELOW_PUBLISHING = 12
+_LOWEST = 19
 _one_writer = threading.Lock()
 
 
@@ -31,7 +32,15 @@ def yield_to_replicas() -> None:
 
 
 def yield_to_publishing() -> None:
-    _lower(_BELOW_PUBLISHING)
+    _go_to_background(_BELOW_PUBLISHING)
+
+
+def yield_to_all() -> None:
+    _go_to_background(_LOWEST)
+
+
+def _go_to_background(steps: int) -> None:
+    _lower(steps)
     with suppress(OSError):  # If memory runs out, we are the first to go.
         Path("/proc/self/oom_score_adj").write_text("1000")
 

@@ -1,0 +1,99 @@
+"""A version or a what-if, as one area has it."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+from functools import cached_property
+from typing import Self
+
+import numpy as np
+from pydantic_core import from_json
+
+from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
+from tieline.common.arrays import Floats
+from tieline.study import InputError
+from tieline.v1.border_pb2 import Flow, Tie
+from tieline.v1.explanation_pb2 import OwnVersion
+
+
+@dataclass(frozen=True)
+class Border:
+    """One of the area's ties. Its flow is the published one, which both ends have alike."""
+
+    tie: Tie
+    sign: int  # 1 if a positive flow is the area's export, and otherwise -1
+    flow_mw: Floats
+    from_per_mwh: Floats  # the end prices, or NaN where they are not known
+    to_per_mwh: Floats
+
+    @classmethod
+    def of(cls, area: str, tie: Tie, flow: Flow) -> Self:
+        ends, unknown = flow.prices, [np.nan] * len(flow.mw)
+        series = flow.mw, ends.from_per_mwh or unknown, ends.to_per_mwh or unknown
+        return cls(tie, 1 if tie.from_area == area else -1, *map(np.array, series))
+
+    @property
+    def neighbour(self) -> str:
+        return self.tie.to_area if self.sign > 0 else self.tie.from_area
+
+    @property
+    def export_mw(self) -> Floats:
+        return self.sign * self.flow_mw
+
+    @property
+    def own_per_mwh(self) -> Floats:
+        return self.from_per_mwh if self.sign > 0 else self.to_per_mwh
+
+    @property
+    def neighbours_per_mwh(self) -> Floats:
+        return self.to_per_mwh if self.sign > 0 else self.from_per_mwh
+
+    def limits_mw(self, period: int) -> tuple[float, float]:
+        """The most that the area may import, and export."""
+        reverse, forward = self.tie.reverse_limit_mw[period], self.tie.limit_mw[period]
+        return (reverse, forward) if self.sign > 0 else (forward, reverse)
+
+
+class Published:
+    """Reads each part when it is first needed."""
+
+    def __init__(self, message: OwnVersion, only_solver: str | None = None) -> None:
+        self._message, self._only_solver = message, only_solver
+        self.version = message.schedule.version or None  # None for a what-if
+        self.brief = message.plan.inputs.brief
+        self.has_inputs = message.plan.HasField("inputs")
+        minutes = self.brief.period_ms / 60_000 or message.schedule.period_minutes or 60
+        self.period_length = timedelta(minutes=minutes)
+        self.period_hours = self.period_length / timedelta(hours=1)
+
+    @cached_property
+    def inputs(self) -> AreaInputs:
+        if not self.has_inputs:
+            raise InputError("", f"version {self.version}", "its files are no longer kept")
+        return AreaInputs.from_message(self._message.plan.inputs, self._only_solver, stored=True)
+
+    @cached_property
+    def periods(self) -> int:
+        lengths = (len(flow.mw) for flow in self._message.schedule.flows)
+        return self.brief.periods or max(lengths, default=0)
+
+    @cached_property
+    def plan(self) -> Plan:
+        held = self._message.plan
+        area = held.inputs.area or from_json(held.json)["area"]
+        return Plan.from_json(area, self.periods, held.json)
+
+    @cached_property
+    def borders(self) -> Mapping[str, Border]:
+        area, flows = self.inputs.name, {flow.tie: flow for flow in self._message.schedule.flows}
+        return {tie.name: Border.of(area, tie, flows[tie.name]) for tie in self.inputs.brief.ties}
+
+    def start_of(self, period: int) -> datetime | None:
+        return self.plan.start and self.plan.start + period * self.period_length
+
+    def same_period(self, other: "Published", period: int) -> int | None:
+        """Its own number for a period of the other, if it covers that time."""
+        if self.periods and (start := other.start_of(period)) and self.plan.start:
+            period = (start - self.plan.start) // self.period_length
+        return period if 0 <= period < self.periods else None
