@@ -42,7 +42,7 @@ func (b *border) leaderDistance() *pb.LeaderDistance {
 	}
 	return &pb.LeaderDistance{
 		Leads: leader == b.node.Name, UsualMs: uint32(distance.Usual.Milliseconds()), WorstMs: uint32(distance.Worst.Milliseconds()),
-		CardSerial: b.node.Credentials.Trust().PublicCard.Serial(),
+		CardSerial: b.node.Credentials.Trust().PublicCard.Serial(), FilesUnconfirmed: b.filesUnconfirmed.Load(),
 	}
 }
 

@@ -17,7 +17,13 @@ func (s *Service) newRoom(log *slog.Logger) *controlroom.Group {
 	return controlroom.NewGroup(controlroom.Replica{
 		Node: s.node, Store: s.area.Store, Ready: s.replica.Ready, Hung: s.replica.Hung, Clock: clock.NewWatch(s.replica.Clocks(), log),
 		StoreHealth: func() *pb.StoreHealth { return presence.StoreHealth(s.replica, s.leadership.keeper) },
-		Changes:     func(ctx context.Context) (*pb.GetChangesResponse, error) { return gateway.Changes(ctx, s.area) },
+		Changes: func(ctx context.Context) (*pb.GetChangesResponse, error) {
+			changes, err := gateway.Changes(ctx, s.area)
+			if err == nil {
+				changes.CoordinatorUnconfirmed = s.leadership.coordinator.awaitsConfirmation()
+			}
+			return changes, err
+		},
 		Attendance: func() (uint64, []*pb.GetHealthResponse_Area) {
 			current := s.leadership.current.Load()
 			if current.do(func(*gateway.Leader) error { return nil }) != nil {

@@ -57,6 +57,16 @@ func (g *coordinatorGroup) distance(routes []placement.Route) placement.Distance
 	return placement.ToCoordinator(routes)
 }
 
+// awaitsConfirmation reports whether a replica of the coordinator says that its files are unconfirmed.
+func (g *coordinatorGroup) awaitsConfirmation() bool {
+	for i := range g.replicas {
+		if link := g.links.Result(strconv.Itoa(i)); !link.Distance.IsCut() && link.Answer.GetFilesUnconfirmed() {
+			return true
+		}
+	}
+	return false
+}
+
 // routes has one for each replica of the coordinator, in their order.
 func (g *coordinatorGroup) routes() []placement.Route {
 	routes := make([]placement.Route, len(g.replicas))

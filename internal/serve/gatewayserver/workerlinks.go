@@ -21,7 +21,7 @@ func (ls *leadership) Probe(ctx context.Context, request *pb.ProbeRequest) (*pb.
 		}
 	}
 	ls.workerLinks.Sent(worker)
-	return &pb.ProbeResponse{}, nil
+	return &pb.ProbeResponse{HasQuestion: ls.questions.NeedsWorker()}, nil
 }
 
 // noteProbe tells the leader, if this replica has one.

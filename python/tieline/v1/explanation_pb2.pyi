@@ -76,7 +76,7 @@ class GetExplanationResponse(_message.Message):
     working: _builtins.bool
     """A worker has the question, and has yet to answer."""
     json: _builtins.str
-    """The answer, as docs/explaining.md describes it, or else why there is none."""
+    """The answer, for the page of the same release, or else why there is none."""
     failure: _builtins.str
     def __init__(
         self,

@@ -378,12 +378,17 @@ Global___ProbeRequest: _TypeAlias = ProbeRequest  # noqa: Y015
 class ProbeResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    HAS_QUESTION_FIELD_NUMBER: _builtins.int
+    has_question: _builtins.bool
+    """The replica has a question for a worker: see explanation.proto."""
     def __init__(
         self,
+        *,
+        has_question: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["has_question", b"has_question"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

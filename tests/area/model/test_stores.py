@@ -142,7 +142,8 @@ def test_the_report_says_by_how_much_a_final_level_is_missed(level_mwh, missed):
     store = STORE | {"charge_mw": 0, "measured": {"at": 0, "level_mwh": level_mwh}}
     given, file = inputs(store), json.dumps(AREA | {"storage": {"s": store}}).encode()
     sources = GetInputsResponse(area="a", brief=given.brief, area_json=file)
-    schedule = Mock(flows_mw={"ba": [0] * PERIODS}, end_prices_per_mwh={}, period_minutes=60)
+    flows_mw = {tie.name: [0] * PERIODS for tie in given.brief.ties}
+    schedule = Mock(flows_mw=flows_mw, end_prices_per_mwh={}, period_minutes=60)
     schedule.of_area.return_value = schedule
     report = Report(schedule, GetPlanResponse(inputs=sources, json=planned(given).to_json()))
     assert report.missed_final_mwh == pytest.approx(missed)

@@ -139,7 +139,7 @@ type GetExplanationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A worker has the question, and has yet to answer.
 	Working bool `protobuf:"varint,1,opt,name=working,proto3" json:"working,omitempty"`
-	// The answer, as docs/explaining.md describes it, or else why there is none.
+	// The answer, for the page of the same release, or else why there is none.
 	Json          string `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
 	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -782,7 +782,9 @@ func (x *ProbeRequest) GetFollowsReply() bool {
 }
 
 type ProbeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica has a question for a worker: see explanation.proto.
+	HasQuestion   bool `protobuf:"varint,1,opt,name=has_question,json=hasQuestion,proto3" json:"has_question,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +817,13 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
 	return file_tieline_v1_worker_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ProbeResponse) GetHasQuestion() bool {
+	if x != nil {
+		return x.HasQuestion
+	}
+	return false
 }
 
 var File_tieline_v1_worker_proto protoreflect.FileDescriptor
@@ -879,8 +888,9 @@ const file_tieline_v1_worker_proto_rawDesc = "" +
 	"\awhat_if\x18\x06 \x01(\bR\x06whatIf\"\x13\n" +
 	"\x11FinishJobResponse\"3\n" +
 	"\fProbeRequest\x12#\n" +
-	"\rfollows_reply\x18\x01 \x01(\bR\ffollowsReply\"\x0f\n" +
-	"\rProbeResponse2\xe9\x02\n" +
+	"\rfollows_reply\x18\x01 \x01(\bR\ffollowsReply\"2\n" +
+	"\rProbeResponse\x12!\n" +
+	"\fhas_question\x18\x01 \x01(\bR\vhasQuestion2\xe9\x02\n" +
 	"\rWorkerService\x12B\n" +
 	"\aTakeJob\x12\x1a.tieline.v1.TakeJobRequest\x1a\x1b.tieline.v1.TakeJobResponse\x12H\n" +
 	"\tGetInputs\x12\x1c.tieline.v1.GetInputsRequest\x1a\x1d.tieline.v1.GetInputsResponse\x12B\n" +
