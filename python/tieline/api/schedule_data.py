@@ -9,7 +9,7 @@ from datetime import UTC, date, datetime, timedelta
 from typing import TYPE_CHECKING, Self
 
 from tieline.client import BadRequestError
-from tieline.client.improving import gap_bound_of, gap_note_of
+from tieline.client.improving import frozen_gap_bound_of, gap_bound_of, gap_note_of
 from tieline.v1.border_pb2 import Tie
 from tieline.v1.control_room_pb2 import GetDetailResponse
 from tieline.v1.coordinator_pb2 import Run, Slot
@@ -41,6 +41,9 @@ class ScheduleData:
     end_prices_per_mwh: Mapping[str, Mapping[str, Sequence[float]]] = field(default_factory=dict)
     agreed: Mapping[str, Sequence[bool]] = field(default_factory=dict)  # see `prices_agreed`
     shadow_prices_per_mwh: Mapping[str, Sequence[float]] = field(default_factory=dict)  # by limit
+    absent: Sequence[str] = ()  # the areas that were out of reach, whose standing votes counted
+    # It costs at most this much more than the best schedule that keeps the held and absent plans.
+    frozen_gap_bound: float | None = None
     day: date | None = None  # if it is one local delivery day
     revision: int = 1  # counts the versions that have planned that day
 
@@ -60,6 +63,8 @@ class ScheduleData:
             gap_bound=gap_bound_of(run),
             gap_note=gap_note_of(run),
             held=tuple(run.held),
+            absent=tuple(run.absent),
+            frozen_gap_bound=frozen_gap_bound_of(run),
             start=grid.start.ToDatetime(UTC) if grid.HasField("start") else None,
             periods=grid.periods,
             period_minutes=grid.period_minutes,

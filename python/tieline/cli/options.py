@@ -38,8 +38,8 @@ AllowHold = Annotated[
     bool,
     Option(
         "--allow-hold",
-        help="If an area's solver is down, keep its last plan and schedule the other areas "
-        "around it.",
+        help="If an area's solver is down, or it is out of reach and has a standing vote, keep its "
+        "flows and schedule the other areas around it.",
     ),
 ]
 GoodEnoughGap = Annotated[

@@ -146,6 +146,10 @@ class AreaFile(Model):
     # under 100 units with the built-in solver, if its operator accepts that. See
     # journal/bug-s2-offers-need-consent.md, journal/offers.md and docs/performance.md.
     share_offers: bool = False  # its consent to sending its supply curve
+    # Lets runs with `--allow-hold` go on while the area is out of reach, which otherwise stops all
+    # areas. It is off because the area can then no longer name the latest version while it is cut
+    # off. Turn it on if the operator accepts that. See journal/standing-plans.md.
+    standing_vote: bool = False
     # For each MW and period. Without its price, neither kind of shortage is allowed.
     # With a price, an area that is short no longer has the run refused for all: none of 20
     # rehearsals of a full-size day with priced shortages was refused (with an earlier form of the

@@ -63,6 +63,8 @@ class OwnFile:
 
     def check(self, brief: border_pb2.Brief) -> Engine:
         """Have the solver read the file, as for a run that begins where the file does."""
+        if not isinstance(self.document.get("standing_vote", False), bool):
+            raise FieldError("must be true or false", "standing_vote")
         if "outages" in self.document:
             raise FieldError("is for pglib-uc files: revise this file in its own terms", "outages")
         periods = brief.periods - brief.from_period if self._start else brief.periods

@@ -87,15 +87,16 @@ class FrozenJob:
             yield judged, plan
 
     def _replans(self) -> Iterator[_Candidate]:
+        """The old plan, or else as much of it as comes before the change, or else a new one."""
         inputs = self._inputs(self._file, self._brief.from_period)
         if not inputs.own:  # An operator's check need not expect a plan for another file.
             yield inputs, self._base
-        if not (inputs.own or self._brief.start_unix_ms):
-            # No clock says which periods have passed, so all before the change are kept.
             broken = [each.period or 0 for each in validate(inputs, self._base).violations]
             if (first := min(broken, default=0)) > self._brief.from_period:
                 later = self._inputs(self._file, first)
-                yield from ((later, plan) for plan in self._plans(later, guided=True))
+                # Without times nothing says that the change is still ahead, so a unit may trip.
+                judged = inputs if self._brief.start_unix_ms else later
+                yield from ((judged, plan) for plan in self._plans(later, guided=True))
         yield from ((inputs, plan) for plan in self._plans(inputs, guided=True))
 
     def _plans(self, inputs: AreaInputs, *, guided: bool) -> Iterator[Plan]:

@@ -15,6 +15,7 @@ from tieline.area.engines.solver_choice import BIDS_ONLY, BIDS_ONLY_MILP
 from tieline.area.engines.translated_engine import engine_for_own_file
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import Tasks
+from tieline.area.tasks.frozen import FrozenJob
 from tieline.area.tasks.meshed import MeshedTasks, check_bids_suffice
 from tieline.area.tasks.numbers import check_numbers
 from tieline.area.tasks.plans_only import PlansOnlyTasks
@@ -90,6 +91,9 @@ class Responder:
         return deepcopy(reply)
 
     def _do(self, job: Job) -> FinishJobRequest:
+        if job.HasField("frozen"):
+            solvers = self._solver_name, self._planner, self._engine
+            return FrozenJob(self._message, job.frozen, *solvers).do()
         if meshed_ties(self._inputs.brief):
             if self._solver_name in _BUILT_IN_PLANNERS or self._inputs.program:
                 check_bids_suffice(self._inputs)

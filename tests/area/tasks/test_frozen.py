@@ -1,0 +1,153 @@
+"""The plans behind a standing vote: the tail, and planning again at the same flows."""
+
+import json
+from datetime import UTC, datetime
+
+import pytest
+from tieline.area.tasks.responder import Responder
+from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, Task
+from tieline.v1.worker_pb2 import FrozenTask, GetInputsResponse, Job
+
+from tests.adapter.example import ENGINES
+from tests.catalogue.handmade import unit_document
+
+DAY, PERIODS, DAY_MS = 3, 6, 86_400_000
+START = datetime(2030, 1, 1, tzinfo=UTC)
+DEMAND = [30, 30, 30, 30, 30, 150, 60, 60, 60]
+FILE = {
+    "start": "2030-01-01T00:00Z",
+    "time_periods": len(DEMAND),
+    "demand": DEMAND,
+    "reserves": 0,
+    "thermal_generators": {
+        "cheap": unit_document(10, 100, 10),
+        "dear": unit_document(40, 100, 50, time_up_minimum=3),
+        "spare": unit_document(0, 100, 90),
+    },
+}
+STORE = {"discharge_mw": 5, "charge_mw": 5, "capacity_mwh": 100, "initial_mwh": 50}
+PYPSA = {
+    "solver": "pypsa",
+    "snapshot_hours": 8,
+    "buses": {"bus": {}},
+    "loads": {"town": {"bus": "bus", "p_set": DEMAND}},
+    "generators": {"gas": {"bus": "bus", "p_nom": 300, "marginal_cost": 10}},
+    "tie_bus": {"ab": "bus"},
+}
+HARBOUR = json.loads((ENGINES / "areas/harbour.json").read_bytes()) | {"demand_mw": DEMAND}
+SOLVERS = pytest.mark.parametrize("solver", ["default", "plain", "bids-only"])
+
+
+def brief(flows_mw, day=0, first=0):
+    """Without a day it has no times."""
+    start_ms = 0 if day is None else int(START.timestamp() * 1000) + day * DAY_MS
+    made = Brief(periods=PERIODS, period_ms=DAY_MS // DAY, day_ms=DAY_MS, start_unix_ms=start_ms)
+    made.run, made.from_period, made.rolled = "run", first, bool(day)
+    reverse_mw = [-mw for mw in flows_mw]
+    made.ties.add(
+        name="ab", from_area="a", to_area="b", limit_mw=flows_mw, reverse_limit_mw=reverse_mw
+    )
+    return made
+
+
+def answer(file, run, job, solver):
+    inputs = GetInputsResponse(area="a", brief=run, area_json=json.dumps(file).encode())
+    return Responder(inputs, solver).answer(job)
+
+
+def confirmed(file=FILE, solver="default", day=0):
+    """A plan that exports 20 MW."""
+    flows_mw = [20] * PERIODS
+    confirm = ConfirmTask(targets_mw=flows_mw, multipliers=[0] * PERIODS, premiums=[1e3] * PERIODS)
+    confirm.margin_periods = PERIODS
+    reply = answer(
+        file, brief(flows_mw, day), Job(task=Task(confirm=confirm, typical_price=50)), solver
+    )
+    assert reply.plan_json, reply.failure
+    return reply.plan_json
+
+
+def frozen(file, base, horizon, solver="default", hint=b""):
+    task = FrozenTask(brief=horizon, base_plan_json=base, hint_plan_json=hint)
+    task.flows.add(tie="ab", mw=horizon.ties[0].limit_mw)
+    return answer(file, brief([20] * PERIODS), Job(frozen=task), solver)
+
+
+def tail(file, base, solver="default", hint=b"", mw=10):
+    return frozen(file, base, brief([20] * DAY + [mw] * DAY, 1, DAY), solver, hint)
+
+
+def plan_of(reply):
+    assert reply.answer == Answer(status=Answer.STATUS_SOLVED), reply.failure
+    return json.loads(reply.plan_json)
+
+
+@SOLVERS
+def test_a_tail_continues_the_plan_with_its_minimum_times(solver):
+    base = confirmed(solver=solver)
+    plan = plan_of(tail(FILE, base, solver))
+    assert plan["start"] == "2030-01-02T00:00:00Z"
+    assert plan["flows"] == {"ab": [20, 20, 20, 10, 10, 10]}
+    assert plan["thermal"]["dear"]["on"] == [0, 0, 1, 1, 1, 0]
+    for name, unit in json.loads(base)["thermal"].items():
+        assert plan["thermal"][name]["mw"][:DAY] == unit["mw"][DAY:]
+
+
+@pytest.mark.parametrize("measured", [None, {"at": "2030-01-02T00:00Z", "level_mwh": 90}])
+def test_a_tail_starts_from_the_planned_level_and_ends_at_the_final_one(measured):
+    store = STORE | {"initial_mwh": 90, "final_mwh": 20, "minimum_mwh": [90] * DAY + [0] * PERIODS}
+    base = confirmed(FILE | {"storage": {"s": store | {"capacity_mwh": 90}}})
+    file = FILE | {"storage": {"s": store | {"inflow_mw": 1, "measured": measured}}}
+    levels_mwh = plan_of(tail(file, base))["storage"]["s"]["level_mwh"]
+    assert levels_mwh[DAY - 1] == levels_mwh[-1] == pytest.approx(20)
+
+
+@pytest.mark.parametrize("own", [PYPSA, HARBOUR], ids=lambda own: own["solver"])
+def test_an_operators_own_solver_plans_a_tail_and_plans_again(own, monkeypatch):
+    monkeypatch.syspath_prepend(ENGINES)
+    file, solver = own | {"start": FILE["start"], "standing_vote": True}, own["solver"]
+    first = tail(file, base := confirmed(file, solver), solver)
+    assert plan_of(first)["flows"]["ab"] == [20, 20, 20, 10, 10, 10]
+    assert plan_of(tail(file, base, solver, first.plan_json, mw=5))["flows"]["ab"][-1] == 5
+    assert plan_of(frozen(file, base, brief([20] * PERIODS, first=2), solver))
+    assert not tail(file, base, solver, mw=900).plan_json
+
+
+def test_nothing_is_made_up_for_a_tail():
+    short = FILE | {"time_periods": 8, "demand": DEMAND[:8]}
+    reply = tail(short, confirmed(short))
+    assert not reply.plan_json
+    assert "to 2030-01-04T00:00:00Z: load a forecast that does" in reply.failure
+
+
+def test_an_earlier_tail_serves_only_while_it_continues_the_plan():
+    base, wider = confirmed(), json.loads(json.dumps(FILE))
+    wider["thermal_generators"]["spare"] = unit_document(0, 100, 1)
+    hint = tail(FILE, base).plan_json
+    assert tail(wider, base, hint=hint).plan_json == hint
+    assert plan_of(tail(FILE, base, hint=hint, mw=15))["flows"]["ab"][-1] == 15
+    other = confirmed(wider)
+    spare_mw = plan_of(tail(wider, other, hint=hint))["thermal"]["spare"]["mw"]
+    assert spare_mw[:DAY] == json.loads(other)["thermal"]["spare"]["mw"][DAY:]
+
+
+@SOLVERS
+@pytest.mark.parametrize(("day", "first"), [(0, 4), (None, 0)], ids=["by a clock", "without times"])
+def test_after_a_trip_the_other_units_keep_the_flows_and_the_past_stays(solver, day, first):
+    file = FILE if first else FILE | {"start": None, "time_periods": 6, "demand": DEMAND[:6]}
+    base = confirmed(file, solver, day)
+    tripped = file | {"recorded_outages": {"cheap": {"from": 4}}}
+    plan = plan_of(frozen(tripped, base, brief([20.2] * PERIODS, day, first), solver))
+    assert plan["flows"] == {"ab": [20] * PERIODS}
+    assert plan["thermal"]["cheap"]["mw"] == [50, 50, 50, 50, 0, 0]
+
+
+@SOLVERS
+@pytest.mark.parametrize("prices", [{}, {"shedding_price": 1000}])
+def test_no_vote_rests_on_unserved_load(solver, prices):
+    file = FILE | prices
+    base, out = confirmed(file, solver), {"from": 2}
+    tripped = file | {"recorded_outages": {"cheap": out, "spare": out}}
+    again = frozen(tripped, base, brief([20] * PERIODS, first=2), solver)
+    for reply in (again, tail(file, base, solver, mw=250)):
+        assert (reply.answer.status, reply.plan_json) == (Answer.STATUS_NOT_CONFIRMED, b"")
