@@ -73,6 +73,12 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 			return err
 		}
 	}
+	var voters []string
+	if t.Absent {
+		if voters, err = optIn(f.study()); err != nil {
+			return err
+		}
+	}
 	log, err := record.Create(f.record())
 	if err != nil {
 		return err
@@ -92,7 +98,7 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	if t.slowSolves > 0 {
 		options.Up = append(options.Up, fmt.Sprint("--solve-floor=northmarch=", t.slowSolves.Seconds()))
 	}
-	workload := load.Options{Seed: t.Seed, Day: day, Pool: t.Pool, Hold: t.Hold, LateCopies: t.lateCopies}
+	workload := load.Options{Seed: t.Seed, Day: day, Pool: t.Pool, Hold: t.Hold, Voters: voters, LateCopies: t.lateCopies}
 	if t.bidsOnly {
 		workload.IntegerOnly = "northmarch"
 		options.Up = append(options.Up, "--bids-only="+workload.IntegerOnly)
@@ -116,6 +122,21 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	return clients.Finish()
 }
 
+// optIn has all of a study's areas but the last give standing votes, and returns those.
+func optIn(study string) (voters []string, err error) {
+	var grid struct{ Areas []string }
+	if err := testbed.ReadJSON(filepath.Join(study, "grid.json"), &grid); err != nil {
+		return nil, err
+	}
+	voters = grid.Areas[:len(grid.Areas)-1]
+	for _, area := range voters {
+		err = errors.Join(err, testbed.EditJSON(filepath.Join(study, "areas", area+".json"), func(file map[string]any) {
+			file["standing_vote"] = true
+		}))
+	}
+	return voters, err
+}
+
 func judge(f folder) error {
 	history, err := f.history()
 	if err != nil {
@@ -136,7 +157,7 @@ func runCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			t.events = t.events || t.lateCopies
-			t.Day = t.Day || t.events
+			t.Day, t.Hold = t.Day || t.events, t.Hold || t.Absent
 			return errors.Join(t.run(command.Context(), folder(args[0])), judge(folder(args[0])))
 		},
 	}
@@ -151,7 +172,8 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&t.events, "events", false, "a day that also has outages, plain runs, and scenarios that are deleted")
 	flags.BoolVar(&t.lateCopies, "late-copies", false, "a day with events, in which old requests arrive again")
 	flags.BoolVar(&t.Hold, "hold", false, "let most runs hold an area, and take areas' workers away more often")
-	command.MarkFlagsMutuallyExclusive("day", "events", "late-copies", "pool", "hold")
+	flags.BoolVar(&t.Absent, "absent", false, "as --hold, with standing votes, and whole areas that are out of reach")
+	command.MarkFlagsMutuallyExclusive("day", "events", "late-copies", "pool", "hold", "absent")
 	flags.BoolVar(&t.storage, "storage", false, "give the areas stores, and the ties losses")
 	flags.BoolVar(&t.reactances, "reactances", false, "give the AC ties reactances")
 	flags.BoolVar(&t.patient, "patient", false, "let runs look for a cheaper agreement for the default time")

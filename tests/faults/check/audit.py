@@ -66,6 +66,7 @@ def revised(folder: Path, read: Read) -> Study:
     """The study with the files that the areas say they used."""
     study, files = study_of(folder, read["scenario"]), read.get("files", {})
     areas = {a: parsed(folder, read["scenario"], a, json.dumps(file)) for a, file in files.items()}
+    areas |= {a: study_of(folder, then).areas[a] for a, then in read.get("standing", {}).items()}
     return replace(study, areas=study.areas | areas)
 
 

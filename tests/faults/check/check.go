@@ -61,6 +61,9 @@ var promises = []promise{
 	always("audit log", auditLog),
 	always("answers listed", answersListed),
 	{"held", held, func(h *history) bool { return h.Setup.Hold }},
+	always("absent", absent),
+	withVotes("vote ends", voteEnds),
+	withVotes("in force", inForce),
 	{"stranger", stranger, func(h *history) bool { return h.Setup.FullSize }},
 	{"impostors", impostors, func(h *history) bool { return len(h.attacks()) > 0 }},
 	{"unconfirmed", unconfirmed, func(h *history) bool { return len(h.restores) > 0 }},
@@ -126,6 +129,8 @@ func (h *history) summarise(text *strings.Builder) {
 	for _, r := range h.runs {
 		if r.turnedAway() {
 			outcomes["turned away"]++
+		} else if r.Absent != "" {
+			outcomes[r.Outcome+", with an absent area"]++
 		} else if r.Held != "" {
 			outcomes[r.Outcome+", with a held area"]++
 		} else {

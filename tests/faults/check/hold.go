@@ -58,6 +58,9 @@ func (h *history) lostItsWorkers(area string, r *run, by time.Time) bool {
 // A run that ends with a schedule still holds that area, unless the area's plan fell: because another version
 // overtook the run, or because the run's scenario is not the one for which the area's flows were agreed.
 func (h *history) mayHaveHeld(r *run, by time.Time) bool {
+	if r.request.AllowHold && h.faulty(record.Span{Start: r.known.Start.Add(-aftermath), End: by}, h.cutsOffAVoter) {
+		return true
+	}
 	candidates, base := h.areas, h.byVersion[r.Latest-min(r.Version, 1)]
 	hasSchedule := r.Outcome == record.Committed || r.Outcome == record.Evaluated
 	if hasSchedule && base != nil && base.request.Scenario == r.request.Scenario && !h.overtaken(r, r.known.End) {
@@ -75,14 +78,17 @@ func (h *history) explainsNoBound(r *run) bool {
 	if r.request.AllowHold && r.Held != "" {
 		needed = append(strings.Fields(r.Held), "held")
 	}
+	if r.Absent != "" {
+		needed = append(strings.Fields(r.Absent+" "+r.Held), "absent")
+	}
 	return !slices.ContainsFunc(needed, func(word string) bool { return !slices.Contains(words, word) })
 }
 
 // stops reports whether the run cannot commit during the fault. It can if only the workers of an area
-// that it held were hurt.
+// that it held were hurt, or an area that it names as absent.
 func (h *history) stops(f record.Fault, r *run) bool {
 	onlyWorkers := !slices.ContainsFunc(f.Nodes, func(node string) bool { return !h.isWorker(node) })
 	return slices.ContainsFunc(f.Disables, func(group string) bool {
-		return !onlyWorkers || !r.request.AllowHold || !slices.Contains(strings.Fields(r.Held), group)
+		return !r.lacks(group) && (!onlyWorkers || !r.request.AllowHold || !slices.Contains(strings.Fields(r.Held), group))
 	})
 }

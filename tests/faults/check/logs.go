@@ -51,7 +51,7 @@ func answersListed(h *history, complain complain) {
 	for area, list := range h.lists(record.ListAnswered, complain) {
 		ids := slices.Collect(maps.Values(list))
 		for _, r := range h.scheduled() {
-			if !slices.Contains(ids, r.ID) && !slices.Contains(strings.Fields(r.Held), area) {
+			if !slices.Contains(ids, r.ID) && !slices.Contains(strings.Fields(r.Held), area) && !r.lacks(area) {
 				complain("%s does not list %s", area, r)
 			}
 		}

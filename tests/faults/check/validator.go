@@ -37,6 +37,8 @@ type Result struct {
 	// In a day of operation a result has a horizon, and the files that its areas say they used.
 	Start time.Time                  `json:"start,omitzero"`
 	Files map[string]json.RawMessage `json:"files,omitempty"`
+	// Standing has the scenario on which each absent area confirmed its plan.
+	Standing map[string]string `json:"standing,omitempty"`
 	// Closed has the periods in which each tie may have had an outage.
 	Closed map[string][]int `json:"closed,omitempty"`
 	// A refusal has its reason, and the versions and the files that the run may have had.
@@ -105,6 +107,7 @@ func (h *history) results() []Result {
 			GapBound: bound, FullSize: h.Setup.FullSize, Start: r.Start, Files: map[string]json.RawMessage{},
 		}
 		result.Unbounded, result.Closed = h.explainsNoBound(r) || lost, h.mayBeClosed(r)
+		result.Standing = h.standingScenarios(r)
 		for _, call := range r.calls {
 			if call.Op == record.ReadInputs && call.Code == "" {
 				result.Base, result.Files[h.group(call)] = call.Base, h.Bodies[call.Body]

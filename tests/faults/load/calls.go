@@ -88,7 +88,7 @@ func (l *Load) readSchedule(node *testbed.Node, version uint64) record.Call {
 		if err == nil {
 			schedule := reply.GetSchedule()
 			call.Version, call.Body = schedule.GetVersion(), l.keepFlows(schedule.GetFlows())
-			call.Held = strings.Join(schedule.GetHeld(), " ")
+			call.Held, call.Absent = strings.Join(schedule.GetHeld(), " "), strings.Join(schedule.GetAbsentAreas(), " ")
 		}
 		return err
 	})
@@ -134,13 +134,14 @@ func (l *Load) command(r record.Request) {
 			Run, Outcome, Refusal string
 			Version               uint64
 			Latest                uint64 `json:"latest_version"`
-			Held                  []string
+			Held, Absent          []string
 			GapBound              *float64 `json:"gap_bound"`
 		}
 		if json.Unmarshal(output, &printed) == nil {
 			call.Run = record.Run{ID: printed.Run, Decision: record.Decision{
 				Outcome: printed.Outcome, Refusal: word(printed.Refusal, ""),
 				Version: printed.Version, Latest: printed.Latest, Held: strings.Join(printed.Held, " "),
+				Absent: strings.Join(printed.Absent, " "),
 			}}
 			if printed.Outcome != "" {
 				call.PrintedBound = cmp.Or(printed.GapBound, new(-1.0))
@@ -168,6 +169,7 @@ func (l *Load) describe(run *pb.Run) record.Run {
 			Outcome: word(run.Outcome.String(), "OUTCOME_"),
 			Refusal: word(run.Refusal.String(), "REFUSAL_"),
 			Version: run.Version, Latest: run.LatestVersion, Held: strings.Join(run.Held, " "),
+			Absent: strings.Join(run.Absent, " "),
 		}
 	}
 	return described

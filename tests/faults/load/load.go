@@ -34,6 +34,7 @@ type Load struct {
 	day        *record.Day
 	guestbooks map[string]*guestbook
 	pool, hold bool
+	voters     []string
 	// fullSize is nil unless the study is.
 	fullSize *FullSize
 	patience time.Duration
@@ -67,6 +68,8 @@ type Options struct {
 	Pool bool
 	// Hold makes most runs allow an area to be held.
 	Hold bool
+	// Voters are the areas that give standing votes.
+	Voters []string
 	// LateCopies adds to a day with events a dispatcher whose requests arrive again, long after their answers.
 	LateCopies bool
 	// FullSize, unless nil, has the clients that fit a study of that size.
@@ -82,7 +85,7 @@ type Options struct {
 func Start(ctx context.Context, cluster *testbed.Layout, study string, o Options, log *record.Writer) (*Load, error) {
 	l := &Load{
 		cluster: cluster, log: log, seed: o.Seed, day: o.Day, pool: o.Pool, guestbooks: map[string]*guestbook{},
-		scenarios: []string{""}, hold: o.Hold, fullSize: o.FullSize, patience: patience + o.Improving,
+		scenarios: []string{""}, hold: o.Hold, voters: o.Voters, fullSize: o.FullSize, patience: patience + o.Improving,
 		owed: map[*record.Window]chan struct{}{}, accepted: map[record.Request]record.Run{},
 	}
 	if err := l.readStudy(study, o.IntegerOnly); err != nil {
@@ -129,7 +132,7 @@ func (l *Load) readStudy(study, integerOnly string) error {
 	l.ties, l.periods = slices.Sorted(maps.Keys(grid.Ties)), grid.Periods
 	setup := record.Setup{
 		Seed: l.seed, Ties: grid.Ties, Periods: l.periods, Groups: map[string]string{}, Workers: map[string]string{},
-		Day: l.day, Pool: l.pool, Hold: l.hold, IntegerOnly: integerOnly, FullSize: l.fullSize != nil,
+		Day: l.day, Pool: l.pool, Hold: l.hold, Voters: l.voters, IntegerOnly: integerOnly, FullSize: l.fullSize != nil,
 	}
 	for _, node := range l.cluster.Nodes {
 		if node.IsWorker() {
@@ -231,6 +234,9 @@ func (l *Load) awaitAfter(begin func(), duty record.Duty, node string) (err erro
 	patience := l.patience
 	if l.fullSize != nil {
 		patience = l.fullSize.patienceFor(duty)
+	}
+	if duty == record.MustCatchUp {
+		patience = record.CatchUpTime
 	}
 	window := &record.Window{Span: record.Span{Start: record.Now()}, Duty: duty, Node: node}
 	done := make(chan struct{})

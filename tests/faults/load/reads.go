@@ -19,6 +19,8 @@ func (l *Load) keepReading(node *testbed.Node, random *rand.Rand) {
 		read, version := l.readSchedule, uint64(0)
 		if node.Gateway != nil && random.IntN(4) == 0 {
 			read = l.readPlan
+		} else if node.Gateway != nil && len(l.voters) > 0 && random.IntN(4) == 0 {
+			read = l.readInForce
 		}
 		switch latest, draw := l.Latest(), random.Uint64(); draw % 8 {
 		case 0:

@@ -3,6 +3,8 @@ package load
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
 	"tieline/tests/faults/record"
@@ -119,7 +121,7 @@ func (l *Load) follow(r record.Request, id string) {
 		if l.day != nil || l.pool || l.fullSize != nil {
 			l.readInputs(area, r, call.Run)
 		}
-		if r.WhatIf {
+		if r.WhatIf && !slices.Contains(strings.Fields(call.Run.Absent), area) {
 			l.anyOf(l.cluster.Members(area), func(node *testbed.Node) record.Call {
 				return l.readWhatIf(node, r, id)
 			})

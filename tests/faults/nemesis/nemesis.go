@@ -46,6 +46,8 @@ type Plan struct {
 	Pool bool
 	// Hold says that most runs allow an area to be held.
 	Hold bool
+	// Absent says that besides, all areas but one give standing votes.
+	Absent bool
 }
 
 // Run carries out the plan. It stops early, with an error, if the cluster fails to recover.

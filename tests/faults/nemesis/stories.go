@@ -44,6 +44,9 @@ func choose(plan Plan) (chosen []story, err error) {
 	if plan.Hold {
 		known = slices.Concat(holdStories, stories, holdStories)
 	}
+	if plan.Absent {
+		known = slices.Concat(absenceStories, holdStories, stories)
+	}
 	if len(plan.Stories) == 0 {
 		return known, nil
 	}
@@ -117,7 +120,7 @@ func (n *Nemesis) lostMajority(random *rand.Rand, telling int) error {
 
 // island cuts an area off from the coordinator, first under load and then between runs.
 func (n *Nemesis) island(random *rand.Rand, _ int) error {
-	area := load.Pick(random, n.cluster.Groups()[1:])
+	area := load.Pick(random, n.load.NonVoters())
 	gateways := n.cluster.Members(area)
 	cutOff := strike{injury: closeBorder, victims: gateways, disables: []string{area}}
 	err := n.during(random, cutOff, func() error {

@@ -39,6 +39,8 @@ type Setup struct {
 	Pool bool `json:",omitempty"`
 	// Hold says that most runs allow an area to be held.
 	Hold bool `json:",omitempty"`
+	// Voters are the areas that give standing votes.
+	Voters []string `json:",omitempty"`
 	// IntegerOnly names an area that returns only complete plans, and need not prove a bound.
 	IntegerOnly string `json:",omitempty"`
 	// FullSize says that the study is too large for a central solve, and that two areas revise their files.
@@ -111,6 +113,8 @@ type Call struct {
 	Body    string `json:",omitempty"`
 	// Held names the areas that a schedule says were held, as Decision.Held does.
 	Held string `json:",omitempty"`
+	// Absent does the same for absent areas, or names the one whose vote is revoked.
+	Absent string `json:",omitempty"`
 	// Detail is a digest of all that the control room shows of a version.
 	Detail string `json:",omitempty"`
 	// Revision numbers an area's file. Base is the version that a plan was made from.
@@ -204,8 +208,9 @@ type Decision struct {
 	Refusal string `json:",omitempty"`
 	Version uint64 `json:",omitempty"`
 	Latest  uint64 `json:",omitempty"`
-	// Held names the areas that were held, with spaces between them.
-	Held string `json:",omitempty"`
+	// These name the areas that were held and absent, with spaces between them.
+	Held   string `json:",omitempty"`
+	Absent string `json:",omitempty"`
 }
 
 // The outcomes of a run.
@@ -253,9 +258,11 @@ func (c Call) Fulfils(w Window) bool {
 		return c.Run.Outcome == Committed && c.Run.Submitted.After(w.Start)
 	case MustEvaluate:
 		return c.Run.Outcome == Evaluated && c.Run.Submitted.After(w.Start)
+	case MustServeInForce:
+		return c.Op == ReadInForce && c.Code == "" && c.Node == w.Node && !c.Start.Before(w.Start)
 	}
 	return c.Op == ReadSchedule && c.Code == "" && c.Node == w.Node && !c.Start.Before(w.Start) &&
-		(c.Asked == 0) == (w.Duty == MustServeLatest)
+		(c.Asked == 0) == (w.Duty != MustServeOld)
 }
 
 // Exit is a process that ended without being told to.

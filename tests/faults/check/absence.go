@@ -1,0 +1,110 @@
+package check
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"tieline/tests/faults/record"
+)
+
+func withVotes(name string, check func(*history, complain)) promise {
+	return promise{name, check, func(h *history) bool { return len(h.Setup.Voters) > 0 }}
+}
+
+func (r *run) lacks(area string) bool { return slices.Contains(strings.Fields(r.Absent), area) }
+
+// absent: a run goes on without an area only if both allow it and the area is in trouble. The area keeps its
+// plan and its flows, and is named wherever the version is read. Somebody votes in person, and there is no gap bound.
+func absent(h *history, complain complain) {
+	for _, call := range h.reads {
+		if r := h.byVersion[call.Version]; r != nil && call.Op == record.ReadSchedule && call.Absent != r.Absent {
+			complain("%s says that %q was absent, and %s says %q", describe(call), call.Absent, r, r.Absent)
+		}
+	}
+	for _, r := range h.runs {
+		areas := strings.Fields(r.Absent)
+		if len(areas) > 0 && (!r.request.AllowHold || r.GapBound >= 0 || len(areas) == len(h.areas)) {
+			complain("%s, asked for as %+v, went on without %s with a bound of %v", r, r.request, r.Absent, r.GapBound)
+		}
+		for _, area := range areas {
+			if !slices.Contains(h.Setup.Voters, area) {
+				complain("%s went on without %s, which gives no standing vote", r, area)
+			}
+			felt := record.Span{Start: r.known.Start.Add(-aftermath), End: r.known.End}
+			if !h.faulty(felt, func(f record.Fault) bool { return slices.Contains(f.Disables, area) }) {
+				complain("%s went on without %s, which was never out of reach", r, area)
+			}
+			if r.Outcome == record.Committed && !h.keepsPlan(area, r, h.byVersion[r.Version-1]) {
+				complain("%s did not keep %s at its plan and flows of the version before", r, area)
+			}
+		}
+	}
+}
+
+// lastVote is the run of the last version up to this one for which the area voted in person, or nil.
+func (h *history) lastVote(area string, version uint64) *run {
+	r := h.byVersion[version]
+	for r != nil && r.lacks(area) {
+		r = h.byVersion[r.Version-1]
+	}
+	return r
+}
+
+// voteEnds: a standing vote counts for 96 versions, and not in a run that was submitted after its revocation.
+func voteEnds(h *history, complain complain) {
+	revocations := h.answered(record.RevokeVote)
+	for _, r := range h.byVersion {
+		for area := range strings.FieldsSeq(r.Absent) {
+			given := h.lastVote(area, r.Version)
+			if given == nil || r.Version > given.Version+record.VoteLasts {
+				complain("%s went on without %s, which voted for none of the %d versions before", r, area, record.VoteLasts)
+				continue
+			}
+			for _, call := range revocations {
+				if call.Absent == area && given.known.End.Before(call.Start) && call.End.Before(r.known.Start) {
+					complain("%s went on without %s after the %s", r, area, describe(call))
+				}
+			}
+		}
+	}
+	log, read := h.lists(record.ReadAudit, func(string, ...any) {})[record.Coordinator]
+	for _, call := range revocations {
+		names := func(line string) bool {
+			return strings.Contains(line, "standing vote") && strings.Contains(line, call.Absent)
+		}
+		if read && !slices.ContainsFunc(slices.Collect(maps.Values(log)), names) {
+			complain("the audit log lacks the %s", describe(call))
+		}
+	}
+}
+
+// inForce: the flows that an area serves as in force are its share of a version that was the latest during the call.
+func inForce(h *history, complain complain) {
+	seen := h.sightings()
+	for _, call := range h.answered(record.ReadInForce) {
+		flows, first := h.flows(call.Body), seen.before(call).version
+		fits := first == 0 && len(flows) == 0
+		for r := h.byVersion[max(first, 1)]; !fits && r != nil && r.known.Start.Before(call.End); r = h.byVersion[r.Version+1] {
+			fits = maps.EqualFunc(flows, h.share(h.flows(r.Flows), h.group(call)), slices.Equal)
+		}
+		if !fits {
+			complain("%s has flows that were not in force", describe(call))
+		}
+	}
+}
+
+// standingScenarios has, for each absent area, the scenario on which it confirmed its plan.
+func (h *history) standingScenarios(r *run) map[string]string {
+	scenarios := map[string]string{}
+	for area := range strings.FieldsSeq(r.Absent) {
+		if given := h.lastVote(area, r.Version); given != nil {
+			scenarios[area] = given.studyScenario()
+		}
+	}
+	return scenarios
+}
+
+func (h *history) cutsOffAVoter(f record.Fault) bool {
+	return slices.ContainsFunc(f.Disables, func(group string) bool { return slices.Contains(h.Setup.Voters, group) })
+}

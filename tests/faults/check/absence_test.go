@@ -1,0 +1,45 @@
+package check_test
+
+import (
+	"testing"
+
+	"tieline/tests/faults/record"
+)
+
+// lacking is the faithful record, but run "2" goes on without the north, whose gateway is dead.
+func lacking() *story {
+	s := holding()
+	s.Setup.Voters, s.Faults[0].Nodes = []string{"north"}, []string{"n"}
+	s.ofSecond(func(c *record.Call) {
+		c.Absent, c.Run.Absent = c.Held, c.Run.Held
+		c.Held, c.Run.Held = "", ""
+	})
+	return s
+}
+
+func TestDoctoredAbsencesBreakExactlyTheirPromises(t *testing.T) {
+	revoke := func(second float64) func(*story) {
+		return func(s *story) {
+			s.add(record.Call{Span: span(second, second+1), Op: record.RevokeVote, Node: "c", Absent: "north"})
+		}
+	}
+	serve := func(body string) func(*story) {
+		return func(s *story) {
+			s.add(record.Call{Span: span(30, 31), Op: record.ReadInForce, Node: "n", Version: 1, Body: body})
+		}
+	}
+	absent := []string{"absent"}
+	expect(t, lacking, []doctoring{
+		{"nothing", func(*story) {}, nil},
+		{"nobody allowed it", func(s *story) { s.ofSecond(func(c *record.Call) { c.Request.AllowHold = false }) }, absent},
+		{"it has not opted in", func(s *story) { s.Setup.Voters = []string{"south"} }, absent},
+		{"it was never hurt", func(s *story) { s.Faults = nil }, absent},
+		{"a bound is claimed", func(s *story) { s.ofSecond(func(c *record.Call) { c.Run.GapBound = 1 }) }, absent},
+		{"a schedule does not say so", func(s *story) { s.read(record.ReadSchedule, "s", span(30, 31), 0, 2) }, absent},
+		{"its flows move", func(s *story) { s.Bodies["flows 2"] = []byte(`{"ns": [10.1, 5]}`) }, absent},
+		{"its vote was revoked", revoke(16), []string{"vote ends"}},
+		{"it voted again after a revocation", revoke(5), nil},
+		{"its flows in force have an old number", serve("flows 1"), nil},
+		{"they are older flows", serve("flows 0"), []string{"in force"}},
+	})
+}

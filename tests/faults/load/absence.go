@@ -1,0 +1,54 @@
+package load
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/tests/faults/record"
+	"tieline/tests/faults/testbed"
+)
+
+// RevokeVote has a dispatcher revoke an area's standing vote.
+func (l *Load) RevokeVote(area string) {
+	l.anyOf(l.cluster.Members(record.Coordinator), func(node *testbed.Node) record.Call {
+		call := record.Call{Op: record.RevokeVote, Node: node.Name, Absent: area}
+		return l.perform(call, runTimeout, func(ctx context.Context, _ *record.Call) error {
+			_, err := node.Coordinator.RevokeStandingVote(ctx, &pb.RevokeStandingVoteRequest{Area: area})
+			return err
+		})
+	})
+}
+
+// TryWithout makes one run that would go on without any area that has a standing vote.
+func (l *Load) TryWithout(deadline time.Duration) {
+	r, last := l.request("without"), l.inForce()
+	r.AllowHold, r.Scenario, r.FromPeriod, r.Deadline = true, last.Scenario, last.FromPeriod, deadline
+	l.dispatch(r)
+}
+
+func (l *Load) readInForce(node *testbed.Node, _ uint64) record.Call {
+	call := record.Call{Op: record.ReadInForce, Node: node.Name}
+	return l.perform(call, readTimeout, func(ctx context.Context, call *record.Call) error {
+		reply, err := node.Gateway.GetSchedule(ctx, &pb.GetScheduleRequest{InForce: true})
+		if err == nil {
+			call.Version, call.Body = reply.GetSchedule().GetVersion(), l.keepFlows(reply.GetSchedule().GetFlows())
+		}
+		return err
+	})
+}
+
+// DemandAll waits until a run has committed in which every area took part.
+func (l *Load) DemandAll() error {
+	r := l.request("all")
+	return l.awaitAfter(func() { l.dispatches.Go(func() { l.dispatch(r) }) }, record.MustCommit, "")
+}
+
+// Voters are the areas that give standing votes.
+func (l *Load) Voters() []string { return l.voters }
+
+// NonVoters are the others.
+func (l *Load) NonVoters() []string {
+	return slices.DeleteFunc(slices.Clone(l.cluster.Groups()[1:]), func(area string) bool { return slices.Contains(l.voters, area) })
+}
