@@ -18,7 +18,7 @@ func TestTheLargestFilesAndPlanCanBeInstalled(t *testing.T) {
 	join := publish.JoinAs(brief)
 	join.Put = append(join.Put, store.Record(publish.InputsKey(brief), &records.Inputs{AreaGzip: file, PatchGzip: file}))
 	_, err := area.Store.Write(t.Context(), join)
-	if err := errors.Join(err, area.Prepare(t.Context(), brief, &pb.Prepare{Key: key}, plan)); err != nil {
+	if err := errors.Join(err, area.Prepare(t.Context(), brief, &pb.Prepare{Key: key}, plan, nil)); err != nil {
 		t.Fatal(err)
 	}
 	decisions := &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{{Number: 1, Key: key}}}

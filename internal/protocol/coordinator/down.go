@@ -28,14 +28,17 @@ type downArea struct {
 	cause string
 	// final says that the run is not to wait for it any longer, even if it cannot be held.
 	final bool
+	// silent says that its gateway is out of reach too.
+	silent bool
 }
 
+func outOfReach(area string) string  { return area + " is out of reach" }
 func lacksWorker(area string) string { return area + " has no worker" }
 func tooLate(area string) string     { return "the solver of " + area + " is too late" }
 
 // WhyNotHeld returns the end of a missed deadline's reason if that says why this very area could not be held.
 func WhyNotHeld(reason, area string) string {
-	for _, cause := range []string{lacksWorker(area), tooLate(area)} {
+	for _, cause := range []string{outOfReach(area), lacksWorker(area), tooLate(area)} {
 		if i := strings.Index(reason, "; "+cause+CannotHoldClause); i >= 0 {
 			return reason[i:]
 		}
@@ -64,12 +67,24 @@ func (l *Leader) noteWorkers(area string, receipt *pb.Receipt) {
 	}
 }
 
+// silentAreas returns those that are out of reach, and whose votes a run lacks. Unless it has opted in by giving a standing
+// vote, the run waits for such an area until its deadline. So does a slot's run.
+func (l *Leader) silentAreas(r *run) (silent []downArea) {
+	for _, area := range r.grid.Areas {
+		if _, voted := r.votes[area]; l.isOutOfReach(area) && !(voted && r.proposes()) && !slices.Contains(r.absent, area) {
+			final := r.Slot == nil && l.latest.StandingVote(area) != nil && l.silence(area) >= absentAfter
+			silent = append(silent, downArea{area: area, cause: outOfReach(area), final: final, silent: true})
+		}
+	}
+	return silent
+}
+
 // downAreas returns the areas that have caused a run's failure or, if it has not failed, that are holding it
 // up.
 func (l *Leader) downAreas(r *run, failure *method.Failure) (down []downArea) {
 	if failure != nil {
 		if failure.Refusal == pb.Run_REFUSAL_AREA_FAILED && len(failure.Areas) == 1 {
-			down = append(down, downArea{failure.Areas[0], failure.Reason, true})
+			down = append(down, downArea{area: failure.Areas[0], cause: failure.Reason, final: true})
 		}
 		return down
 	}
@@ -79,11 +94,11 @@ func (l *Leader) downAreas(r *run, failure *method.Failure) (down []downArea) {
 		calls := r.calls[area]
 		since, lacksWorkers := l.noWorkerSince[area]
 		switch {
-		case calls.open == nil:
+		case calls.open == nil || l.isOutOfReach(area):
 		case lacksWorkers && now.Sub(since) >= noWorkerDown:
-			down = append(down, downArea{area, lacksWorker(area), r.Slot == nil && now.Sub(since) >= noWorkerRefused})
+			down = append(down, downArea{area: area, cause: lacksWorker(area), final: r.Slot == nil && now.Sub(since) >= noWorkerRefused})
 		case calls.last > max(l.left(r), leastLateCall) && calls.last/lateFactor > quickest:
-			down = append(down, downArea{area, tooLate(area), false})
+			down = append(down, downArea{area: area, cause: tooLate(area)})
 		}
 	}
 	return down

@@ -155,7 +155,7 @@ func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 		return grid, err
 	}
 	grid = withOutages(withStartingFlows(grid, base), from, base)
-	if grid.TiesBefore, grid.Day = nil, nil; from == 0 { // They are no part of a version.
+	if grid.TiesBefore, grid.Day, grid.Rolled = nil, nil, nil; from == 0 { // They are no part of a version.
 		return grid, nil
 	}
 	grid, flows := proto.CloneOf(grid), base.FlowsIn(horizon)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -18,18 +19,22 @@ import (
 // of the base version, and its ties keep their flows. The leader first asks the area's gateway whether
 // that plan still stands. If so, it starts a new negotiation in which the area is never called. If not,
 // the negotiation goes on undisturbed, in case the solver returns. See journal/holding-an-area.md.
+// An absent area takes the same way, except that its standing vote answers the question: see absence.go.
 
 // CannotHoldClause is followed by why an area cannot be held, which other areas' operators are not shown.
 const CannotHoldClause = ", and cannot be held"
 
 // holding is the part of a run that deals with held areas. All of it is about one base version.
 type holding struct {
-	// held is sorted. It is stored with the negotiation, and the rest is found out again after a failover.
-	held []string
+	// held has the areas that are frozen, and absent those of them that are out of reach. Both are sorted, and stored with the
+	// negotiation. The rest is found out again after a failover.
+	held, absent []string
 	// standing has the areas whose gateways have said that their plans stand.
 	standing []string
 	// obstacles says why areas cannot be held.
 	obstacles map[string]publish.Refusal
+	// tried has the absent areas of a negotiation that found no agreement.
+	tried []string
 	// unanswered has the areas that are down, and whose gateways are being asked.
 	unanswered []string
 	// stuck, unless it is empty, says that an area is down and why it cannot be held.
@@ -42,58 +47,100 @@ type Settler interface {
 	SettleForBest() bool
 }
 
-// reviewHolding decides which areas a run holds. It may start a new negotiation, or refuse the run.
+// reviewHolding decides which areas a run freezes. It may start a new negotiation, or refuse the run.
 func (l *Leader) reviewHolding(r *run) {
 	r.unanswered, r.stuck = nil, ""
-	if !r.Request.AllowHold || r.phase != negotiating {
+	if !r.asksAreas() {
+		return
+	}
+	down := l.silentAreas(r)
+	if !r.Request.AllowHold {
+		for _, d := range down {
+			r.stuck = d.cause + CannotHoldClause + ": the run was not submitted with --allow-hold"
+		}
 		return
 	}
 	agreement, failure := r.negotiation.Outcome()
-	if failure != nil && failure.Refusal == pb.Run_REFUSAL_NO_AGREEMENT {
-		for _, area := range r.held {
-			r.noteObstacle(area, failure.Refusal, "with its flows fixed, "+failure.Reason)
+	l.reviewObstacles(r, failure)
+	held, absent := slices.DeleteFunc(slices.Clone(r.held), r.hasObstacle), slices.DeleteFunc(slices.Clone(r.absent), r.hasObstacle)
+	if len(held) == len(r.held) {
+		if agreement == nil {
+			down = append(down, l.downAreas(r, failure)...)
+		}
+		for _, d := range l.areasToHold(r, down) {
+			if held = union(held, []string{d.area}); d.silent {
+				absent = union(absent, []string{d.area})
+			}
 		}
 	}
-	held := slices.DeleteFunc(slices.Clone(r.held), r.hasObstacle)
-	if len(held) == len(r.held) && agreement == nil {
-		held = append(held, l.areasToHold(r, failure)...)
+	if !r.asksAreas() || slices.Equal(held, r.held) && slices.Equal(absent, r.absent) {
+		return
 	}
-	if slices.Sort(held); !slices.Equal(held, r.held) && r.phase == negotiating {
-		l.Log.Warn("negotiating again with other areas held", "run", r.Id, "held", held)
+	l.Log.Warn("going on with other areas frozen", "run", r.Id, "held", without(held, absent), "absent", absent)
+	r.withdraw()
+	if r.absent = absent; !slices.Equal(held, r.held) {
 		r.held, r.unanswered = held, nil
 		l.negotiate(r, l.inherited(r))
 	}
 }
 
-// areasToHold returns the areas that are down and whose plans stand, and deals with the others that are down.
-func (l *Leader) areasToHold(r *run, failure *method.Failure) (areas []string) {
-	down := l.downAreas(r, failure)
-	if settler, can := r.negotiation.(Settler); len(down) == 0 || can && settler.SettleForBest() {
+// reviewObstacles notes why frozen areas cannot stay so.
+func (l *Leader) reviewObstacles(r *run, failure *method.Failure) {
+	if failure != nil && failure.Refusal == pb.Run_REFUSAL_NO_AGREEMENT && len(r.held) > 0 {
+		thawed := slices.DeleteFunc(slices.Clone(r.absent), l.isOutOfReach) // Those that have returned may be enough.
+		if len(thawed) == 0 {
+			thawed, r.tried = r.held, r.absent
+		}
+		for _, area := range thawed {
+			r.noteObstacle(area, failure.Refusal, "with its flows fixed, "+failure.Reason)
+		}
+	} else if slices.ContainsFunc(r.tried, func(area string) bool { return !l.isOutOfReach(area) }) { // With its flows free, the others' may do.
+		maps.DeleteFunc(r.obstacles, func(area string, _ publish.Refusal) bool { return slices.Contains(r.tried, area) })
+		r.tried = nil
+	}
+	for _, area := range r.absent {
+		if l.pastOfProposal(r).StandingVote(area).GetVersion() <= l.revoked[area] {
+			r.noteObstacle(area, pb.Run_REFUSAL_AREA_FAILED, l.whyNotAbsent(r, area))
+		}
+	}
+}
+
+// areasToHold returns those of the areas that are down whose plans stand, and deals with the others.
+func (l *Leader) areasToHold(r *run, down []downArea) (areas []downArea) {
+	left := without(r.grid.Areas, r.held)
+	for _, d := range down {
+		left = without(left, []string{d.area})
+	}
+	settler, canSettle := r.negotiation.(Settler)
+	if len(down) == 0 || canSettle && !down[0].silent && settler.SettleForBest() {
 		return nil
 	}
 	for _, d := range down {
-		obstacle := r.obstacles[d.area]
-		if len(r.held)+len(down) == len(r.grid.Areas) {
-			obstacle = publish.Refusal{Kind: pb.Run_REFUSAL_AREA_FAILED, Reason: "no other area is left to take part"}
-		} else if carriesLoopFlows(d.area, r.grid) {
-			obstacle = publish.Refusal{Kind: pb.Run_REFUSAL_AREA_FAILED, Reason: "it has several ties with a reactance, whose flows depend on its neighbours' plans"}
+		obstacle := publish.Refusal{Kind: pb.Run_REFUSAL_AREA_FAILED}
+		switch past := l.pastOfProposal(r); {
+		case len(left) == 0 || d.silent && len(without(left, past.Areas())) == len(left) && len(past.Areas()) > 0:
+			obstacle.Reason, d.final = "no other area is left to take part", d.final && !d.silent // It may be the leader that is cut off.
+		case publish.CarriesLoopFlows(publish.TiesOf(d.area, r.grid)):
+			obstacle.Reason = "it has several ties with a reactance, whose flows depend on its neighbours' plans"
+		case r.hasObstacle(d.area) && (!d.silent || r.obstacles[d.area].Kind == pb.Run_REFUSAL_NO_AGREEMENT):
+			obstacle = r.obstacles[d.area]
+		case d.silent:
+			obstacle.Reason = l.whyNotAbsent(r, d.area)
+		case slices.Contains(r.standing, d.area) && past.StandingVote(d.area) != nil:
+			obstacle.Reason = r.whyUnfit(d.area, past)
 		}
 		switch {
 		case obstacle.Reason != "":
 			if r.stuck = d.cause + CannotHoldClause + ": " + obstacle.Reason; d.final {
 				r.refuse(obstacle.Kind, r.stuck, d.area)
 			}
-		case slices.Contains(r.standing, d.area):
-			areas = append(areas, d.area)
+		case d.silent || slices.Contains(r.standing, d.area):
+			areas = append(areas, d)
 		default:
 			r.unanswered = append(r.unanswered, d.area)
 		}
 	}
 	return areas
-}
-
-func carriesLoopFlows(area string, grid *pb.Grid) bool {
-	return len(slices.DeleteFunc(publish.TiesOf(area, grid), func(tie *pb.Tie) bool { return tie.Reactance == nil })) > 1
 }
 
 func (r *run) hasObstacle(area string) bool { return r.obstacles[area].Reason != "" }
@@ -125,7 +172,8 @@ func (l *Leader) askWhetherPlansStand(r *run, before orders) {
 
 // isAboutHolding reports whether a vote answers that question, or is a held area's vote against a proposal.
 func (r *run) isAboutHolding(area string, open *pb.Instruction, vote pb.Vote) bool {
-	against := open.GetOrder().GetPrepare() != nil && slices.Contains(r.held, area) && vote != pb.Vote_VOTE_PREPARED
+	against := open.GetOrder().GetPrepare() != nil && slices.Contains(r.held, area) &&
+		vote != pb.Vote_VOTE_PREPARED && vote != pb.Vote_VOTE_STANDING && vote != pb.Vote_VOTE_STANDING_WITH_TAIL
 	return vote != pb.Vote_VOTE_UNSPECIFIED && (isHoldQuestion(open) || against)
 }
 
@@ -157,12 +205,13 @@ func whyPlanFalls(vote pb.Vote, version uint64) string {
 	return fmt.Sprintf("its gateway has no plan of version %d that it can vouch for", version)
 }
 
-// withHeldFlows returns the grid with the limits of the held areas' ties fixed at the base version's flows.
-func (r *run) withHeldFlows(grid *pb.Grid, base []*pb.Flow) *pb.Grid {
+// withHeldFlows returns the run's grid with the limits of the frozen ties fixed at their flows.
+func (r *run) withHeldFlows() *pb.Grid {
 	if len(r.held) == 0 {
-		return grid
+		return r.grid
 	}
-	grid = proto.CloneOf(grid)
+	shift, _ := r.past.Shift(r.horizon())
+	grid, base := proto.CloneOf(r.grid), publish.FrozenFlows(r.past.Version.Flows, shift)
 	for k, tie := range grid.Ties {
 		if flows := publish.FlowsOn([]*pb.Tie{tie}, base); publish.IsHeld(tie, r.held) && len(flows) > 0 {
 			grid.Ties[k] = publish.Fixed(tie, flows[0].Mw)
@@ -171,15 +220,28 @@ func (r *run) withHeldFlows(grid *pb.Grid, base []*pb.Flow) *pb.Grid {
 	return grid
 }
 
-// stateHolding has a proposal say which areas are held. Nothing is known of their costs today, so it has no
-// gap bound. Their ends keep their prices, and the next run starts from the last prices in which every area
-// had a part.
+// stateHolding has a proposal say which areas are frozen. Nothing is known of their costs today, so its gap is bounded
+// only against the schedules in which they keep their plans. Their ends keep their prices, and the next run starts from the
+// last prices in which every area had a part.
 func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 	if len(r.held) == 0 {
 		return
 	}
-	proposal.Key.Held, proposal.Basis.WarmStart = r.held, l.inherited(r)
-	verb := map[bool]string{true: " was held", false: " were held"}[len(r.held) == 1]
-	stateGap(proposal, &method.Agreement{NoGapBound: strings.Join(r.held, " and ") + verb})
+	key := proposal.Key
+	key.Held, key.Absent, proposal.Basis.WarmStart = without(r.held, r.absent), r.absent, l.inherited(r)
+	if proposal.NoGapBound == "" {
+		proposal.FrozenGapBound = new(proposal.GapBound)
+	}
+	stateGap(proposal, &method.Agreement{NoGapBound: strings.Join(slices.Concat(were(key.Held, "held"), were(key.Absent, "absent")), ", and ")})
 	keepHeldEnds(proposal.Basis.Prices, l.pastOfProposal(r).PricesIn(r.horizon()), r.grid, r.held, int(r.Request.FromPeriod))
+}
+
+func were(areas []string, state string) []string {
+	switch len(areas) {
+	case 0:
+		return nil
+	case 1:
+		return []string{areas[0] + " was " + state}
+	}
+	return []string{strings.Join(areas, " and ") + " were " + state}
 }

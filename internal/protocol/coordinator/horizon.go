@@ -41,9 +41,17 @@ func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base) (*p
 	if err := checkStart(grid, start); err != nil {
 		return nil, err
 	}
+	placed := gridOver(grid, start)
+	if start != nil && !request.WhatIf {
+		placed.Rolled = rolledGrid(grid, placed)
+	}
+	return placed, nil
+}
+
+func gridOver(grid *pb.Grid, start *timestamppb.Timestamp) *pb.Grid {
 	placed := proto.CloneOf(grid)
-	if placed.Start, placed.ListedSeries = start, nil; start == nil {
-		return placed, nil
+	if placed.Start, placed.ListedSeries, placed.Rolled = start, nil, nil; start == nil {
+		return placed
 	}
 	for k, tie := range grid.Ties {
 		placed.Ties[k] = tieOver(grid, tie, start.AsTime(), int(grid.Periods))
@@ -56,7 +64,7 @@ func place(grid *pb.Grid, request *pb.SubmitRunRequest, latest publish.Base) (*p
 		}
 	}
 	placed.TiesBefore = tiesBefore(grid, placed)
-	return placed, nil
+	return placed
 }
 
 // checkHorizon checks that a run over a horizon can follow a version, and keep its periods before `from`.

@@ -74,6 +74,7 @@ type Leader struct {
 	sequence uint64
 	// attending has every area that has attended in this term.
 	attending []string
+	attendance
 	// noWorkerSince has the areas whose gateways report no worker.
 	noWorkerSince map[string]time.Time
 	// latest is the latest version that this leader knows of. Its Version is nil until the ledger
@@ -99,6 +100,7 @@ type Leader struct {
 
 // Tick says that time has passed. It is also what retries an effect that failed.
 func (l *Leader) Tick() {
+	l.listen(l.Host.Now())
 	l.refreshing.Start(l.Host, refreshInterval, l.refresh())
 	l.pruning.Start(l.Host, pruneInterval, l.prune)
 	l.followTimetable()
@@ -131,7 +133,7 @@ func (l *Leader) Attend(area string) {
 			l.Send(area, order)
 		}
 		// Asking again costs a read, and catches an area that has been restored from a backup.
-		delete(r.prepared, area)
+		delete(r.votes, area)
 		l.guard(r, func() { l.advance(r) })
 	}
 	l.announce()
@@ -142,7 +144,9 @@ func (l *Leader) Receive(area string, report *pb.Report) {
 	if report.Epoch != l.Epoch {
 		return
 	}
+	l.heardAfter[area] = l.listened
 	if receipt := report.GetReceipt(); receipt != nil {
+		l.noteRevocation(area, receipt)
 		l.noteWorkers(area, receipt)
 		l.noteInstalled(receipt)
 	}
@@ -195,6 +199,8 @@ func (l *Leader) announce() {
 type snapshot struct {
 	agenda *pb.Agenda
 	latest publish.Base
+	// votes are the latest version's standing votes.
+	votes []*pb.StandingVote
 	// Of the new runs, the what-ifs join the queue. All is read of the others, which start at once.
 	whatIfs []*pb.Run
 	fresh   []*publish.Work
@@ -227,6 +233,9 @@ func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Bas
 			return s, err
 		}
 	}
+	if s.votes, err = ledger.StandingVotes(ctx, s.latest); err != nil {
+		return s, err
+	}
 	isKnown := func(id string) bool { return slices.ContainsFunc(known, func(r *run) bool { return r.Id == id }) }
 	unknown := slices.DeleteFunc(slices.Clone(s.agenda.OpenRuns), isKnown)
 	if len(unknown) <= fewNewRuns {
@@ -254,6 +263,11 @@ func readSnapshot(ctx context.Context, ledger publish.Ledger, latest publish.Bas
 func (l *Leader) adopt(s snapshot) {
 	first, before := l.latest.Version == nil, len(l.runs)
 	l.learn(s.latest)
+	for _, vote := range s.votes {
+		if vote.Revoked {
+			l.revoked[vote.Area] = max(l.revoked[vote.Area], vote.Version)
+		}
+	}
 	l.drop(func(r *run) bool { return !slices.Contains(s.agenda.OpenRuns, r.Id) })
 	dropped := len(l.runs) < before
 	if l.confirmed.IsZero() { // A run cannot be paced without the time. A later refresh finds it again.

@@ -39,7 +39,7 @@ func nextGrid(grid *pb.Grid, latest publish.Base, now time.Time) *pb.Grid {
 	kept := begun(h, latest, now)
 	from := min(kept, h.Periods-1)
 	grid = proto.CloneOf(areasAfter(grid, kept%h.Periods, latest)) // So a new area joins that run.
-	grid.TiesBefore = nil
+	grid.TiesBefore, grid.Rolled = nil, nil
 	for _, tie := range grid.Ties {
 		tie.RampMw, tie.FlowT0Mw = nil, nil
 		clear(tie.LimitMw[:from])

@@ -202,7 +202,7 @@ func overHorizonOf(run *pb.Run, grid *pb.Grid, latest publish.Base) (*pb.Grid, e
 		return nil, machine.InputErrorf("%w", err)
 	}
 	if run.Start == nil {
-		placed.Start, placed.TiesBefore = nil, nil
+		placed.Start, placed.TiesBefore, placed.Rolled = nil, nil, nil
 	}
 	return placed, nil
 }

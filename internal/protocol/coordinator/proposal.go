@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,6 +19,12 @@ import (
 // the plan of a withdrawn one cannot take that for the version's. The count is put in the key's epoch, far above any
 // true one.
 const proposalStride = 1 << 40
+
+// An area may take one part in tailShare of a run's remaining time to confirm the tail, and longestTail at most.
+const (
+	tailShare   = 3
+	longestTail = 2 * time.Minute
+)
 
 // propose asks each area that has not yet done so to prepare its plan for the agreement.
 func (l *Leader) propose(r *run, agreement *method.Agreement) {
@@ -47,22 +54,26 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		stateGap(r.proposal, agreement)
 		l.stateHolding(r, r.proposal)
 		r.proposal.Flows = publish.PricedFlows(r.proposal.Flows, r.proposal.Basis.Prices)
+		l.addTail(r, r.proposal)
+		r.keepAbsentFlows(r.proposal.Flows)
 		l.Ledger.Secret.Draft(r.proposal, l.Ledger.Service, l.latest.Version, l.Secret)
-		r.prepared = map[string]bool{}
+		r.votes = map[string]pb.Vote{}
 		clear(r.orders)
 	}
-	for _, area := range r.grid.Areas {
-		if r.prepared[area] {
+	for _, area := range without(r.grid.Areas, r.absent) {
+		if _, prepared := r.votes[area]; prepared {
 			continue
 		}
 		r.progress.WaitingFor = append(r.progress.WaitingFor, area)
 		if !r.orders.awaits(area) {
-			prepare := &pb.Prepare{Key: r.proposal.Key, State: agreement.States[area]}
+			prepare := &pb.Prepare{Key: r.proposal.Key, State: agreement.States[area], TailPeriods: r.tailPeriods()}
+			prepare.TailSeconds = min(l.leftToNegotiate(r)/tailShare, longestTail).Seconds()
 			prepare.Flows, prepare.Salts = publish.SaltedFlowsOn(publish.TiesOf(area, r.grid), r.proposal.Flows, r.proposal.Salts)
 			l.order(r, area, &pb.Order{Want: &pb.Order_Prepare{Prepare: prepare}})
 		}
 	}
 	if len(r.progress.WaitingFor) == 0 {
+		r.proposal.Basis.StandingVotes = l.standingVotes(r)
 		r.enter(publishing)
 	}
 }
@@ -70,8 +81,8 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 // count takes an area's vote on the proposal.
 func (r *run) count(area string, vote pb.Vote) {
 	switch vote {
-	case pb.Vote_VOTE_PREPARED:
-		r.prepared[area] = true
+	case pb.Vote_VOTE_PREPARED, pb.Vote_VOTE_STANDING, pb.Vote_VOTE_STANDING_WITH_TAIL:
+		r.votes[area] = vote
 		delete(r.orders, area)
 	case pb.Vote_VOTE_PLAN_LOST:
 		r.withdraw()
@@ -87,6 +98,9 @@ func (r *run) count(area string, vote pb.Vote) {
 func (l *Leader) publish(r *run) {
 	record, proposal := proto.CloneOf(r.Run), r.proposal
 	warnOfDroppedScenario(record, l.latest) // Another run may have committed since this one was accepted.
+	if absent := were(proposal.Key.Absent, "absent"); absent != nil && record.Request.Scenario != "" {
+		warn(record, "%s, so the run has used standing plans, which need not take scenario %q into account", absent[0], record.Request.Scenario)
+	}
 	l.decide(r, func(ctx context.Context) (*records.Run, error) {
 		return l.Ledger.Publish(ctx, record, proposal, l.Clock)
 	})
@@ -94,7 +108,9 @@ func (l *Leader) publish(r *run) {
 
 func (l *Leader) refuse(r *run) {
 	record, refusal := proto.CloneOf(r.Run), r.refusal
-	record.Progress = r.progress
+	if record.Progress = proto.CloneOf(r.progress); record.Progress != nil {
+		record.Progress.Stuck = ""
+	}
 	now := l.Clock
 	if refusal.Kind == pb.Run_REFUSAL_DEADLINE {
 		now = notBefore(r.Deadline.AsTime(), now)
@@ -122,6 +138,9 @@ func (l *Leader) decide(r *run, record func(context.Context) (*records.Run, erro
 				l.conclude(r, outcome)
 			case errors.Is(err, publish.ErrBaseMoved):
 				l.Refresh()
+			case errors.Is(err, publish.ErrVoteFell):
+				r.withdraw()
+				l.Refresh() // This finds the revocation.
 			case errors.Is(err, errNotDue):
 				r.retractRefusal()
 				l.Refresh() // This corrects timeOfDay.

@@ -45,7 +45,7 @@ func TestAGatewayRestoredWithAWithdrawnPlanDoesNotInstallIt(t *testing.T) {
 	for i, lastInBackup := range proposals {
 		area, order := publish.Area{Store: storetest.Memory{}}, &pb.Prepare{Key: lastInBackup.Key}
 		_, err := area.Store.Write(t.Context(), publish.Join(r.Id))
-		if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: r.Id}, order, []byte("plan"))); err != nil {
+		if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: r.Id}, order, []byte("plan"), nil)); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := area.Apply(t.Context(), &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{version}}); err != nil {

@@ -35,7 +35,8 @@ func Start(ctx context.Context, term Term) (Machine, error) {
 		return nil, err
 	}
 	if !restored {
-		return &Leader{Term: term, steps: machine.Semaphore[*run]{Limit: 1}}, nil
+		heard := attendance{heardAfter: map[string]time.Duration{}, revoked: map[string]uint64{}}
+		return &Leader{Term: term, attendance: heard, steps: machine.Semaphore[*run]{Limit: 1}}, nil
 	}
 	base, err := term.Ledger.LatestBase(ctx)
 	return &Recovery{

@@ -71,9 +71,9 @@ type run struct {
 	nextRound uint32
 	orders    orders
 
-	// proposal and prepared count only while the run is preparing or publishing.
+	// proposal and votes count only while the run is preparing or publishing.
 	proposal *records.Proposal
-	prepared map[string]bool
+	votes    map[string]pb.Vote
 	// proposals counts those that this leader has made for the run.
 	proposals uint64
 	// refusal and refusedIn count only while it is refusing.
@@ -184,7 +184,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 		return false
 	}
 	r.negotiation, r.base, r.earlier = negotiation, checkpoint.BaseVersion, checkpoint.Earlier
-	r.held = checkpoint.Held
+	r.held, r.absent = checkpoint.Held, checkpoint.Absent
 	r.past = past
 	r.startingFlows = r.past.StartingFlows(r.grid.Ties, r.horizon(), int(r.Request.FromPeriod))
 	return true
@@ -229,9 +229,8 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	r.grid, r.unsaved, r.headway = grid, true, headway{}
 	r.past, r.startingFlows = past, past.StartingFlows(grid.Ties, r.horizon(), from)
 	clear(r.orders)
-	flows := past.FlowsIn(r.horizon())
 	r.negotiation = l.Method.New(method.Problem{
-		Grid: r.withHeldFlows(grid, flows), Held: r.held, FromPeriod: from, Base: flows, WarmStart: warmStart, Settings: l.settingsFor(r),
+		Grid: r.withHeldFlows(), Held: r.held, FromPeriod: from, Base: past.FlowsIn(r.horizon()), WarmStart: warmStart, Settings: l.settingsFor(r),
 	})
 }
 
@@ -303,7 +302,8 @@ func (l *Leader) advance(r *run) {
 func (l *Leader) askAreas(r *run) {
 	agreement, failure := r.negotiation.Outcome()
 	progress := r.total(r.negotiation.Progress())
-	progress.History = r.progress.GetHistory()
+	progress.History, progress.Stuck = r.progress.GetHistory(), r.stuck
+	r.unsaved = r.unsaved || r.stuck != r.progress.GetStuck()
 	for _, sample := range r.negotiation.TakeTrace() {
 		sample.Round += r.earlier.GetRound()
 		sample.ElapsedS = float32(l.timeOfDay().Sub(r.Submitted.AsTime()).Seconds())
@@ -362,7 +362,7 @@ func (l *Leader) save(r *run, interval time.Duration) (bytes int) {
 	if !r.unsaved || !r.saving.Due(l.Host.Now()) {
 		return 0
 	}
-	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier, Held: r.held}
+	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier, Held: r.held, Absent: r.absent}
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
 	progress, page := r.progress, nextPage(r.progress.GetHistory(), r.pagedLines)
 	checkpoint.PagedLines, r.unsaved = max(r.pagedLines, lastLine(page)), false

@@ -21,6 +21,14 @@ func versionBytes(grid *pb.Grid) int {
 	return len(grid.Ties)*int(grid.Periods)*tiePeriodBytes + limitBytes(grid) + otherVersionBytes
 }
 
+// tailBytes is the most that a tail adds to that.
+func tailBytes(grid *pb.Grid) int {
+	if grid.Start == nil {
+		return 0
+	}
+	return 8 * len(grid.Ties) * int(grid.Periods)
+}
+
 // fitted returns an agreement without its warm start, if the version has no room for that. The next run then starts cold.
 func fitted(grid *pb.Grid, agreement *method.Agreement) *method.Agreement {
 	if len(agreement.Flows) == 0 {
@@ -29,7 +37,7 @@ func fitted(grid *pb.Grid, agreement *method.Agreement) *method.Agreement {
 	first := agreement.Flows[0]
 	periods, open := len(first.Mw), len(agreement.Prices[first.Tie].Agreed)
 	backfilled := len(agreement.WarmStart) * periods / max(open, 1)
-	if backfilled+versionBytes(grid) <= store.MaxChangeBytes {
+	if backfilled+versionBytes(grid)+tailBytes(grid) <= store.MaxChangeBytes {
 		return agreement
 	}
 	cold := *agreement

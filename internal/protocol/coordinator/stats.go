@@ -3,6 +3,8 @@ package coordinator
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tieline/internal/gen/tieline/v1"
 )
 
@@ -10,8 +12,8 @@ import (
 type Stats struct {
 	LatestVersion       uint64
 	Publishing, WhatIfs int
-	// Held has the areas that the latest version holds.
-	Held []string
+	// Held has the areas that the latest version holds, and Absent those without which it went on.
+	Held, Absent []string
 	// Queued counts the what-ifs that have yet to be taken up.
 	Queued int
 	// Unsaved counts the runs whose latest checkpoint could not be stored.
@@ -22,9 +24,18 @@ type Stats struct {
 	Left   time.Duration
 }
 
+// StandingVote returns a copy of the one that the latest version lists for an area, or nil.
+func (l *Leader) StandingVote(area string) *pb.StandingVote {
+	vote := proto.CloneOf(l.latest.StandingVote(area))
+	if vote != nil {
+		vote.Revoked = vote.Version <= l.revoked[area]
+	}
+	return vote
+}
+
 // Stats returns the present figures, and changes nothing.
 func (l *Leader) Stats() Stats {
-	s := Stats{LatestVersion: l.latest.Version.GetNumber(), Held: l.latest.Version.GetKey().GetHeld()}
+	s := Stats{LatestVersion: l.latest.Version.GetNumber(), Held: l.latest.Version.GetKey().GetHeld(), Absent: l.latest.Version.GetKey().GetAbsent()}
 	for _, r := range l.runs {
 		if r.phase == queued {
 			s.Queued++

@@ -37,7 +37,7 @@ func malformed(instruction *pb.Instruction) string {
 		return "the agenda is too long"
 	case order == nil:
 		return ""
-	case run == "" || len(run) > acceptance.MaxNameBytes || strings.Contains(run, "/"): // It is part of keys, and of jobs' names.
+	case run == "" || run == replanRun || len(run) > acceptance.MaxNameBytes || strings.Contains(run, "/"): // It is part of keys, and of jobs' names.
 		return "the order names no run, or one that cannot be"
 	case order.GetPrepare() != nil && order.GetPrepare().GetKey().GetRun() != run:
 		return "the plan to be prepared is not of the order's run"
@@ -88,7 +88,7 @@ func memoryOf(order *pb.Order) int {
 	brief, task := order.GetBrief(), order.GetTask()
 	periods := len(task.GetFix().GetKeptPeriods()) + len(task.GetOffer().GetFreePeriods())
 	ties := len(brief.GetTies()) + len(brief.GetStartingFlows()) + len(order.GetPrepare().GetFlows()) + len(order.GetPrepare().GetSalts())
-	names := len(brief.GetHeld()) + len(order.GetPrepare().GetKey().GetHeld())
+	names := len(brief.GetHeld()) + len(order.GetPrepare().GetKey().GetHeld()) + len(order.GetPrepare().GetKey().GetAbsent())
 	return proto.Size(order) + tieBytes*ties + nameBytes*names + periodBytes*periods
 }
 

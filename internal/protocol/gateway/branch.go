@@ -35,6 +35,9 @@ type branch struct {
 	finished *outcome
 	// unrecorded has the shortages of the plan to be prepared, until the run's entry has them too.
 	unrecorded *Shortages
+	// tail is the job that confirms the tail of the order's proposal, if there has been one. It is given up at tailDue.
+	tail    *frozenJob
+	tailDue time.Time
 	// lastState is the newest that the branch has stored or read.
 	lastState namedState
 	// busy is set while an effect is out for this branch alone.
@@ -90,7 +93,10 @@ func (l *Leader) takeOrder(instruction *pb.Instruction) {
 // begin gives a branch its next order. A run has one brief at a time, that of its latest order: the
 // coordinator changes the brief only when it gives up a negotiation, and with it all of its calls.
 func (l *Leader) begin(r *run, b *branch, instruction *pb.Instruction) {
-	b.order, b.reply, b.withdrawn = instruction, nil, false
+	if b.tail.isOpen() {
+		l.stopSolving(b)
+	}
+	b.order, b.reply, b.withdrawn, b.tail = instruction, nil, false, nil
 	if before(r.latest, instruction) {
 		r.latest, r.latestAt = instruction, l.Host.Now()
 	}
@@ -130,6 +136,8 @@ func (l *Leader) withdraw(b *branch) {
 }
 
 func (l *Leader) stopSolving(b *branch) {
-	b.solving = nil
+	if b.solving = nil; b.tail.isOpen() {
+		b.tail = nil
+	}
 	l.pool.Offer(b.pooled, nil)
 }

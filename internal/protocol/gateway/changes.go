@@ -30,7 +30,7 @@ func Changes(ctx context.Context, area publish.Area) (*pb.GetChangesResponse, er
 	if err != nil {
 		return nil, err
 	}
-	schedule, err := area.Schedule(ctx, 0)
+	schedule, _, err := area.InForce(ctx)
 	if err != nil {
 		return nil, err
 	}

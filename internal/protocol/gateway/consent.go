@@ -14,7 +14,7 @@ import (
 )
 
 // consent is what an area's files allow to leave besides tie values, multipliers and residuals.
-type consent struct{ marketFlows, offers bool }
+type consent struct{ marketFlows, offers, standingVote bool }
 
 // readConsent reads it from the files that were copied for a brief.
 func readConsent(ctx context.Context, s store.Store, brief *pb.Brief) (consent, error) {
@@ -25,13 +25,13 @@ func readConsent(ctx context.Context, s store.Store, brief *pb.Brief) (consent, 
 
 // stillGiven returns as much of a run's consent as the files in force give too.
 func (c consent) stillGiven(ctx context.Context, s store.Store, scenario string) (consent, error) {
-	if c == (consent{}) {
+	if !c.marketFlows && !c.offers {
 		return c, nil
 	}
 	var inForce records.Inputs
 	err := readFiles(ctx, s, scenario, &inForce)
 	today := consentOf(&inForce)
-	return consent{c.marketFlows && today.marketFlows, c.offers && today.offers}, err
+	return consent{c.marketFlows && today.marketFlows, c.offers && today.offers, c.standingVote}, err // A vote is revoked instead.
 }
 
 func consentOf(inputs *records.Inputs) (given consent) {
@@ -42,7 +42,8 @@ func consentOf(inputs *records.Inputs) (given consent) {
 		}
 		// Most files have no such key, and are too large to parse for nothing. A key could be spelt with escapes.
 		var keys map[string]json.RawMessage
-		if !bytes.Contains(document, []byte("share_")) && !bytes.Contains(document, []byte(`\u`)) || json.Unmarshal(document, &keys) != nil {
+		has := func(part string) bool { return bytes.Contains(document, []byte(part)) }
+		if !has("share_") && !has("standing_vote") && !has(`\u`) || json.Unmarshal(document, &keys) != nil {
 			continue
 		}
 		if value, stated := keys["share_market_flows"]; stated {
@@ -50,6 +51,9 @@ func consentOf(inputs *records.Inputs) (given consent) {
 		}
 		if value, stated := keys["share_offers"]; stated {
 			given.offers = string(value) == "true"
+		}
+		if value, stated := keys["standing_vote"]; stated {
+			given.standingVote = string(value) == "true"
 		}
 	}
 	return given

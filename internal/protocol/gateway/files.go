@@ -144,6 +144,12 @@ func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.G
 	var err error
 	if of, ok := request.Of.(*pb.GetPlanRequest_WhatIfRun); ok {
 		plan, err = area.WhatIfPlan(ctx, of.WhatIfRun)
+	} else if request.InForce && request.GetVersion() == 0 {
+		var schedule *pb.Schedule
+		schedule, plan, err = area.InForce(ctx)
+		if response.Version = schedule.GetVersion(); err == nil && plan == nil {
+			response.Version, plan, err = area.Plan(ctx, response.Version)
+		}
 	} else {
 		response.Version, plan, err = area.Plan(ctx, request.GetVersion())
 	}

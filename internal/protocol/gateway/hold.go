@@ -17,7 +17,8 @@ import (
 
 // A run may go on around an area whose solver is down. That area is held: it keeps its plan of the base
 // version. No worker can check the plan, so the gateway vouches for it only if nothing has changed that
-// the validator saw when it confirmed the plan.
+// the validator saw when it confirmed the plan. An area with a standing vote can also be held at that vote's plans, which
+// cover the next roll and follow its files. The coordinator checks that their flows fit today's ties.
 
 // sayWhetherPlanStands answers the coordinator's question whether the area can be held.
 func (l *Leader) sayWhetherPlanStands(r *run, b *branch) {
@@ -30,7 +31,8 @@ func (l *Leader) sayWhetherPlanStands(r *run, b *branch) {
 }
 
 // voteToHold prepares the base version's plan, if it stands and has the agreed flows.
-func (l *Leader) voteToHold(ctx context.Context, brief *pb.Brief, order *pb.Prepare, recorded Shortages) (pb.Vote, error) {
+func (l *Leader) voteToHold(ctx context.Context, b ballot) (pb.Vote, error) {
+	brief, order := b.brief, b.order
 	plan, vote, err := standingPlan(ctx, l.Area, brief)
 	if err != nil || vote != pb.Vote_VOTE_PLAN_STANDS {
 		return vote, err
@@ -42,7 +44,7 @@ func (l *Leader) voteToHold(ctx context.Context, brief *pb.Brief, order *pb.Prep
 	if !brief.WhatIf && brief.BaseVersion != order.GetKey().GetBaseVersion() || !publish.Carries(brief, planJSON, order.Flows) {
 		return pb.Vote_VOTE_PLAN_DIFFERS, nil
 	}
-	return l.voteFor(ctx, brief, order, plan, planJSON, recorded)
+	return l.voteFor(ctx, b, plan, planJSON)
 }
 
 // standingPlan returns the plan that a brief continues, gzipped, and a vote that says whether it stands.
@@ -52,9 +54,14 @@ func standingPlan(ctx context.Context, area publish.Area, brief *pb.Brief) ([]by
 		return nil, pb.Vote_VOTE_PLAN_LOST, nil
 	}
 	var today *records.Inputs
+	var voted *records.StandingPlan
 	_, plan, err := area.Plan(ctx, version)
 	if err == nil {
-		err = store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &today))
+		err = store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &today), publish.StandingPlan(&voted))
+	}
+	if voted = publish.OnHorizon(voted, brief); err == nil && voted != nil && brief.BackToVersion == 0 && voted.Vote.Version <= version &&
+		voted.Brief.FromPeriod <= brief.FromPeriod && bytes.Equal(voted.Files, filesDigest(today)) {
+		return voted.PlanGzip, pb.Vote_VOTE_PLAN_STANDS, nil
 	}
 	// An intraday run confirms only its open periods. For the earlier ones, go back to the run that did.
 	for err == nil {
@@ -118,22 +125,22 @@ func openPart(tie *pb.Tie, brief *pb.Brief) *pb.Tie {
 	return tie
 }
 
-// fixHeldTies has a neighbour's workers keep the flows on its ties to held areas. They are those of the
+// fixHeldTies has a neighbour's workers keep the flows on its ties to held and absent areas. They are those of the
 // neighbour's own plan, which it is known to be able to meet, or the published ones if that is lost.
 func fixHeldTies(ctx context.Context, area publish.Area, inputs *pb.GetInputsResponse) error {
 	brief := proto.CloneOf(inputs.Brief)
-	base, err := area.Schedule(ctx, publish.PastVersion(brief))
+	frozen, shift, err := area.FrozenIn(ctx, brief)
 	if err != nil {
 		return fmt.Errorf("the flows to the held areas: %w", err)
 	}
 	planned := publish.PlannedFlows(inputs.BasePlanJson)
 	for k, tie := range brief.Ties {
-		published := publish.FlowsOn([]*pb.Tie{tie}, base.Flows)
+		published := publish.FlowsOn([]*pb.Tie{tie}, frozen)
 		if !publish.IsHeld(tie, brief.Held) || len(published) == 0 || len(published[0].Mw) != len(tie.LimitMw) {
 			continue
 		}
 		flowsMW := slices.Clone(published[0].Mw)
-		copy(flowsMW, planned[tie.Name])
+		copy(flowsMW, planned[tie.Name][min(shift, len(planned[tie.Name])):])
 		for period, mw := range flowsMW { // Only the limits have been checked against what the operator accepts.
 			flowsMW[period] = min(max(mw, -tie.ReverseLimitMw[period]), tie.LimitMw[period])
 		}

@@ -26,7 +26,7 @@ func (l *Leader) Await(worker string, request *pb.TakeJobRequest, deliver func(*
 // Renew says that a worker is still solving a job. If it is to stop, now or before the call ends,
 // recall is called.
 func (l *Leader) Renew(worker, job string, recall func()) pool.Call {
-	if _, b, err := l.owner(job); err != nil || b != nil {
+	if _, b, err := l.owner(job); err != nil || b != nil || l.isReplan(job) {
 		return l.pool.Renew(worker, job, recall)
 	}
 	l.pool.Release(worker, job)
@@ -36,12 +36,20 @@ func (l *Leader) Renew(worker, job string, recall func()) pool.Call {
 
 // Finish takes a worker's result, if its job is still wanted. It does not matter whose lease it is.
 func (l *Leader) Finish(worker string, request *pb.FinishJobRequest) error {
+	if l.isReplan(request.Job) {
+		l.pool.Finish(l.standing.replan.pooled, worker)
+		l.finishReplan(request)
+	}
 	r, b, err := l.owner(request.Job)
 	if err != nil {
 		l.pool.Renew(worker, request.Job, nil)
 		return err
 	}
-	if b != nil {
+	if b != nil && b.tail.isOpen() {
+		l.pool.Finish(b.pooled, worker)
+		b.tail.finish(request)
+		l.advance(r)
+	} else if b != nil {
 		l.pool.Finish(b.pooled, worker)
 		l.finish(r, b, storable(request))
 	}
@@ -62,6 +70,8 @@ func storable(request *pb.FinishJobRequest) *pb.FinishJobRequest {
 	}
 }
 
+func (l *Leader) isReplan(job string) bool { return job != "" && job == l.replanJob().GetId() }
+
 // owner returns the run and the branch that want a job solved, or nil if none does.
 func (l *Leader) owner(job string) (*run, *branch, error) {
 	id, _, _ := strings.Cut(job, "/")
@@ -72,8 +82,9 @@ func (l *Leader) owner(job string) (*run, *branch, error) {
 		b = r.branch(uint32(number))
 	}
 	switch {
-	case b != nil && b.solving != nil && jobOf(b.solving) == job:
+	case b != nil && (b.solving != nil && jobOf(b.solving) == job || b.tail.isOpen() && b.tail.Id == job):
 		return r, b, nil
+	case id == replanRun, b != nil && b.tail.isOpen():
 	case l.agenda == nil, b == nil && lists(l.agenda.GetAgenda(), id, uint32(number)),
 		b != nil && b.unanswered() && b.solving == nil && b.finished == nil:
 		// An earlier leader gave the job out, and this one has yet to get its order, or is still reading the run.
@@ -86,6 +97,9 @@ func (l *Leader) owner(job string) (*run, *branch, error) {
 func (l *Leader) Inputs(request *pb.GetInputsRequest) (func(context.Context) (*pb.GetInputsResponse, error), error) {
 	r := l.find(request.Run)
 	switch {
+	case l.replanJob() != nil && l.replanJob().Inputs == request.Inputs:
+		return l.replanInputs(), nil
+	case request.Run == replanRun:
 	case r != nil && r.admitted != nil && InputsName(r.admitted) == request.Inputs:
 		brief := r.admitted // The latest order's brief may have yet to be checked.
 		return func(ctx context.Context) (*pb.GetInputsResponse, error) {

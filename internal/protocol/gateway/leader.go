@@ -65,6 +65,7 @@ type Leader struct {
 	oldEpochSince          time.Time
 
 	confirmation  confirmation
+	standing      standing
 	whatIfEffects machine.Semaphore[*run]
 	unsettled     []finalCount
 
@@ -74,7 +75,7 @@ type Leader struct {
 // NewLeader reads what a leader must know before it hears from the coordinator.
 func NewLeader(ctx context.Context, term Term) (*Leader, error) {
 	l := &Leader{Term: term, pool: pool.Pool{Now: term.Host.Now}}
-	l.whatIfEffects.Limit = mostWhatIfEffects
+	l.Area.Name, l.whatIfEffects.Limit = term.Name, mostWhatIfEffects
 	err := store.Read(ctx, l.Area.Store, store.Count(epochKey, &l.epoch))
 	l.storedEpoch = l.epoch
 	return l, err
@@ -88,6 +89,7 @@ func (l *Leader) Tick() {
 	l.raiseEpoch()
 	l.watchEpoch()
 	l.watchConfirmation()
+	l.watchVote()
 	l.follow(l.agenda)
 	l.settleCalls()
 	l.advanceAll()
@@ -204,6 +206,7 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 func (l *Leader) sendReceipt() {
 	receipt := &pb.Receipt{
 		Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited, InstalledVersion: l.installed,
+		RevokedThrough: l.standing.revoked,
 	}
 	for _, r := range l.runs {
 		for _, b := range r.branches {
@@ -218,6 +221,7 @@ func (l *Leader) sendReceipt() {
 // noteInstalled tells the coordinator of a new version at once, since its clients are waiting for that.
 func (l *Leader) noteInstalled(version uint64) {
 	if version > l.installed {
+		l.standing.watching.Hasten()
 		if l.installed = version; l.agenda.GetEpoch() == l.epoch && l.agenda != nil {
 			l.sendReceipt()
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,23 +12,44 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
+// A ballot is all that an effect needs in order to answer a Prepare.
+type ballot struct {
+	brief    *pb.Brief
+	order    *pb.Prepare
+	recorded Shortages
+	consent  consent
+	// tail is nil until a worker has tried to confirm it.
+	tail *frozenJob
+}
+
 // prepare answers the coordinator's order to store the confirmed plan, which is the first phase of publishing.
 func (l *Leader) prepare(r *run, b *branch) {
+	if l.awaitsTail(b) {
+		return
+	}
 	instruction, recorded := b.order, Shortages{r.answered.GetShed(), r.answered.GetReserveShort(), r.answered.GetOverload()}
 	l.stopSolving(b)
+	asked := ballot{instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare(), recorded, r.consent, b.tail}
 	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
-		vote, err := l.vote(ctx, instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare(), recorded)
+		vote, err := l.vote(ctx, asked)
 		if unrecorded := (unrecordedError{}); errors.As(err, &unrecorded) {
 			return func() { b.unrecorded = &unrecorded.Shortages }, nil // The vote is taken again after that.
+		} else if wanted := (tailWanted{}); errors.As(err, &wanted) {
+			return func() {
+				if b.order == instruction && b.unanswered() {
+					l.askForTail(r, b, wanted.FrozenTask)
+				}
+			}, nil
 		}
 		return func() { l.respond(b, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err
 	})
 }
 
 // vote checks the confirmed plan against the agreed flows, and prepares it. It is part of an effect.
-func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare, recorded Shortages) (pb.Vote, error) {
+func (l *Leader) vote(ctx context.Context, b ballot) (pb.Vote, error) {
+	brief, order := b.brief, b.order
 	if slices.Contains(brief.Held, l.Name) {
-		return l.voteToHold(ctx, brief, order, recorded)
+		return l.voteToHold(ctx, b)
 	}
 	var result *records.Result
 	var plan []byte
@@ -50,12 +72,13 @@ func (l *Leader) vote(ctx context.Context, brief *pb.Brief, order *pb.Prepare, r
 			return pb.Vote_VOTE_FILES_REVISED, err
 		}
 	}
-	return l.voteFor(ctx, brief, order, plan, planJSON, recorded)
+	return l.voteFor(ctx, b, plan, planJSON)
 }
 
 // voteFor prepares a plan that has passed the checks, once its shortages are on record.
-func (l *Leader) voteFor(ctx context.Context, brief *pb.Brief, order *pb.Prepare, plan, planJSON []byte, recorded Shortages) (pb.Vote, error) {
-	if shortages := shortagesOf(planJSON, brief.FromPeriod); !shortages.equal(recorded) {
+func (l *Leader) voteFor(ctx context.Context, b ballot, plan, planJSON []byte) (pb.Vote, error) {
+	brief, order := b.brief, b.order
+	if shortages := shortagesOf(planJSON, brief.FromPeriod); !shortages.equal(b.recorded) {
 		return pb.Vote_VOTE_UNSPECIFIED, unrecordedError{shortages}
 	}
 	if !brief.WhatIf && order.Key.GetBaseVersion() == 0 {
@@ -63,5 +86,16 @@ func (l *Leader) voteFor(ctx context.Context, brief *pb.Brief, order *pb.Prepare
 			return pb.Vote_VOTE_UNSPECIFIED, err
 		}
 	}
-	return pb.Vote_VOTE_PREPARED, l.Area.Prepare(ctx, brief, order, plan)
+	offer, err := l.offerWith(ctx, b, plan)
+	if err == nil {
+		err = l.Area.Prepare(ctx, brief, order, plan, offer)
+	}
+	if offer == nil {
+		return pb.Vote_VOTE_PREPARED, err
+	}
+	given, unread := l.Area.VoteGiven(ctx, order.Key) // An earlier attempt may have stored another offer.
+	if given == pb.Vote_VOTE_UNSPECIFIED {
+		return given, cmp.Or(err, unread, publish.ErrBaseMoved)
+	}
+	return given, unread
 }

@@ -42,8 +42,10 @@ type Branch struct {
 	number uint32
 
 	// id is the run's.
-	id             string
-	whatIf         bool
+	id     string
+	whatIf bool
+	// own is set for the area's own work, which goes ahead of every what-if.
+	own            bool
 	deadlineUnixMs int64
 	// place is a what-if's position in the coordinator's agenda. A publishing run's is 1 while it gives way.
 	place int
@@ -94,6 +96,14 @@ func (p *Pool) Open(order *pb.Order, agenda *pb.Agenda) *Branch {
 	return r
 }
 
+// OpenOwn is Open for work that no coordinator knows of. It shares the what-ifs' lanes, so no publishing run waits for it.
+func (p *Pool) OpenOwn(id string, agenda *pb.Agenda) *Branch {
+	r := &Branch{id: id, whatIf: true, own: true, since: p.Now()}
+	p.runs = append(p.runs, r)
+	p.Rank(agenda)
+	return r
+}
+
 // turnRounds is as many as a hard run needs. A publishing run that has had them may well have no
 // schedule to find, and goes behind those that have not: it would otherwise use up their deadlines too.
 const turnRounds = 300
@@ -110,7 +120,7 @@ func (p *Pool) Rank(agenda *pb.Agenda) {
 	for _, r := range p.runs {
 		if r.place = slices.Index(agenda.GetOpenRuns(), r.id); !r.whatIf {
 			r.place = last(r.place >= 0 && slices.Contains(agenda.GetGivingWay(), uint32(r.place)), false)
-		} else if r.place < 0 {
+		} else if r.place < 0 && !r.own {
 			r.place = unplaced
 		}
 	}

@@ -71,6 +71,7 @@ func candidateKey(key *pb.PlanKey) string { return Scratch(key.Run) + preparedKe
 
 // Area is a participant's side: its prepared plans and its installed versions.
 type Area struct {
+	Name  string
 	Store store.Store
 	// Inquire asks the coordinator for Ledger.Decisions.
 	Inquire func(context.Context, *pb.Inquiry) (*pb.Decisions, error)
@@ -85,8 +86,9 @@ type Area struct {
 	MayBeExpelled func(context.Context) bool
 }
 
-// Prepare stores a plan. Once it has returned nil, only the run's outcome or a new version can remove the plan.
-func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte) error {
+// Prepare stores a plan, and those of a standing vote unless `offer` is nil. Once it has returned nil, only the run's
+// outcome or a new version can remove them. A repeat changes nothing, even with another offer: see VoteGiven.
+func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, planGzip []byte, offer *records.StandingPlan) error {
 	key, base := preparedKey(order.Key), order.Key.BaseVersion
 	conditions := []store.Condition{Joined(brief.Run)}
 	if brief.WhatIf {
@@ -98,8 +100,12 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 		conditions = append(conditions, store.CounterAt(installedKey, base))
 	}
 	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows, Salts: order.Salts}, Ties: brief.Ties}
+	holding.Version.StandingThrough = offer.GetVote().GetLastVersion()
 	vote := store.Entry{Key: lastVoteKey(brief.Run), Value: []byte(key)}
 	entries := []store.Entry{store.Record(key, &records.Prepared{Holding: holding, PlanGzip: planGzip}), store.Record(briefKey(order.Key), brief), vote}
+	if offer != nil {
+		entries = append(entries, store.Record(offerKey(order.Key), offer))
+	}
 	stored, err := a.Store.Write(ctx, store.Change{If: append(conditions, store.Absent(key)), Put: entries})
 	if err != nil || stored {
 		return err
@@ -114,30 +120,32 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 	return ErrRunOver
 }
 
-// standing is a snapshot of what an area knows and does not know.
-type standing struct {
+// position is a snapshot of what an area knows and does not know.
+type position struct {
 	installed uint64
 	prepared  []string
 	joined    []string
 	restored  bool
 	member    bool
 	leaving   bool
+	// standing is the vote that the installed version lists, or nil.
+	standing *pb.StandingVote
 	// service is the one that the area has last heard from. It is bound to it once it has a version with its certificate.
 	service string
 	bound   bool
 }
 
-func (s standing) isForeign(service string) bool {
+func (s position) isForeign(service string) bool {
 	return s.bound && service != "" && service != s.service
 }
 
-func (a Area) standing(ctx context.Context) (s standing, err error) {
+func (a Area) position(ctx context.Context) (s position, err error) {
 	var founder, founderInDoubt bool
 	var heard, service []byte
 	err = store.Read(ctx, a.Store,
 		store.Count(installedKey, &s.installed), store.Has(store.RestoredKey, &s.restored),
 		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(founderInDoubtKey, &founderInDoubt), store.Has(leavingKey, &s.leaving),
-		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined),
+		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined), store.One(standingVoteKey, &s.standing),
 		store.Bytes(store.HeardServiceKey, &heard), store.Bytes(store.ServiceKey, &service))
 	s.service, s.bound = cmp.Or(string(service), string(heard)), service != nil
 	s.member = (s.member || s.installed == 0 && founder && !founderInDoubt) && !s.leaving
@@ -213,7 +221,7 @@ func (a Area) reach(ctx context.Context, number uint64) error {
 
 // WhatIfPlan reads the area's plan for an evaluated what-if.
 func (a Area) WhatIfPlan(ctx context.Context, run string) ([]byte, error) {
-	s, err := a.standing(ctx)
+	s, err := a.position(ctx)
 	var decisions *pb.Decisions
 	if err == nil && slices.Contains(s.joined, run) {
 		decisions, err = a.catchUp(ctx, s)

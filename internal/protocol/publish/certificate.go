@@ -132,7 +132,7 @@ func piecesOf(part *pb.Holding, certificate *pb.Certificate) (pieces []piece, so
 func (b Base) partFor(area string) *pb.Version {
 	version := proven(b.Version)
 	version.Unread, version.Absent = b.Version.Unread, !version.Void && !slices.Contains(b.Areas(), area)
-	version.Ties = TiesOf(area, b.Basis.GetGrid())
+	version.Ties, version.StandingThrough = TiesOf(area, b.Basis.GetGrid()), b.StandingVote(area).GetLastVersion()
 	version.Flows, version.Salts = SaltedFlowsOn(version.Ties, b.Version.Flows, b.Version.Salts)
 	return version
 }

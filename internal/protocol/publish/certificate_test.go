@@ -99,7 +99,7 @@ func TestAnAreaTakesOneReplicasWordOnlyWithTheCertificateOfItsVote(t *testing.T)
 		lie(version)
 		order := &pb.Prepare{Key: vote.Version.Key, Flows: vote.Version.Flows, Salts: vote.Version.Salts}
 		_, err := area.Store.Write(t.Context(), Join(order.Key.Run))
-		err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: order.Key.Run, Ties: vote.Ties}, order, nil))
+		err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: order.Key.Run, Ties: vote.Ties}, order, nil, nil))
 		installed, applied := area.ApplyNews(t.Context(), &pb.Decisions{LatestVersion: 1, Versions: []*pb.Version{version}})
 		if err = errors.Join(err, applied); err != nil {
 			t.Fatal(err)

@@ -50,9 +50,9 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 		reason := "the deadline passed before every area was known to have stored its plan"
 		return l.Refuse(ctx, run, Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: reason}, now)
 	}
-	run.Decided, run.Flows, run.GapBound = timestamppb.New(durable), proposal.Flows, proposal.GapBound
+	run.Decided, run.Flows, run.GapBound = timestamppb.New(durable), WithoutTails(proposal.Flows), proposal.GapBound
 	run.NoGapBound, run.WideGap, run.Held = proposal.NoGapBound, proposal.WideGap, proposal.Key.Held
-	run.ShadowPrices = proposal.Basis.GetShadowPrices()
+	run.Absent, run.FrozenGapBound, run.ShadowPrices = proposal.Key.Absent, proposal.FrozenGapBound, proposal.Basis.GetShadowPrices()
 	if run.Request.WhatIf {
 		run.Outcome = pb.Run_OUTCOME_EVALUATED
 		basis := &records.Basis{
@@ -60,21 +60,26 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 		}
 		return l.keepLatest(ctx, &records.Run{Run: run, Key: proposal.Key}, store.Record(evaluatedPrefix+run.Id, basis))
 	}
-	return l.commit(ctx, run, l.Secret.Certified(run, proposal))
+	unrevoked, err := l.countStandingVotes(ctx, proposal)
+	if err != nil {
+		return nil, err
+	}
+	return l.commit(ctx, run, l.Secret.Certified(run, proposal), unrevoked...)
 }
 
-func (l Ledger) commit(ctx context.Context, run *pb.Run, next Base) (*records.Run, error) {
+func (l Ledger) commit(ctx context.Context, run *pb.Run, next Base, provided ...store.Condition) (*records.Run, error) {
 	version, number := next.Version, next.Version.Number
 	run.Outcome, run.Version, run.LatestVersion = pb.Run_OUTCOME_COMMITTED, number, number
 	entries := []store.Entry{
 		store.Record(versionKey(number), version),
 		store.Record(basisKey(number), next.Basis),
 		store.Counter(latestKey, number), store.Counter(UnheardKey, number),
+		store.Record(latestVotesKey, &records.Basis{StandingVotes: next.Basis.GetStandingVotes()}),
 	}
 	if len(run.ShadowPrices) > 0 {
 		entries = append(entries, store.Entry{Key: shadowPricedKey})
 	}
-	return l.decide(ctx, &records.Run{Run: run, Key: version.Key}, number-1, entries...)
+	return l.decide(ctx, &records.Run{Run: run, Key: version.Key}, number-1, entries, provided...)
 }
 
 // Refuse decides against a run, and returns the outcome: this call's, or that of whoever decided
@@ -128,7 +133,7 @@ func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...sto
 		if err := store.Read(ctx, l.Store, store.Count(latestKey, &run.LatestVersion)); err != nil {
 			return nil, err
 		}
-		if decided, err := l.decide(ctx, record, run.LatestVersion, also...); err != ErrBaseMoved {
+		if decided, err := l.decide(ctx, record, run.LatestVersion, also); err != ErrBaseMoved {
 			return decided, err
 		}
 	}
@@ -136,7 +141,7 @@ func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...sto
 
 // decide is the one write that gives an open run its outcome. A leader's store adds the epoch to its
 // conditions.
-func (l Ledger) decide(ctx context.Context, record *records.Run, latest uint64, also ...store.Entry) (*records.Run, error) {
+func (l Ledger) decide(ctx context.Context, record *records.Run, latest uint64, also []store.Entry, provided ...store.Condition) (*records.Run, error) {
 	id := record.Run.Id
 	also = append(also, slotOutcome(record.Run)...)
 	decision := store.Change{
@@ -144,6 +149,7 @@ func (l Ledger) decide(ctx context.Context, record *records.Run, latest uint64, 
 		Put:    append(also, store.Record(runPrefix+id, record)),
 		Delete: closing(id),
 	}
+	decision.If = append(decision.If, provided...)
 	decided, err := l.Store.Write(ctx, decision)
 	if err != nil {
 		return nil, err

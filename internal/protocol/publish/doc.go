@@ -6,6 +6,8 @@
 //  3. One conditional write gives the run its outcome, and the version its number and its certificate: Ledger.Publish.
 //  4. The areas hear or ask what was decided, and install the plan that it names: Area.Apply.
 //
+// An area's vote may stand for later versions that leave its flows alone. It then skips the first step of those.
+//
 // Nothing here keeps state in memory. Every function is a sequence of reads and conditional writes
 // that may be abandoned after any of them, repeated, or raced against any other.
 package publish
@@ -19,6 +21,8 @@ var (
 	ErrBaseMoved = errors.New("the base version is no longer the latest")
 	// ErrAhead means that the coordinator has forgotten what an area learnt from it.
 	ErrAhead = errors.New("this area is ahead of the coordinator, which must have been founded anew instead of restored from a backup")
+	// ErrVoteFell means that a proposal counts on a standing vote which does not cover it, or has been revoked.
+	ErrVoteFell = errors.New("a standing vote no longer counts")
 	// ErrRunOver means that the area has already heard the run's outcome.
 	ErrRunOver = errors.New("the run is over")
 )

@@ -64,14 +64,14 @@ func (areas Recollections) Blank() bool {
 }
 
 // Confirm reports whether the areas' replies show that no client has been told of a version after `latest`, whose
-// areas are `members`. The next would need a plan from each of them, and is told only once some area has installed it.
+// areas are `members`. The next would need a vote from each of them, and is told only once some area has installed it.
 // A new store says that it may be leaving, so before the first run every area must reply.
 func (areas Recollections) Confirm(latest uint64, members []string) bool {
 	all := true
 	for _, member := range members {
 		reply := areas[member]
 		knowsNoLater := reply != nil && !reply.Restored && reply.InstalledVersion <= latest
-		if knowsNoLater && !reply.Leaving && reply.InstalledVersion == latest && len(reply.Prepared) == 0 {
+		if knowsNoLater && !reply.Leaving && reply.InstalledVersion == latest && allowed(reply) == latest {
 			return true
 		}
 		all = all && knowsNoLater

@@ -95,7 +95,7 @@ func TestAnAreaKeepsItsVoteUntilTheCoordinatorsDiskIsConfirmed(t *testing.T) {
 	reply, brief := &pb.Decisions{Endings: []*pb.Decisions_Ending{{Run: "first"}}, Unconfirmed: true}, &pb.Brief{Run: "first"}
 	area := asking(reply)
 	_, joined := area.Store.Write(t.Context(), JoinAs(brief))
-	if err := errors.Join(joined, area.Prepare(t.Context(), brief, &pb.Prepare{Key: &pb.PlanKey{Run: "first"}}, []byte("plan"))); err != nil {
+	if err := errors.Join(joined, area.Prepare(t.Context(), brief, &pb.Prepare{Key: &pb.PlanKey{Run: "first"}}, []byte("plan"), nil)); err != nil {
 		t.Fatal(err)
 	}
 	for _, reply.Unconfirmed = range []bool{true, false} {

@@ -115,14 +115,14 @@ func (r *recovery) checkVersions(ctx context.Context, base Base, ours bool) erro
 	return fmt.Errorf("%w: no area has its version %d", errOtherHistory, latest)
 }
 
-// disown reports whether the areas show that a version never committed: every intact member has another under that
-// number, or has neither it nor a plan for it.
+// disown reports whether the areas show that a version never committed: every intact area that voted for it has another
+// under that number, or has neither it nor a plan for it.
 func (t Recollections) disown(base Base) (disowned bool) {
 	version := base.Version
 	for _, area := range base.Areas() {
-		if memory := t[area]; intact(memory) && byVote(version) {
+		if memory := t[area]; intact(memory) && byVote(version) && !wentWithout(version, area) {
 			other := slices.ContainsFunc(memory.Earlier, func(own *pb.Version) bool { return own.Number == version.Number && differ(own, version) })
-			if disowned = other || memory.InstalledVersion+1 == version.Number && denies(memory, version); !disowned {
+			if disowned = other || memory.InstalledVersion+1 == version.Number && t.denies(area, version); !disowned {
 				return false
 			}
 		}
@@ -148,7 +148,7 @@ func (l Ledger) withdraw(ctx context.Context, base Base) error {
 	}
 	if run := record.GetRun(); run != nil {
 		run.Outcome, run.Version, run.LatestVersion, run.Decided, run.Flows, run.Held = pb.Run_OUTCOME_UNSPECIFIED, 0, 0, nil, nil, nil
-		run.GapBound, run.NoGapBound = 0, ""
+		run.GapBound, run.NoGapBound, run.Absent, run.FrozenGapBound = 0, "", nil, nil
 		change.Put = append(change.Put, opening(&Work{Run: run, Grid: base.Basis.Grid})...)
 	}
 	return l.append(ctx, change)

@@ -25,7 +25,7 @@ const (
 // Follow catches up with the coordinator if its agenda shows a decision that the area has missed.
 // An agenda that is behind may only be old, so that too is put to the ledger.
 func (a Area) Follow(ctx context.Context, agenda *pb.Agenda) error {
-	s, err := a.standing(ctx)
+	s, err := a.position(ctx)
 	if err == nil && s.restored {
 		return a.reconcile(ctx, s)
 	}
@@ -56,7 +56,7 @@ func (a Area) SharesHistory(ctx context.Context) bool {
 }
 
 // catchUp installs every version that was committed before the call, if the replies are true, and returns the last reply.
-func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
+func (a Area) catchUp(ctx context.Context, s position) (*pb.Decisions, error) {
 	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: fitInquiry(s.joined), Leaving: s.leaving}
 	if len(s.prepared) == 0 || s.restored { // Otherwise the next version may have a plan to claim.
 		inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_UNREADABLE
@@ -105,7 +105,7 @@ func (a Area) catchUp(ctx context.Context, s standing) (*pb.Decisions, error) {
 }
 
 // noteService keeps the name of the service that answers, so that the area can tell a restored coordinator whose it is.
-func (a Area) noteService(ctx context.Context, s *standing, service string) (err error) {
+func (a Area) noteService(ctx context.Context, s *position, service string) (err error) {
 	if s.isForeign(service) {
 		return fmt.Errorf("%w: its versions are of service %s, and the coordinator is %s", ErrAhead, s.service, service)
 	}
@@ -132,7 +132,7 @@ func fitInquiry(runs []string) (named []string) {
 // so any replica may apply them, without an epoch, and as often as it hears them.
 func (a Area) Apply(ctx context.Context, decisions *pb.Decisions) (installed uint64, err error) {
 	for _, version := range decisions.Versions {
-		if err := a.install(ctx, version); err != nil {
+		if err := a.install(ctx, version, decisions.LatestVersion); err != nil {
 			return 0, err
 		}
 	}
@@ -155,7 +155,7 @@ func (a Area) Apply(ctx context.Context, decisions *pb.Decisions) (installed uin
 
 // install adds a version if it is the next one, and drops every prepared plan in the same write:
 // their base has moved, so none of them can commit any more.
-func (a Area) install(ctx context.Context, version *pb.Version) error {
+func (a Area) install(ctx context.Context, version *pb.Version, latest uint64) error {
 	source := preparedKey(version.Key)
 	if version.Repeats != 0 {
 		source = planKey(version.Repeats)
@@ -164,8 +164,9 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 	var plan, bound []byte
 	var restored bool
 	var made sources
+	var offer *records.StandingPlan
 	err := store.Read(ctx, a.Store, made.briefOf(version.Key), store.Count(installedKey, &installed), store.Bytes(source, &plan),
-		store.Has(store.RestoredKey, &restored), store.Bytes(store.ServiceKey, &bound))
+		store.Has(store.RestoredKey, &restored), store.Bytes(store.ServiceKey, &bound), store.One(offerKey(version.Key), &offer))
 	if err != nil || installed+1 != version.Number {
 		return err
 	}
@@ -178,15 +179,26 @@ func (a Area) install(ctx context.Context, version *pb.Version) error {
 	if err := made.readInputs(ctx, a.Store); err != nil {
 		return err
 	}
-	if plan == nil && !version.Absent && !version.Void {
-		if plan, err = a.archivedPlan(ctx, version); err != nil {
-			return err
-		}
-	}
 	change := store.Change{
 		If:     []store.Condition{store.CounterAt(installedKey, installed)},
 		Put:    []store.Entry{store.Counter(installedKey, version.Number), store.Record(versionKey(version.Number), version)},
 		Delete: []store.Span{store.Under(preparedPrefix)},
+	}
+	if wentWithout(version, a.Name) {
+		plan, made, err = a.installAbsence(ctx, &change, version)
+	} else if byVote(version) && plan != nil {
+		installVote(&change, offer)
+	} else if !version.Void && !version.Unread && (version.Absent || !byVote(version)) { // A restore ends every standing vote.
+		installVote(&change, nil)
+	}
+	if byVote(version) && plan == nil && !version.Absent {
+		installForgotten(&change, version, latest)
+	}
+	if err == nil && plan == nil && !version.Absent && !version.Void {
+		plan, err = a.archivedPlan(ctx, version)
+	}
+	if err != nil {
+		return err
 	}
 	if bound == nil && service != "" {
 		change.Put = append(change.Put, store.Entry{Key: store.ServiceKey, Value: []byte(service)})

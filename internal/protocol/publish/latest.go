@@ -13,7 +13,7 @@ import (
 // One of the coordinator's replicas can prove that a version has committed, but not that none has. That takes a majority.
 
 // Latest returns the latest version's number. No version commits without a member's prepared
-// plan, so a member that holds none can answer alone. Any other area has to ask.
+// plan or standing vote, so a member that has neither can answer alone. Any other area has to ask.
 func (a Area) Latest(ctx context.Context) (uint64, error) {
 	s, alone, err := a.answersAlone(ctx)
 	if err != nil || alone {
@@ -40,9 +40,15 @@ func (a Area) Latest(ctx context.Context) (uint64, error) {
 	return decisions.LatestVersion, nil
 }
 
-func (a Area) answersAlone(ctx context.Context) (s standing, alone bool, err error) {
+func (a Area) answersAlone(ctx context.Context) (s position, alone bool, err error) {
+	s, alone, err = a.knowsItsFlows(ctx)
+	return s, alone && s.standing.GetLastVersion() <= s.installed, err
+}
+
+// knowsItsFlows reports whether no later version can have changed the flows on the area's ties.
+func (a Area) knowsItsFlows(ctx context.Context) (s position, knows bool, err error) {
 	doubted := a.Doubt.stands() // first, since it ends only after the writes that the read must see
-	s, err = a.standing(ctx)
+	s, err = a.position(ctx)
 	if s.member && a.MayBeExpelled != nil && a.MayBeExpelled(ctx) {
 		return s, false, err
 	}
@@ -53,7 +59,7 @@ func (a Area) answersAlone(ctx context.Context) (s standing, alone bool, err err
 // version or an open run, and these settle a doubt.
 func (a Area) confirmPresent(ctx context.Context, decisions *pb.Decisions) (*pb.Decisions, error) {
 	if a.Poll != nil {
-		s, err := a.standing(ctx)
+		s, err := a.position(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -30,7 +30,7 @@ func (a Area) Leave(ctx context.Context) error {
 // AskWhetherLeaving comes before a vote for the first version, which would make the store a member. It may have replaced
 // one that agreed to leave. Before a vote for any later version, a new store has asked that as it caught up.
 func (a Area) AskWhetherLeaving(ctx context.Context) error {
-	s, err := a.standing(ctx)
+	s, err := a.position(ctx)
 	if err != nil || s.leaving {
 		return err
 	}
@@ -72,7 +72,7 @@ func (a Area) noticingLeaving(said *bool) Area {
 // TurnedAway is for an area whose certificates the coordinator has refused. It may have been expelled, after
 // which versions can commit without it. So it does not answer alone until it has taken part in another.
 func (a Area) TurnedAway(ctx context.Context) error {
-	s, err := a.standing(ctx)
+	s, err := a.position(ctx)
 	if err == nil && s.member {
 		_, err = a.Store.Write(ctx, store.Change{Put: []store.Entry{{Key: founderInDoubtKey}}, Delete: []store.Span{store.Key(memberKey)}})
 	}

@@ -37,7 +37,7 @@ func TestANewStoreIsNoWitnessThatNothingHasCommitted(t *testing.T) {
 		t.Error("it confirms a coordinator's disk that has version 1")
 	}
 	voted := &pb.Recollection{InstalledVersion: 1, Prepared: []*pb.Holding{{}}}
-	if !(Recollections{"new": memory, "old": voted}).inDoubt(1, members) {
+	if (Recollections{"new": memory, "old": voted}).ceiling(1, members) < 2 {
 		t.Error("it rules out a version 2")
 	}
 }

@@ -55,7 +55,7 @@ func hasValidTimes(origin *pb.Origin) bool {
 
 // standIn is what a version itself says of its run.
 func standIn(version *pb.Version) *pb.Run {
-	run, origin := &pb.Run{Version: version.Number, Held: version.Key.GetHeld()}, version.Origin
+	run, origin := &pb.Run{Version: version.Number, Held: version.Key.GetHeld(), Absent: version.Key.GetAbsent()}, version.Origin
 	run.GapBound, run.NoGapBound = math.Inf(1), lostInRestore
 	if origin == nil {
 		return run
@@ -79,7 +79,7 @@ func rebuiltRun(base Base) []store.Entry {
 	}
 	run := standIn(version)
 	run.Id, run.Outcome, run.LatestVersion = version.Key.Run, pb.Run_OUTCOME_COMMITTED, version.Number
-	run.Flows, run.Start, run.PeriodMinutes = version.Flows, base.Basis.Grid.Start, base.Basis.Grid.PeriodMinutes
+	run.Flows, run.Start, run.PeriodMinutes = WithoutTails(version.Flows), base.Basis.Grid.Start, base.Basis.Grid.PeriodMinutes
 	run.Progress = &pb.Progress{Stage: pb.Progress_STAGE_PUBLISH}
 	run.Warnings = []string{"this run was rebuilt after a restore of the coordinator, so its options and rounds are not known"}
 	entries := []store.Entry{store.Record(runPrefix+run.Id, &records.Run{Run: run, Key: version.Key})}

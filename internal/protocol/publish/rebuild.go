@@ -143,10 +143,37 @@ func (r *recovery) assemble(claim *pb.Version, known Base) (_ Base, whole bool) 
 			found[p.flow.Tie], candidates = p, append(candidates, p.tie.GetFromArea(), p.tie.GetToArea())
 		}
 	}
+	for _, p := range frozenPieces(claim, known) {
+		if _, proven := found[p.flow.Tie]; !proven {
+			found[p.flow.Tie] = p
+		}
+	}
 	areas, _ := areasIn(certificate, candidates)
 	base := withPieces(claim, found, areas, certificate.Periods)
 	base.Basis.Scenario = certificate.Scenario
 	return base, len(found) == len(certificate.TieHashes)
+}
+
+// frozenPieces copies the ties of a version's absent areas from the version before, since neither end need have heard of
+// them. The signed key proves their flows. Their salts are lost, and so is the price at an end that was present.
+func frozenPieces(version *pb.Version, before Base) (pieces []piece) {
+	shift, absent := ShiftBetween(before.Version.Key, version.Key), version.Key.Absent
+	for _, flow := range FrozenFlows(before.Version.Flows, shift) {
+		tie := tieNamed(before.Basis.GetGrid().GetTies(), flow.Tie)
+		if before.Version.Number+1 != version.Number || tie == nil || !IsHeld(tie, absent) {
+			continue
+		}
+		if flow = proto.CloneOf(flow); flow.Prices != nil && !slices.Contains(absent, tie.FromArea) {
+			flow.Prices.FromPerMwh = KeptPast(nil, len(flow.Mw))
+		} else if flow.Prices != nil && !slices.Contains(absent, tie.ToArea) {
+			flow.Prices.ToPerMwh = KeptPast(nil, len(flow.Mw))
+		}
+		if shift > 0 { // Its limits in the new periods are not known.
+			tie = Fixed(tie, flow.Mw)
+		}
+		pieces = append(pieces, piece{tie, flow, &pb.Token{}})
+	}
+	return pieces
 }
 
 func withPieces(version *pb.Version, pieces map[string]piece, areas []string, periods uint32) Base {
@@ -178,7 +205,7 @@ func (r *recovery) whyIncomplete(base Base, known Base) error {
 			continue
 		}
 		lacking++
-		forgot := memory.GetRestored() || mayHaveVoted(memory) || memory.GetInstalledVersion() >= number && part(memory, base.Version) == nil
+		forgot := wentWithout(base.Version, area) || memory.GetRestored() || mayHaveVoted(memory) || memory.GetInstalledVersion() >= number && part(memory, base.Version) == nil
 		if left := later && !slices.Contains(staying, area); !forgot && !left {
 			awaited = append(awaited, area)
 		}

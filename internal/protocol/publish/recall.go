@@ -18,7 +18,7 @@ import (
 //
 // The area may also have forgotten a plan that it prepared for a run that is still open. A blank
 // one takes its place, so that the area does not answer alone until that run is decided.
-func (a Area) reconcile(ctx context.Context, s standing) error {
+func (a Area) reconcile(ctx context.Context, s position) error {
 	if err := a.checkBackup(ctx, s); err != nil {
 		return explain(ctx, a.Store, err)
 	}
@@ -41,6 +41,7 @@ func (a Area) reconcile(ctx context.Context, s standing) error {
 	change := reconciled()
 	change.If = append(change.If, store.CounterAt(installedKey, decisions.LatestVersion))
 	change.Put = append(change.Put, store.Entry{Key: founderInDoubtKey})
+	change.Delete = append(change.Delete, store.Key(standingPlanKey)) // It may have been revoked since the backup.
 	_, err = a.Store.Write(ctx, change)
 	return err
 }
@@ -49,7 +50,7 @@ func (a Area) reconcile(ctx context.Context, s standing) error {
 func blank(run string) store.Entry { return store.Entry{Key: preparedKey(&pb.PlanKey{Run: run})} }
 
 // checkBackup compares a restored area's service and last version with the coordinator's.
-func (a Area) checkBackup(ctx context.Context, s standing) error {
+func (a Area) checkBackup(ctx context.Context, s position) error {
 	var orders *records.RestoreOrders
 	if err := store.Read(ctx, a.Store, store.One(store.RestoreOrdersKey, &orders)); err != nil {
 		return err
@@ -92,10 +93,11 @@ func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Re
 	var founder bool
 	var service []byte
 	var prepared []*records.Prepared
+	var standing *pb.StandingVote
 	memory := &pb.Recollection{}
 	err := store.Read(ctx, a.Store, store.Count(installedKey, &memory.InstalledVersion),
 		store.Has(store.RestoredKey, &memory.Restored), store.Has(leavingKey, &memory.Leaving),
-		store.All(store.Under(preparedPrefix), &prepared), store.Has(founderKey, &founder),
+		store.All(store.Under(preparedPrefix), &prepared), store.Has(founderKey, &founder), store.One(standingVoteKey, &standing),
 		store.Bytes(store.HeardServiceKey, &service), store.Bytes(store.ServiceKey, &service))
 	if err == nil && !memory.Leaving && !memory.Restored && len(prepared) == 0 {
 		memory.Leaving, err = a.isNewcomer(ctx, memory.InstalledVersion)
@@ -106,7 +108,7 @@ func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Re
 	if err != nil {
 		return nil, err
 	}
-	memory.Service = ServiceToken(string(service))
+	memory.Service, memory.StandingThrough = ServiceToken(string(service)), standing.GetLastVersion()
 	for _, plan := range prepared {
 		memory.Prepared = append(memory.Prepared, &pb.Holding{Version: plan.Holding.GetVersion(), Ties: plan.Holding.GetTies()})
 	}

@@ -71,18 +71,42 @@ func intact(memory *pb.Recollection) bool {
 	return memory != nil && !memory.Restored && !memory.Leaving
 }
 
-// denies reports whether an intact area has neither a version's number nor a plan for it.
-func denies(memory *pb.Recollection, version *pb.Version) bool {
-	return intact(memory) && memory.InstalledVersion < version.Number && part(memory, version) == nil && !mayHaveVoted(memory)
+// denies reports whether an intact area, whose vote a version needed, has neither its number nor a plan for it.
+func (t Recollections) denies(area string, version *pb.Version) bool {
+	memory := t[area]
+	return intact(memory) && !wentWithout(version, area) && memory.InstalledVersion < version.Number && part(memory, version) == nil && !mayHaveVoted(memory)
 }
 
-// inDoubt reports whether the lost coordinator may have committed one version more than any area
-// has installed: that is, whether every member may have prepared a plan for it.
-func (t Recollections) inDoubt(newest uint64, members []string) bool {
-	prepared := func(memory *pb.Recollection) bool {
-		return memory.InstalledVersion == newest && len(memory.Prepared) > 0
+// allowed returns the highest number that an intact area's votes can have let commit.
+func allowed(memory *pb.Recollection) uint64 {
+	highest := max(memory.InstalledVersion, memory.StandingThrough)
+	for _, plan := range memory.Prepared {
+		highest = max(highest, memory.InstalledVersion+1, plan.Version.GetStandingThrough())
 	}
-	return len(t.that(prepared)) > 0 && !slices.ContainsFunc(members, func(area string) bool { return intact(t[area]) && !prepared(t[area]) })
+	if mayHaveVoted(memory) {
+		return max(highest, memory.InstalledVersion+1+VoteLasts)
+	}
+	return highest
+}
+
+// ceiling returns the highest number that the lost coordinator may have used, given the newest that any area has installed.
+//
+// Some member votes in person for each version. If all are intact, one would still have its plan for the next. Otherwise
+// the others may have gone on for as long as the intact members' standing votes allow.
+func (t Recollections) ceiling(newest uint64, members []string) uint64 {
+	witnesses := slices.DeleteFunc(slices.Clone(members), func(area string) bool { return !intact(t[area]) })
+	ceiling := newest
+	if 0 < len(witnesses) && len(witnesses) < len(members) {
+		ceiling += 1 + VoteLasts
+	} else if len(t.that(func(memory *pb.Recollection) bool {
+		return memory.InstalledVersion == newest && len(memory.Prepared) > 0
+	})) > 0 {
+		ceiling++
+	}
+	for _, area := range witnesses {
+		ceiling = min(ceiling, allowed(t[area]))
+	}
+	return max(ceiling, newest)
 }
 
 // heading is what names a version, whichever release committed it.

@@ -18,7 +18,7 @@ import (
 //
 //  1. checks that the backup is of their service and their history: history.go;
 //  2. takes each later version from its archive, or rebuilds it from its certificate: rebuild.go;
-//  3. passes over a number that it may have used, since no signature shows that a version is the latest.
+//  3. passes over the numbers that it may have used, since no signature shows that a version is the latest.
 
 // recovery is one step of that, with one set of replies.
 type recovery struct {
@@ -70,9 +70,13 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 		return err
 	}
 	// The prepared plans cannot fill a number that is in doubt, because their run may have been refused. Nor may the latest be void.
-	if r.areas.inDoubt(latest, r.membersAfter(known)) || known.Version.Number < latest {
-		change := appending(r.void(latest+1, known), r.repeat(latest+2, known))
-		change.Put = append(change.Put, store.Counter(UnheardKey, latest+2))
+	if ceiling := r.areas.ceiling(latest, r.membersAfter(known)); ceiling > latest || known.Version.Number < latest {
+		var voids []Base
+		for latest++; len(voids) == 0 || latest <= ceiling; latest++ {
+			voids = append(voids, r.void(latest, known))
+		}
+		change := appending(append(voids, r.repeat(latest, known))...)
+		change.Put = append(change.Put, store.Counter(UnheardKey, latest))
 		if err := r.append(ctx, change); err != nil {
 			return err
 		}
@@ -87,6 +91,9 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	}
 	change := reconciled()
 	change.Put = append(change.Put, store.Entry{Key: store.ServiceKey, Value: []byte(r.serviceAfter(known))})
+	if change.Delete = append(change.Delete, store.Key(latestVotesKey)); latest > 0 {
+		change.Put = append(change.Put, store.Counter(allRevokedKey, latest))
+	}
 	_, err = r.Store.Write(ctx, change)
 	return err
 }
@@ -126,8 +133,8 @@ func (r *recovery) appendRebuilt(ctx context.Context, base Base) error {
 		return err
 	}
 	run := open[0].Run
-	run.Decided, run.Flows, run.GapBound = timestamppb.New(read.Latest), version.Flows, math.Inf(1)
-	run.Held, run.NoGapBound = version.Key.Held, lostInRestore
+	run.Decided, run.Flows, run.GapBound = timestamppb.New(read.Latest), WithoutTails(version.Flows), math.Inf(1)
+	run.Held, run.Absent, run.NoGapBound = version.Key.Held, version.Key.Absent, lostInRestore
 	if version.Origin != nil {
 		run.Decided = fromUnixMS(version.Origin.DecidedUnixMs)
 	}

@@ -339,7 +339,7 @@ func TestVersionsThatAreTooLargeForOneMessageTakeSeveral(t *testing.T) {
 	wide.Periods = versionBytesPerMessage / 8 / 2
 	p, area := past{}.then(founding, slices.Repeat([]*pb.Grid{wide}, 5)...), Area{Store: storetest.Memory{}}
 	for _, base := range p {
-		if err := area.install(t.Context(), base.partFor("a")); err != nil {
+		if err := area.install(t.Context(), base.partFor("a"), 0); err != nil {
 			t.Fatal(err)
 		}
 	}

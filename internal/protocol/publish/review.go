@@ -118,7 +118,7 @@ func (l Ledger) VersionDetail(ctx context.Context, number uint64) (*pb.GetDetail
 	if err := store.Read(ctx, l.Store, store.One(runPrefix+base.Version.Key.GetRun(), &record)); err != nil {
 		return nil, err
 	}
-	return detail(maker(base.Version, record.GetRun()), base.Version.Flows, base.Basis), nil
+	return detail(maker(base.Version, record.GetRun()), WithoutTails(base.Version.Flows), base.Basis), nil
 }
 
 // RunDetail reads all that is public about a run.

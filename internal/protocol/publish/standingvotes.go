@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
@@ -23,7 +25,22 @@ const VoteLasts = 96
 // allRevokedKey is revokedKey for every area. A restore sets it, since the backup may lack a revocation.
 const allRevokedKey = "votes-revoked"
 
+// latestVotesKey has a copy of the latest version's list, so that a status need not read its large basis.
+const latestVotesKey = "votes"
+
 func revokedKey(area string) string { return allRevokedKey + "/" + area }
+
+// NewVote returns the standing vote that an area gives with a proposal, having confirmed a tail of so many periods.
+func NewVote(area string, key *pb.PlanKey, periods, tail uint32) *pb.StandingVote {
+	vote := &pb.StandingVote{Area: area, Version: key.BaseVersion + 1, LastVersion: key.BaseVersion + 1 + VoteLasts}
+	if key.StartUnixMs != 0 {
+		vote.Until = fromUnixMS(key.StartUnixMs + int64(periods+tail)*key.PeriodMs)
+	}
+	if tail > 0 {
+		vote.RolledStart = fromUnixMS(key.StartUnixMs + int64(tail)*key.PeriodMs)
+	}
+	return vote
+}
 
 // StandingVote returns the one that the version lists for an area, or nil. It may have been revoked since.
 func (b Base) StandingVote(area string) *pb.StandingVote {
@@ -34,10 +51,82 @@ func (b Base) StandingVote(area string) *pb.StandingVote {
 	return nil
 }
 
+// WhyNoVote says why the version lists no vote of an area that covers the next one, on a given horizon. Otherwise it returns "".
+func (b Base) WhyNoVote(area string, startUnixMS int64) string {
+	switch vote := b.StandingVote(area); {
+	case vote == nil:
+		return "it has no standing vote"
+	case vote.LastVersion <= b.Version.Number:
+		return fmt.Sprintf("its standing vote of version %d has lasted its %d versions", vote.Version, VoteLasts)
+	case startUnixMS == b.Version.Key.StartUnixMs:
+	case vote.RolledStart == nil:
+		return fmt.Sprintf("its standing vote of version %d does not cover this run's periods", vote.Version)
+	case vote.RolledStart.AsTime().UnixMilli() != startUnixMS:
+		return fmt.Sprintf("its standing vote of version %d covers only a roll to %s", vote.Version, vote.RolledStart.AsTime().Format(time.RFC3339))
+	}
+	return ""
+}
+
+// countStandingVotes checks that those of a proposal's absent areas count for it. The deciding write must have its conditions.
+func (l Ledger) countStandingVotes(ctx context.Context, proposal *records.Proposal) ([]store.Condition, error) {
+	key, grid := proposal.Key, proposal.Basis.GetGrid()
+	if len(key.Absent) == 0 {
+		return nil, nil
+	}
+	base, err := l.Base(ctx, key.BaseVersion)
+	if err != nil {
+		return nil, err
+	}
+	inPerson := func(area string) bool { return slices.Contains(grid.Areas, area) && !slices.Contains(key.Absent, area) }
+	if !slices.ContainsFunc(base.Areas(), inPerson) { // A restore counts on that.
+		return nil, ErrVoteFell
+	}
+	frozen := FrozenFlows(base.Version.Flows, ShiftBetween(base.Version.Key, key))
+	var votes []*pb.StandingVote
+	for _, area := range key.Absent {
+		then, now := FlowsOn(TiesOf(area, base.Basis.GetGrid()), frozen), FlowsOn(TiesOf(area, grid), proposal.Flows)
+		if key.StartUnixMs != base.Version.Key.GetStartUnixMs() { // The vote covers no further roll.
+			now = WithoutTails(now)
+		}
+		if votes = append(votes, base.StandingVote(area)); base.WhyNoVote(area, key.StartUnixMs) != "" || !SameMW(then, now) {
+			return nil, fmt.Errorf("%s: %w", area, ErrVoteFell)
+		}
+	}
+	votes, unrevoked, err := l.readRevocations(ctx, votes)
+	if err == nil && slices.ContainsFunc(votes, (*pb.StandingVote).GetRevoked) {
+		err = ErrVoteFell
+	}
+	return unrevoked, err
+}
+
 // StandingVotes returns those that a version lists, and says which are revoked.
 func (l Ledger) StandingVotes(ctx context.Context, base Base) ([]*pb.StandingVote, error) {
+	if base.Version.GetRepeats() != 0 {
+		return nil, nil
+	}
 	votes, _, err := l.readRevocations(ctx, base.Basis.GetStandingVotes())
 	return votes, err
+}
+
+// LatestVotes describes the latest version for a status.
+type LatestVotes struct {
+	Version uint64
+	Votes   []*pb.StandingVote
+	Absent  []string
+}
+
+// LatestVotes reads that. After a restore it has no votes.
+func (l Ledger) LatestVotes(ctx context.Context) (latest LatestVotes, err error) {
+	var listed *records.Basis
+	if err = store.Read(ctx, l.Store, store.Count(latestKey, &latest.Version), store.One(latestVotesKey, &listed)); err == nil {
+		latest.Votes, _, err = l.readRevocations(ctx, listed.GetStandingVotes())
+	}
+	for _, vote := range latest.Votes {
+		if vote.Version < latest.Version {
+			latest.Absent = append(latest.Absent, vote.Area)
+		}
+	}
+	return latest, err
 }
 
 // readRevocations marks copies of some votes. Its conditions hold until one of those areas revokes another.

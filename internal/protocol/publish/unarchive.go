@@ -86,7 +86,7 @@ func (r *recovery) allows(archived, known Base) bool {
 	}
 	members := slices.Concat(archived.Areas(), known.Areas())
 	for area, memory := range r.areas {
-		if differ(installed(memory, version.Number), version) || byVote(version) && slices.Contains(archived.Areas(), area) && denies(memory, version) {
+		if differ(installed(memory, version.Number), version) || byVote(version) && slices.Contains(archived.Areas(), area) && r.areas.denies(area, version) {
 			return false
 		}
 	}

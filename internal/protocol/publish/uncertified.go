@@ -35,7 +35,7 @@ func (r *recovery) takesOnWord(version *pb.Version, known Base) bool {
 		return false
 	}
 	members := r.membersAfter(known)
-	denied := byVote(version) && slices.ContainsFunc(members, func(area string) bool { return denies(r.areas[area], version) })
+	denied := byVote(version) && slices.ContainsFunc(members, func(area string) bool { return r.areas.denies(area, version) })
 	signedByNext := r.areas.that(func(memory *pb.Recollection) bool {
 		next := installed(memory, version.Number+1)
 		return r.isTrusted(next.GetCertificate(), known) && proto.Equal(next.Certificate.Previous, link(version)) && isSigned(next)

@@ -96,8 +96,8 @@ func scheduleOf(number uint64, version *pb.Version) (*pb.Schedule, error) {
 		return nil, fmt.Errorf("version %d: %w", number, errVoid)
 	}
 	return &pb.Schedule{
-		Version: number, Flows: version.Flows, Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key),
-		Absent: version.Absent, Held: version.Key.GetHeld(),
+		Version: number, Flows: WithoutTails(version.Flows), Start: StartOf(version.Key), PeriodMinutes: periodMinutes(version.Key),
+		Absent: version.Absent, Held: version.Key.GetHeld(), AbsentAreas: version.Key.GetAbsent(),
 	}, nil
 }
 

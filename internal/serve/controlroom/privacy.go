@@ -43,6 +43,9 @@ func redact(area string, response proto.Message) {
 			// The area that answers first and least, or last, is the one with no schedule or a hard one.
 			m.WaitingFor = slices.DeleteFunc(m.WaitingFor, isOther)
 			maps.DeleteFunc(m.Solves, func(name string, _ uint32) bool { return isOther(name) })
+			if cause, _, stuck := strings.Cut(m.Stuck, coordinator.CannotHoldClause); stuck && coordinator.WhyNotHeld("; "+m.Stuck, area) == "" {
+				m.Stuck = cause + coordinator.CannotHoldClause
+			}
 		case *pb.Progress_Sample:
 			if isOther(m.WaitedFor) {
 				m.WaitedFor = ""
@@ -85,6 +88,9 @@ func redact(area string, response proto.Message) {
 		case *pb.GetHealthResponse_Area:
 			m.CertificateExpiring = m.CertificateExpiring && !isOther(m.Name)
 			m.StoreFilling = m.StoreFilling && !isOther(m.Name)
+			if isOther(m.Name) {
+				m.StandingVote = nil // A revocation betrays a trip.
+			}
 			// That an area is down is public. While it is up, this would show when it answers.
 			if isOther(m.Name) && m.State == pb.GetHealthResponse_Area_STATE_ATTENDING {
 				m.LastHeard = nil

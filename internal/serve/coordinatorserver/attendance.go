@@ -78,7 +78,8 @@ func (s *session) describe(area *pb.GetHealthResponse_Area) {
 	}
 	area.State, area.RelayedBy = s.state(area.Name), s.relayOf(area.Name)
 	if leader, reconciled := s.machine.(*coordinator.Leader); reconciled {
-		area.Held = slices.Contains(leader.Stats().Held, area.Name)
+		stats := leader.Stats()
+		area.Held, area.Absent, area.StandingVote = slices.Contains(stats.Held, area.Name), slices.Contains(stats.Absent, area.Name), leader.StandingVote(area.Name)
 	}
 	if err := s.mismatch(area.Name); err != nil {
 		area.Mismatch = err.Error()

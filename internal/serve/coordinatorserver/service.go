@@ -239,7 +239,12 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	if err == nil {
 		unconfirmed, err = publish.FilesUnconfirmed(ctx, s.frontend.Ledger.Store)
 	}
+	var votes publish.LatestVotes
+	if err == nil && !s.border.doubt.stands() {
+		votes, err = s.frontend.Ledger.LatestVotes(ctx)
+	}
 	return &pb.GetStatusResponse{
+		StandingVotes: votes.Votes, AbsentAreas: votes.Absent, LatestVersion: votes.Version,
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, AttendingAreas: names,
 		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
 		Mismatches: s.border.gatewayMismatches(),

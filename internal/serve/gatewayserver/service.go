@@ -87,7 +87,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 	})
 	s := &Service{
 		node: node, replica: r,
-		area:       publish.Area{Store: archive.Behind(store.Reconciled(migration.Awaited(r, node)), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
+		area:       publish.Area{Name: node.Area, Store: archive.Behind(store.Reconciled(migration.Awaited(r, node)), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
 		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: archive.NewKeeper(r, node, log), log: log},
 	}
 	s.area.MayBeExpelled = coordinator.reception.mayBeExpelled
@@ -126,6 +126,10 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) GetSchedule(ctx context.Context, request *pb.GetScheduleRequest) (*pb.GetScheduleResponse, error) {
+	if request.InForce && request.Version == 0 && request.After == nil {
+		schedule, _, err := s.area.InForce(ctx)
+		return &pb.GetScheduleResponse{Schedule: schedule}, err
+	}
 	return rpc.GetSchedule(ctx, s.area, s.replica, request)
 }
 
@@ -151,8 +155,13 @@ func (s *Service) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.Ge
 	if err == nil {
 		noFile, noTies, err = gateway.Lacks(ctx, s.area.Store)
 	}
+	var votes []*pb.StandingVote
+	if err == nil {
+		votes, err = gateway.StandingVotes(ctx, s.area)
+	}
 	return &pb.GetStatusResponse{
-		NoFile: noFile, NoAcceptedTies: noTies,
+		StandingVotes: votes,
+		NoFile:        noFile, NoAcceptedTies: noTies,
 		Node: s.node.Name, Leader: claim.Leader, Epoch: claim.Epoch, Workers: names,
 		Links: presence.Links(s.replica), FilesUnconfirmed: unconfirmed, Expiries: presence.Expiries(s.node.Credentials),
 		Mismatches: s.leadership.mismatchTexts(),

@@ -113,7 +113,7 @@ func TestOneReplicasWordDropsNoPreparedPlan(t *testing.T) {
 	} {
 		area := publish.Area{Store: storetest.Memory{}, Poll: groupOf(t, c.replies).poll}
 		_, err := area.Store.Write(t.Context(), publish.Join("r"))
-		err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, &pb.Prepare{Key: &pb.PlanKey{Run: "r"}}, []byte("plan")))
+		err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, &pb.Prepare{Key: &pb.PlanKey{Run: "r"}}, []byte("plan"), nil))
 		_, applied := area.ApplyNews(t.Context(), over)
 		held, recalled := area.Recall(t.Context(), 0)
 		if err = errors.Join(err, applied, recalled); err != nil || len(held.Prepared) != c.kept {
@@ -132,7 +132,7 @@ func prepare(t *testing.T, area publish.Area) *pb.Version {
 	version.Ties = grid.Ties
 	order := &pb.Prepare{Key: version.Key, Flows: version.Flows}
 	_, err := area.Store.Write(t.Context(), publish.Join("r"))
-	if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, order, []byte("plan"))); err != nil {
+	if err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r"}, order, []byte("plan"), nil)); err != nil {
 		t.Fatal(err)
 	}
 	return version
@@ -359,7 +359,7 @@ func TestOneReplicasWordDropsNoPlanOfAWhatIf(t *testing.T) {
 		area := hearingFirst(groupOf(t, c.replies))
 		_, err := area.Store.Write(t.Context(), publish.Join("r"))
 		for _, key := range c.votes {
-			err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r", WhatIf: true}, &pb.Prepare{Key: key}, []byte{byte(key.Epoch)}))
+			err = errors.Join(err, area.Prepare(t.Context(), &pb.Brief{Run: "r", WhatIf: true}, &pb.Prepare{Key: key}, []byte{byte(key.Epoch)}, nil))
 		}
 		if _, applied := area.ApplyNews(t.Context(), c.replies[0]); err != nil || applied != nil {
 			t.Fatal(err, applied)

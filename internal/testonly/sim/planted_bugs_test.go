@@ -73,7 +73,7 @@ var plantedBugs = []struct {
 	},
 	{
 		"a restore uses a number that is in doubt", "protocol/publish/restore.go",
-		"if r.areas.inDoubt(latest, r.membersAfter(known)) ||", "if", "BROKEN",
+		"ceiling > latest ||", "", "BROKEN",
 	},
 	{
 		"a gateway lets out offers without consent", "protocol/gateway/consent.go",

@@ -56,7 +56,7 @@ func TestTwoPublishingRunsOverlap(t *testing.T) {
 			// Every area has prepared the slow run's plan on version 1, but its decision is held up.
 			slow := s.submit(story.request(time.Minute))
 			s.until(beforeDecision, func(*leader) { s.stall = 2 * time.Second })
-			s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
+			s.wantCommitted(s.submit(dayAhead(time.Minute/2)), 2) // With a later deadline it would wait its turn.
 
 			outcome := s.wantCommitted(slow, 3)
 			s.wantSolves(s.north, story.solves)

@@ -306,7 +306,7 @@ func (w *world) anyReplica(g *group) store.Store {
 func (w *world) ledger() publish.Ledger { return publish.Ledger{Store: w.anyReplica(w.coordinator)} }
 
 func (w *world) gateway(g *group) publish.Area {
-	return publish.Area{Store: w.anyReplica(g), Inquire: w.inquirer(g), Poll: w.poller(g)}
+	return publish.Area{Name: g.area, Store: w.anyReplica(g), Inquire: w.inquirer(g), Poll: w.poller(g)}
 }
 
 func (w *world) inquirer(g *group) func(context.Context, *pb.Inquiry) (*pb.Decisions, error) {

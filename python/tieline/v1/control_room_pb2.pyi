@@ -331,7 +331,7 @@ class GetChangesResponse(_message.Message):
     REFUSED_RUNS_FIELD_NUMBER: _builtins.int
     COORDINATOR_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     version: _builtins.int
-    """The latest version, or 0."""
+    """The latest version, or 0. At a gateway it is that of the flows in force: see GetScheduleRequest."""
     incomparable: _builtins.str
     """Why today's public files cannot be compared with the version's, as when its scenario has been deleted."""
     files_changed: _builtins.bool

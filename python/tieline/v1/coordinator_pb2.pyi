@@ -44,6 +44,7 @@ class Grid(_message.Message):
     TIES_BEFORE_FIELD_NUMBER: _builtins.int
     LISTED_SERIES_FIELD_NUMBER: _builtins.int
     DAY_FIELD_NUMBER: _builtins.int
+    ROLLED_FIELD_NUMBER: _builtins.int
     KEPT_TIES_FIELD_NUMBER: _builtins.int
     LIMITS_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
@@ -97,6 +98,10 @@ class Grid(_message.Message):
         """Only in a run's own copy of the grid: the timetable's `day`."""
 
     @_builtins.property
+    def rolled(self) -> Global___Grid:
+        """Only in a publishing run's own copy of the grid: the grid over the horizon of the next roll, if it has data for that."""
+
+    @_builtins.property
     def kept_ties(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """Only in `next_grid`: the closed ties that the run lists only for the periods that it keeps. An area need not accept them."""
 
@@ -121,12 +126,13 @@ class Grid(_message.Message):
         ties_before: _abc.Iterable[_border_pb2.Tie] | None = ...,
         listed_series: _abc.Iterable[Global___TieSeries] | None = ...,
         day: _duration_pb2.Duration | None = ...,
+        rolled: Global___Grid | None = ...,
         kept_ties: _abc.Iterable[_builtins.str] | None = ...,
         limits: _abc.Iterable[Global___Limit] | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "forgotten_outages", b"forgotten_outages", "start", b"start"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "forgotten_outages", b"forgotten_outages", "rolled", b"rolled", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "kept_ties", b"kept_ties", "leaving_areas", b"leaving_areas", "limits", b"limits", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "kept_ties", b"kept_ties", "leaving_areas", b"leaving_areas", "limits", b"limits", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "rolled", b"rolled", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -660,6 +666,7 @@ class Progress(_message.Message):
     WARM_FIELD_NUMBER: _builtins.int
     HISTORY_FIELD_NUMBER: _builtins.int
     CHECKPOINT_FAILING_FIELD_NUMBER: _builtins.int
+    STUCK_FIELD_NUMBER: _builtins.int
     stage: Global___Progress.Stage.ValueType
     round: _builtins.int
     mismatch_mw: _builtins.float
@@ -670,6 +677,8 @@ class Progress(_message.Message):
     """
     checkpoint_failing: _builtins.bool
     """The run's latest checkpoint could not be stored, so a failover would lose the rounds since the one before."""
+    stuck: _builtins.str
+    """Unless it is empty, the run will be refused if an area does not come back. It says which, and why the run needs it."""
     @_builtins.property
     def waiting_for(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -691,10 +700,11 @@ class Progress(_message.Message):
         warm: _builtins.bool = ...,
         history: _abc.Iterable[Global___Progress.Sample] | None = ...,
         checkpoint_failing: _builtins.bool = ...,
+        stuck: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["checkpoint_failing", b"checkpoint_failing", "history", b"history", "mismatch_mw", b"mismatch_mw", "round", b"round", "solves", b"solves", "stage", b"stage", "waiting_for", b"waiting_for", "warm", b"warm"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["checkpoint_failing", b"checkpoint_failing", "history", b"history", "mismatch_mw", b"mismatch_mw", "round", b"round", "solves", b"solves", "stage", b"stage", "stuck", b"stuck", "waiting_for", b"waiting_for", "warm", b"warm"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

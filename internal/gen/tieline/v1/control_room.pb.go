@@ -692,7 +692,7 @@ func (*GetChangesRequest) Descriptor() ([]byte, []int) {
 
 type GetChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The latest version, or 0.
+	// The latest version, or 0. At a gateway it is that of the flows in force: see GetScheduleRequest.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// At the coordinator: the ties that grid.json, the version's scenario or the outages now describe otherwise than the
 	// version's run had them. Each has its limits of today, over the version's horizon and in its direction.

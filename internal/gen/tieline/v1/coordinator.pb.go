@@ -353,6 +353,8 @@ type Grid struct {
 	ListedSeries []*TieSeries `protobuf:"bytes,70,rep,name=listed_series,json=listedSeries,proto3" json:"listed_series,omitempty"`
 	// Only in a run's own copy of the grid: the timetable's `day`.
 	Day *durationpb.Duration `protobuf:"bytes,71,opt,name=day,proto3" json:"day,omitempty"`
+	// Only in a publishing run's own copy of the grid: the grid over the horizon of the next roll, if it has data for that.
+	Rolled *Grid `protobuf:"bytes,72,opt,name=rolled,proto3" json:"rolled,omitempty"`
 	// Only in `next_grid`: the closed ties that the run lists only for the periods that it keeps. An area need not accept them.
 	KeptTies []string `protobuf:"bytes,80,rep,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
 	// Sorted by name.
@@ -485,6 +487,13 @@ func (x *Grid) GetListedSeries() []*TieSeries {
 func (x *Grid) GetDay() *durationpb.Duration {
 	if x != nil {
 		return x.Day
+	}
+	return nil
+}
+
+func (x *Grid) GetRolled() *Grid {
+	if x != nil {
+		return x.Rolled
 	}
 	return nil
 }
@@ -1286,8 +1295,10 @@ type Progress struct {
 	History []*Progress_Sample `protobuf:"bytes,7,rep,name=history,proto3" json:"history,omitempty"`
 	// The run's latest checkpoint could not be stored, so a failover would lose the rounds since the one before.
 	CheckpointFailing bool `protobuf:"varint,80,opt,name=checkpoint_failing,json=checkpointFailing,proto3" json:"checkpoint_failing,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless it is empty, the run will be refused if an area does not come back. It says which, and why the run needs it.
+	Stuck         string `protobuf:"bytes,81,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1374,6 +1385,13 @@ func (x *Progress) GetCheckpointFailing() bool {
 		return x.CheckpointFailing
 	}
 	return false
+}
+
+func (x *Progress) GetStuck() string {
+	if x != nil {
+		return x.Stuck
+	}
+	return ""
 }
 
 // Run is one attempt to reach a schedule by a deadline.
@@ -4684,7 +4702,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xcc\x05\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xf6\x05\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -4701,7 +4719,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\vties_before\x187 \x03(\v2\x0f.tieline.v1.TieR\n" +
 	"tiesBefore\x12:\n" +
 	"\rlisted_series\x18F \x03(\v2\x15.tieline.v1.TieSeriesR\flistedSeries\x12+\n" +
-	"\x03day\x18G \x01(\v2\x19.google.protobuf.DurationR\x03day\x12\x1b\n" +
+	"\x03day\x18G \x01(\v2\x19.google.protobuf.DurationR\x03day\x12(\n" +
+	"\x06rolled\x18H \x01(\v2\x10.tieline.v1.GridR\x06rolled\x12\x1b\n" +
 	"\tkept_ties\x18P \x03(\tR\bkeptTies\x12)\n" +
 	"\x06limits\x18Z \x03(\v2\x11.tieline.v1.LimitR\x06limitsJ\x04\b4\x105\"\xd5\x01\n" +
 	"\x05Limit\x12\x12\n" +
@@ -4769,7 +4788,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\atrouble\x18\a \x01(\tR\atrouble\x12\x1e\n" +
 	"\n" +
 	"replanning\x18\b \x01(\bR\n" +
-	"replanning\"\xba\a\n" +
+	"replanning\"\xd0\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -4780,7 +4799,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06solves\x18\x05 \x03(\v2 .tieline.v1.Progress.SolvesEntryR\x06solves\x12\x12\n" +
 	"\x04warm\x18\x06 \x01(\bR\x04warm\x125\n" +
 	"\ahistory\x18\a \x03(\v2\x1b.tieline.v1.Progress.SampleR\ahistory\x12-\n" +
-	"\x12checkpoint_failing\x18P \x01(\bR\x11checkpointFailing\x1a9\n" +
+	"\x12checkpoint_failing\x18P \x01(\bR\x11checkpointFailing\x12\x14\n" +
+	"\x05stuck\x18Q \x01(\tR\x05stuck\x1a9\n" +
 	"\vSolvesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a\xa9\x03\n" +
@@ -5191,138 +5211,139 @@ var file_tieline_v1_coordinator_proto_depIdxs = []int32{
 	67,  // 5: tieline.v1.Grid.ties_before:type_name -> tieline.v1.Tie
 	8,   // 6: tieline.v1.Grid.listed_series:type_name -> tieline.v1.TieSeries
 	69,  // 7: tieline.v1.Grid.day:type_name -> google.protobuf.Duration
-	6,   // 8: tieline.v1.Grid.limits:type_name -> tieline.v1.Limit
-	63,  // 9: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
-	63,  // 10: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
-	8,   // 11: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
-	68,  // 12: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
-	68,  // 13: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
-	68,  // 14: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
-	13,  // 15: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
-	8,   // 16: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
-	68,  // 17: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
-	12,  // 18: tieline.v1.GridPatch.limits:type_name -> tieline.v1.LimitPatch
-	6,   // 19: tieline.v1.LimitPatch.limit:type_name -> tieline.v1.Limit
-	67,  // 20: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
-	70,  // 21: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
-	68,  // 22: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
-	7,   // 23: tieline.v1.Schedule.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	68,  // 24: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
-	68,  // 25: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
-	0,   // 26: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
-	64,  // 27: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
-	65,  // 28: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
-	37,  // 29: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
-	68,  // 30: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
-	68,  // 31: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
-	68,  // 32: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
-	16,  // 33: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
-	1,   // 34: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
-	2,   // 35: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
-	70,  // 36: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
-	68,  // 37: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
-	20,  // 38: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
-	7,   // 39: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	69,  // 40: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
-	69,  // 41: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
-	69,  // 42: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
-	69,  // 43: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
-	69,  // 44: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
-	18,  // 45: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
-	3,   // 46: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
-	68,  // 47: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
-	68,  // 48: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
-	4,   // 49: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
-	5,   // 50: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
-	71,  // 51: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
-	5,   // 52: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
-	37,  // 53: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
-	11,  // 54: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
-	71,  // 55: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	71,  // 56: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
-	10,  // 57: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
-	10,  // 58: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
-	10,  // 59: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
-	71,  // 60: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
-	10,  // 61: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
-	68,  // 62: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
-	5,   // 63: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
-	9,   // 64: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
-	71,  // 65: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
-	69,  // 66: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
-	68,  // 67: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
-	18,  // 68: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
-	17,  // 69: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
-	69,  // 70: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
-	17,  // 71: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
-	17,  // 72: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
-	65,  // 73: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
-	17,  // 74: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
-	17,  // 75: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
-	69,  // 76: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
-	14,  // 77: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
-	71,  // 78: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
-	69,  // 79: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
-	51,  // 80: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
-	71,  // 81: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
-	51,  // 82: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
-	19,  // 83: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
-	71,  // 84: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
-	19,  // 85: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
-	20,  // 86: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
-	20,  // 87: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
-	66,  // 88: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
-	72,  // 89: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
-	62,  // 90: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
-	15,  // 91: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
-	0,   // 92: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
-	21,  // 93: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
-	23,  // 94: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
-	25,  // 95: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
-	27,  // 96: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
-	29,  // 97: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
-	31,  // 98: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
-	33,  // 99: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
-	35,  // 100: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
-	37,  // 101: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
-	39,  // 102: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
-	41,  // 103: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
-	43,  // 104: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
-	45,  // 105: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
-	47,  // 106: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
-	52,  // 107: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
-	54,  // 108: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
-	56,  // 109: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
-	58,  // 110: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
-	49,  // 111: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
-	73,  // 112: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
-	60,  // 113: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
-	22,  // 114: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
-	24,  // 115: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
-	26,  // 116: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
-	28,  // 117: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
-	30,  // 118: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
-	32,  // 119: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
-	34,  // 120: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
-	36,  // 121: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
-	38,  // 122: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
-	40,  // 123: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
-	42,  // 124: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
-	44,  // 125: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
-	46,  // 126: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
-	48,  // 127: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
-	53,  // 128: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
-	55,  // 129: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
-	57,  // 130: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
-	59,  // 131: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
-	50,  // 132: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
-	74,  // 133: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
-	61,  // 134: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
-	114, // [114:135] is the sub-list for method output_type
-	93,  // [93:114] is the sub-list for method input_type
-	93,  // [93:93] is the sub-list for extension type_name
-	93,  // [93:93] is the sub-list for extension extendee
-	0,   // [0:93] is the sub-list for field type_name
+	5,   // 8: tieline.v1.Grid.rolled:type_name -> tieline.v1.Grid
+	6,   // 9: tieline.v1.Grid.limits:type_name -> tieline.v1.Limit
+	63,  // 10: tieline.v1.Limit.ties:type_name -> tieline.v1.Limit.Weight
+	63,  // 11: tieline.v1.Limit.net_exports:type_name -> tieline.v1.Limit.Weight
+	8,   // 12: tieline.v1.SeriesEnd.series:type_name -> tieline.v1.TieSeries
+	68,  // 13: tieline.v1.SeriesEnd.end:type_name -> google.protobuf.Timestamp
+	68,  // 14: tieline.v1.TieOutage.from:type_name -> google.protobuf.Timestamp
+	68,  // 15: tieline.v1.TieOutage.until:type_name -> google.protobuf.Timestamp
+	13,  // 16: tieline.v1.GridPatch.ties:type_name -> tieline.v1.TiePatch
+	8,   // 17: tieline.v1.GridPatch.listed_series:type_name -> tieline.v1.TieSeries
+	68,  // 18: tieline.v1.GridPatch.start:type_name -> google.protobuf.Timestamp
+	12,  // 19: tieline.v1.GridPatch.limits:type_name -> tieline.v1.LimitPatch
+	6,   // 20: tieline.v1.LimitPatch.limit:type_name -> tieline.v1.Limit
+	67,  // 21: tieline.v1.TiePatch.tie:type_name -> tieline.v1.Tie
+	70,  // 22: tieline.v1.Schedule.flows:type_name -> tieline.v1.Flow
+	68,  // 23: tieline.v1.Schedule.start:type_name -> google.protobuf.Timestamp
+	7,   // 24: tieline.v1.Schedule.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	68,  // 25: tieline.v1.StandingVote.rolled_start:type_name -> google.protobuf.Timestamp
+	68,  // 26: tieline.v1.StandingVote.until:type_name -> google.protobuf.Timestamp
+	0,   // 27: tieline.v1.Progress.stage:type_name -> tieline.v1.Progress.Stage
+	64,  // 28: tieline.v1.Progress.solves:type_name -> tieline.v1.Progress.SolvesEntry
+	65,  // 29: tieline.v1.Progress.history:type_name -> tieline.v1.Progress.Sample
+	37,  // 30: tieline.v1.Run.request:type_name -> tieline.v1.SubmitRunRequest
+	68,  // 31: tieline.v1.Run.submitted:type_name -> google.protobuf.Timestamp
+	68,  // 32: tieline.v1.Run.deadline:type_name -> google.protobuf.Timestamp
+	68,  // 33: tieline.v1.Run.decided:type_name -> google.protobuf.Timestamp
+	16,  // 34: tieline.v1.Run.progress:type_name -> tieline.v1.Progress
+	1,   // 35: tieline.v1.Run.outcome:type_name -> tieline.v1.Run.Outcome
+	2,   // 36: tieline.v1.Run.refusal:type_name -> tieline.v1.Run.Refusal
+	70,  // 37: tieline.v1.Run.flows:type_name -> tieline.v1.Flow
+	68,  // 38: tieline.v1.Run.start:type_name -> google.protobuf.Timestamp
+	20,  // 39: tieline.v1.Run.slot:type_name -> tieline.v1.Slot
+	7,   // 40: tieline.v1.Run.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	69,  // 41: tieline.v1.Improvement.most_time:type_name -> google.protobuf.Duration
+	69,  // 42: tieline.v1.Timetable.day_ahead_closes:type_name -> google.protobuf.Duration
+	69,  // 43: tieline.v1.Timetable.day_ahead_takes:type_name -> google.protobuf.Duration
+	69,  // 44: tieline.v1.Timetable.intraday_every:type_name -> google.protobuf.Duration
+	69,  // 45: tieline.v1.Timetable.day:type_name -> google.protobuf.Duration
+	18,  // 46: tieline.v1.Timetable.improvement:type_name -> tieline.v1.Improvement
+	3,   // 47: tieline.v1.Slot.kind:type_name -> tieline.v1.Slot.Kind
+	68,  // 48: tieline.v1.Slot.opens:type_name -> google.protobuf.Timestamp
+	68,  // 49: tieline.v1.Slot.closes:type_name -> google.protobuf.Timestamp
+	4,   // 50: tieline.v1.Slot.state:type_name -> tieline.v1.Slot.State
+	5,   // 51: tieline.v1.LoadGridRequest.grid:type_name -> tieline.v1.Grid
+	71,  // 52: tieline.v1.LoadGridRequest.ticket:type_name -> tieline.v1.Ticket
+	5,   // 53: tieline.v1.CheckInputRequest.grid:type_name -> tieline.v1.Grid
+	37,  // 54: tieline.v1.CheckInputRequest.run:type_name -> tieline.v1.SubmitRunRequest
+	11,  // 55: tieline.v1.LoadScenarioRequest.patch:type_name -> tieline.v1.GridPatch
+	71,  // 56: tieline.v1.LoadScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	71,  // 57: tieline.v1.DeleteScenarioRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 58: tieline.v1.ChangeTieOutagesRequest.remove:type_name -> tieline.v1.TieOutage
+	10,  // 59: tieline.v1.ChangeTieOutagesRequest.add:type_name -> tieline.v1.TieOutage
+	10,  // 60: tieline.v1.ChangeTieOutagesRequest.marked:type_name -> tieline.v1.TieOutage
+	71,  // 61: tieline.v1.ChangeTieOutagesRequest.ticket:type_name -> tieline.v1.Ticket
+	10,  // 62: tieline.v1.ListTieOutagesResponse.outages:type_name -> tieline.v1.TieOutage
+	68,  // 63: tieline.v1.ListTieOutagesResponse.start:type_name -> google.protobuf.Timestamp
+	5,   // 64: tieline.v1.ListTieOutagesResponse.next_grid:type_name -> tieline.v1.Grid
+	9,   // 65: tieline.v1.ListTieOutagesResponse.series_ends:type_name -> tieline.v1.SeriesEnd
+	71,  // 66: tieline.v1.ConfirmFilesRequest.ticket:type_name -> tieline.v1.Ticket
+	69,  // 67: tieline.v1.SubmitRunRequest.deadline:type_name -> google.protobuf.Duration
+	68,  // 68: tieline.v1.SubmitRunRequest.start:type_name -> google.protobuf.Timestamp
+	18,  // 69: tieline.v1.SubmitRunRequest.improvement:type_name -> tieline.v1.Improvement
+	17,  // 70: tieline.v1.SubmitRunResponse.run:type_name -> tieline.v1.Run
+	69,  // 71: tieline.v1.GetRunRequest.wait:type_name -> google.protobuf.Duration
+	17,  // 72: tieline.v1.GetRunResponse.run:type_name -> tieline.v1.Run
+	17,  // 73: tieline.v1.GetTraceResponse.run:type_name -> tieline.v1.Run
+	65,  // 74: tieline.v1.GetTraceResponse.samples:type_name -> tieline.v1.Progress.Sample
+	17,  // 75: tieline.v1.ListRunsResponse.runs:type_name -> tieline.v1.Run
+	17,  // 76: tieline.v1.CancelRunResponse.run:type_name -> tieline.v1.Run
+	69,  // 77: tieline.v1.GetScheduleRequest.wait:type_name -> google.protobuf.Duration
+	14,  // 78: tieline.v1.GetScheduleResponse.schedule:type_name -> tieline.v1.Schedule
+	71,  // 79: tieline.v1.RevokeStandingVoteRequest.ticket:type_name -> tieline.v1.Ticket
+	69,  // 80: tieline.v1.Quota.per:type_name -> google.protobuf.Duration
+	51,  // 81: tieline.v1.SetQuotaRequest.quota:type_name -> tieline.v1.Quota
+	71,  // 82: tieline.v1.SetQuotaRequest.ticket:type_name -> tieline.v1.Ticket
+	51,  // 83: tieline.v1.ListQuotasResponse.quotas:type_name -> tieline.v1.Quota
+	19,  // 84: tieline.v1.SetTimetableRequest.timetable:type_name -> tieline.v1.Timetable
+	71,  // 85: tieline.v1.SetTimetableRequest.ticket:type_name -> tieline.v1.Ticket
+	19,  // 86: tieline.v1.GetTimetableResponse.timetable:type_name -> tieline.v1.Timetable
+	20,  // 87: tieline.v1.GetTimetableResponse.next:type_name -> tieline.v1.Slot
+	20,  // 88: tieline.v1.GetTimetableResponse.slots:type_name -> tieline.v1.Slot
+	66,  // 89: tieline.v1.GetStatusResponse.links:type_name -> tieline.v1.GetStatusResponse.Link
+	72,  // 90: tieline.v1.GetStatusResponse.expiries:type_name -> tieline.v1.Expiry
+	62,  // 91: tieline.v1.GetStatusResponse.store:type_name -> tieline.v1.StoreHealth
+	15,  // 92: tieline.v1.GetStatusResponse.standing_votes:type_name -> tieline.v1.StandingVote
+	0,   // 93: tieline.v1.Progress.Sample.stage:type_name -> tieline.v1.Progress.Stage
+	21,  // 94: tieline.v1.CoordinatorService.LoadGrid:input_type -> tieline.v1.LoadGridRequest
+	23,  // 95: tieline.v1.CoordinatorService.CheckInput:input_type -> tieline.v1.CheckInputRequest
+	25,  // 96: tieline.v1.CoordinatorService.LoadScenario:input_type -> tieline.v1.LoadScenarioRequest
+	27,  // 97: tieline.v1.CoordinatorService.DeleteScenario:input_type -> tieline.v1.DeleteScenarioRequest
+	29,  // 98: tieline.v1.CoordinatorService.ListScenarios:input_type -> tieline.v1.ListScenariosRequest
+	31,  // 99: tieline.v1.CoordinatorService.ChangeTieOutages:input_type -> tieline.v1.ChangeTieOutagesRequest
+	33,  // 100: tieline.v1.CoordinatorService.ListTieOutages:input_type -> tieline.v1.ListTieOutagesRequest
+	35,  // 101: tieline.v1.CoordinatorService.ConfirmFiles:input_type -> tieline.v1.ConfirmFilesRequest
+	37,  // 102: tieline.v1.CoordinatorService.SubmitRun:input_type -> tieline.v1.SubmitRunRequest
+	39,  // 103: tieline.v1.CoordinatorService.GetRun:input_type -> tieline.v1.GetRunRequest
+	41,  // 104: tieline.v1.CoordinatorService.GetTrace:input_type -> tieline.v1.GetTraceRequest
+	43,  // 105: tieline.v1.CoordinatorService.ListRuns:input_type -> tieline.v1.ListRunsRequest
+	45,  // 106: tieline.v1.CoordinatorService.CancelRun:input_type -> tieline.v1.CancelRunRequest
+	47,  // 107: tieline.v1.CoordinatorService.GetSchedule:input_type -> tieline.v1.GetScheduleRequest
+	52,  // 108: tieline.v1.CoordinatorService.SetQuota:input_type -> tieline.v1.SetQuotaRequest
+	54,  // 109: tieline.v1.CoordinatorService.ListQuotas:input_type -> tieline.v1.ListQuotasRequest
+	56,  // 110: tieline.v1.CoordinatorService.SetTimetable:input_type -> tieline.v1.SetTimetableRequest
+	58,  // 111: tieline.v1.CoordinatorService.GetTimetable:input_type -> tieline.v1.GetTimetableRequest
+	49,  // 112: tieline.v1.CoordinatorService.RevokeStandingVote:input_type -> tieline.v1.RevokeStandingVoteRequest
+	73,  // 113: tieline.v1.CoordinatorService.ListAudit:input_type -> tieline.v1.ListAuditRequest
+	60,  // 114: tieline.v1.CoordinatorService.GetStatus:input_type -> tieline.v1.GetStatusRequest
+	22,  // 115: tieline.v1.CoordinatorService.LoadGrid:output_type -> tieline.v1.LoadGridResponse
+	24,  // 116: tieline.v1.CoordinatorService.CheckInput:output_type -> tieline.v1.CheckInputResponse
+	26,  // 117: tieline.v1.CoordinatorService.LoadScenario:output_type -> tieline.v1.LoadScenarioResponse
+	28,  // 118: tieline.v1.CoordinatorService.DeleteScenario:output_type -> tieline.v1.DeleteScenarioResponse
+	30,  // 119: tieline.v1.CoordinatorService.ListScenarios:output_type -> tieline.v1.ListScenariosResponse
+	32,  // 120: tieline.v1.CoordinatorService.ChangeTieOutages:output_type -> tieline.v1.ChangeTieOutagesResponse
+	34,  // 121: tieline.v1.CoordinatorService.ListTieOutages:output_type -> tieline.v1.ListTieOutagesResponse
+	36,  // 122: tieline.v1.CoordinatorService.ConfirmFiles:output_type -> tieline.v1.ConfirmFilesResponse
+	38,  // 123: tieline.v1.CoordinatorService.SubmitRun:output_type -> tieline.v1.SubmitRunResponse
+	40,  // 124: tieline.v1.CoordinatorService.GetRun:output_type -> tieline.v1.GetRunResponse
+	42,  // 125: tieline.v1.CoordinatorService.GetTrace:output_type -> tieline.v1.GetTraceResponse
+	44,  // 126: tieline.v1.CoordinatorService.ListRuns:output_type -> tieline.v1.ListRunsResponse
+	46,  // 127: tieline.v1.CoordinatorService.CancelRun:output_type -> tieline.v1.CancelRunResponse
+	48,  // 128: tieline.v1.CoordinatorService.GetSchedule:output_type -> tieline.v1.GetScheduleResponse
+	53,  // 129: tieline.v1.CoordinatorService.SetQuota:output_type -> tieline.v1.SetQuotaResponse
+	55,  // 130: tieline.v1.CoordinatorService.ListQuotas:output_type -> tieline.v1.ListQuotasResponse
+	57,  // 131: tieline.v1.CoordinatorService.SetTimetable:output_type -> tieline.v1.SetTimetableResponse
+	59,  // 132: tieline.v1.CoordinatorService.GetTimetable:output_type -> tieline.v1.GetTimetableResponse
+	50,  // 133: tieline.v1.CoordinatorService.RevokeStandingVote:output_type -> tieline.v1.RevokeStandingVoteResponse
+	74,  // 134: tieline.v1.CoordinatorService.ListAudit:output_type -> tieline.v1.ListAuditResponse
+	61,  // 135: tieline.v1.CoordinatorService.GetStatus:output_type -> tieline.v1.GetStatusResponse
+	115, // [115:136] is the sub-list for method output_type
+	94,  // [94:115] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_coordinator_proto_init() }

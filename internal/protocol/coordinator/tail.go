@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/method/coupling"
+	"tieline/internal/method/table"
+	"tieline/internal/protocol/publish"
+)
+
+// A version's tail has flows for the periods that the next roll adds. They count only on the ties of an area that is frozen
+// across that roll. The coordinator chooses them, so that two such neighbours have confirmed the same.
+
+// rolledGrid returns a grid over the horizon that begins at the midnight after a placed one's start, or at its end if that
+// is sooner. It is nil if the grid has no data for the new periods, or a version has no room for their flows.
+func rolledGrid(grid, placed *pb.Grid) *pb.Grid {
+	h, day := publish.HorizonOf(placed, placed.Start), dayOf(grid)
+	shift := min(h.PeriodAt(h.Start.Add(day-time.Duration(h.Start.UnixNano())%day)), h.Periods)
+	start := timestamppb.New(h.Start.Add(time.Duration(shift) * h.Period))
+	if checkCovered(grid, start, &pb.SubmitRunRequest{FromPeriod: uint32(h.Periods - shift)}) != nil ||
+		versionBytes(placed)+max(tailBytes(placed), limitBytes(placed)) > store.MaxChangeBytes {
+		return nil
+	}
+	return gridOver(grid, start)
+}
+
+// addTail gives a proposal's flows their tails.
+func (l *Leader) addTail(r *run, proposal *records.Proposal) {
+	if r.tailPeriods() == 0 {
+		return
+	}
+	proposed := publish.Base{Version: &pb.Version{Key: proposal.Key, Flows: proposal.Flows}, Basis: proposal.Basis}
+	from := int(r.grid.Periods - r.tailPeriods())
+	grid, err := gridAfter(leaveOut(r.submittedGrid.Rolled, without(r.submittedGrid.Areas, r.grid.Areas)), from, proposed)
+	if err != nil {
+		return
+	}
+	past := l.pastOf(r)
+	wantedMW := table.Zeros(len(grid.Ties), int(r.tailPeriods()))
+	var earlier []*pb.Flow
+	if shift, leadsIn := past.Shift(r.horizon()); leadsIn && shift == 0 {
+		earlier = past.Version.Flows
+	}
+	for k, tie := range grid.Ties {
+		if flow := flowOn(tie.Name, proposal.Flows); flow != nil {
+			copy(wantedMW[k], flow.Mw[from:]) // These are the same hours of the day before.
+		}
+		// A tail that stays is quick to confirm again. But an end that could not confirm it is given another to try.
+		failed := func(area string) bool {
+			return past.StandingVote(area) != nil && past.StandingVote(area).RolledStart == nil
+		}
+		was, frozen := flowOn(tie.Name, earlier).GetTailMw(), publish.IsHeld(tie, r.held)
+		if len(was) == len(wantedMW[k]) && (frozen || !failed(tie.FromArea) && !failed(tie.ToArea)) {
+			if copy(wantedMW[k], was); frozen {
+				grid.Ties[k] = publish.Fixed(tie, slices.Concat(make([]float64, from), was))
+			}
+		}
+		if grid.Ties[k].Reactance = nil; hasRamp(tie) { // An end ramps from its own last flow.
+			tie.RampMw[from] = max(tie.RampMw[from]-publish.ToleranceMW, 0)
+		}
+	}
+	for _, flow := range proposal.Flows {
+		flow.TailMw = make([]float64, r.tailPeriods())
+	}
+	for k, mw := range coupling.New(grid, from, proposed.FlowsIn(publish.HorizonOf(grid, grid.Start))...).Project(wantedMW) {
+		tie, tailMW := grid.Ties[k], flowOn(grid.Ties[k].Name, proposal.Flows).GetTailMw()
+		for t := range tailMW {
+			tailMW[t] = table.Clamp(mw[t], -tie.ReverseLimitMw[from+t], tie.LimitMw[from+t])
+		}
+	}
+}
+
+// keepAbsentFlows leaves an absent area's flows as they were to the last bit, and their tails even if the grid no longer
+// has data for them.
+func (r *run) keepAbsentFlows(flows []*pb.Flow) {
+	shift, _ := r.past.Shift(r.horizon())
+	for _, area := range r.absent {
+		for _, frozen := range publish.FrozenFlows(publish.FlowsOn(publish.TiesOf(area, r.grid), r.past.Version.Flows), shift) {
+			flow := flowOn(frozen.Tie, flows)
+			if flow.Mw = frozen.Mw; shift == 0 {
+				flow.TailMw = frozen.TailMw
+			}
+		}
+	}
+}
+
+// tailPeriods counts those that the next roll adds, or is 0 if the run's version has no tail.
+func (r *run) tailPeriods() uint32 {
+	if rolled := r.submittedGrid.GetRolled(); rolled != nil {
+		return uint32(r.horizon().PeriodAt(rolled.Start.AsTime()))
+	}
+	return 0
+}
+
+func flowOn(tie string, flows []*pb.Flow) *pb.Flow {
+	if i := slices.IndexFunc(flows, func(flow *pb.Flow) bool { return flow.Tie == tie }); i >= 0 {
+		return flows[i]
+	}
+	return nil
+}

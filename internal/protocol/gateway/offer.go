@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/publish"
+)
+
+// An area whose file sets standing_vote offers one with each vote. It first has a worker confirm the tail, which is the
+// plan for the next roll. Whatever goes wrong with that costs only the tail, and never the run.
+
+const (
+	// mostOfferBytes leaves room for the plan and its sources in the one write that installs a version.
+	mostOfferBytes = store.MaxChangeBytes / 4
+	// longestTail bounds the time that a coordinator can allow for it.
+	longestTail = 10 * time.Minute
+)
+
+// A frozenJob asks for a plan at flows that cannot change.
+type frozenJob struct {
+	*pb.Job
+	// Once it has ended, it has either a gzipped plan or a failure.
+	plan    []byte
+	failure string
+}
+
+func (j *frozenJob) isOpen() bool { return j != nil && j.plan == nil && j.failure == "" }
+
+// finish takes a plan only if the validator has accepted it, and it has the flows that were asked for.
+func (j *frozenJob) finish(result *pb.FinishJobRequest) {
+	switch {
+	case result.GetAnswer().GetStatus() != pb.Answer_STATUS_SOLVED:
+		j.failure = fmt.Sprintf("no plan was found: %.2000s", strings.ToValidUTF8(result.Failure, ""))
+	case !publish.Carries(j.Frozen.Brief, result.PlanJson, j.Frozen.Flows):
+		j.failure = "the plan that was found has other flows"
+	default:
+		if j.plan = compressPlan(result.PlanJson); len(j.plan) > mostOfferBytes/2 {
+			j.plan, j.failure = nil, "the plan is too large to store"
+		}
+	}
+}
+
+// tailWanted says that a vote must be taken again once a worker has answered.
+type tailWanted struct{ *pb.FrozenTask }
+
+func (tailWanted) Error() string { return "the tail has yet to be confirmed" }
+
+// askForTail gives the workers that job.
+func (l *Leader) askForTail(r *run, b *branch, task *pb.FrozenTask) {
+	order := b.order.GetOrder()
+	id := fmt.Sprintf("%s/tail-%016x/%d", r.id, order.GetPrepare().Key.Digest, order.Branch)
+	b.tail = &frozenJob{Job: &pb.Job{Id: id, Run: r.id, Inputs: InputsName(order.Brief), Frozen: task}}
+	b.tailDue = l.Host.Now().Add(time.Duration(min(order.GetPrepare().TailSeconds, longestTail.Seconds()) * float64(time.Second)))
+	l.pool.Offer(b.pooled, b.tail.Job)
+	l.pool.Dispatch()
+}
+
+// awaitsTail reports whether a vote is to wait for that job any longer.
+func (l *Leader) awaitsTail(b *branch) bool {
+	if b.tail.isOpen() && (l.lacksWorkers() || !l.Host.Now().Before(b.tailDue)) {
+		b.tail.failure = "no worker has answered in time"
+	}
+	return b.tail.isOpen()
+}
+
+// offerWith returns the standing vote to go with a plan, or nil for none. It is part of an effect.
+func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records.StandingPlan, error) {
+	if !b.consent.standingVote || b.brief.WhatIf || publish.CarriesLoopFlows(b.brief.Ties) || len(plan) > mostOfferBytes/2 {
+		return nil, nil
+	}
+	var copied *records.Inputs
+	var earlier *records.StandingPlan
+	vote, _, err := l.Area.StandingVote(ctx, store.One(publish.InputsKey(b.brief), &copied), publish.StandingPlan(&earlier))
+	if err != nil {
+		return nil, err
+	}
+	if vote.GetRevoked() { // The run may have the very files whose vote was revoked.
+		if revised, err := filesRevised(ctx, l.Area.Store, b.brief); err != nil || revised {
+			return nil, err
+		}
+	}
+	offer := publish.Offer(l.Name, b.brief, b.order, filesDigest(copied), plan, nil)
+	rolled, failure, err := l.rolledPlan(ctx, b, offer, earlier)
+	if rolled != nil {
+		offer = publish.Offer(l.Name, b.brief, b.order, offer.Files, plan, rolled)
+	} else if b.brief.StartUnixMs != 0 {
+		offer.Vote.Trouble = "the next roll is not covered: " + failure
+	}
+	return offer, err
+}
+
+// rolledPlan returns the plan that continues an offer's over the horizon of the next roll, or why there is none.
+func (l *Leader) rolledPlan(ctx context.Context, b ballot, offer, earlier *records.StandingPlan) (plan []byte, failure string, err error) {
+	shift := int(b.order.TailPeriods)
+	if earlier.GetBrief().GetStartUnixMs() != b.brief.StartUnixMs || publish.RollOf(earlier) != shift {
+		earlier = nil
+	}
+	switch {
+	case shift == 0 || shift > int(b.brief.Periods) || b.brief.StartUnixMs == 0,
+		slices.ContainsFunc(offer.Flows, func(flow *pb.Flow) bool { return len(flow.TailMw) != shift }):
+		return nil, "the grid has no data for it", nil
+	case b.tail != nil:
+		return b.tail.plan, b.tail.failure, nil
+	case bytes.Equal(earlier.GetPlanGzip(), offer.PlanGzip) && bytes.Equal(earlier.Files, offer.Files) && publish.SameMW(earlier.Flows, offer.Flows):
+		return earlier.RolledPlanGzip, "", nil
+	case slices.Contains(b.brief.Held, l.Name):
+		return nil, "the area was held", nil
+	}
+	task, err := frozenTask(offer, shift, int(b.brief.Periods)-shift, offer.PlanGzip, earlier.GetRolledPlanGzip())
+	if err != nil {
+		return nil, "", err
+	}
+	objection, err := acceptance.CheckFrozen(ctx, l.Area.Store, task.Brief) // The vote tells the coordinator whether it was met.
+	if err != nil {
+		return nil, "", err
+	} else if objection != nil {
+		return nil, objection.Text, nil
+	}
+	return nil, "", tailWanted{task}
+}
+
+func frozenTask(standing *records.StandingPlan, shift, from int, basePlan, hint []byte) (task *pb.FrozenTask, err error) {
+	task = publish.FrozenTask(standing, shift, from)
+	if task.BasePlanJson, err = decompress(basePlan); err == nil {
+		task.HintPlanJson, err = decompress(hint)
+	}
+	return task, err
+}
+
+func filesDigest(files *records.Inputs) []byte {
+	digest := sha256.Sum256(slices.Concat(files.GetAreaGzip(), files.GetPatchGzip()))
+	return digest[:]
+}
