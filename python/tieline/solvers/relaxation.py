@@ -103,6 +103,8 @@ class Solution:
     # If the solver can tell: the commitment that each unit would choose at this optimum's prices
     # if nothing were fixed, [unit, period], and what it would gain by that, [unit].
     best_responses: Callable[[], tuple[Bools, Floats]] | None = None
+    # If it can tell: the price of energy at each unit, [unit, period], and of reserve, [period].
+    unit_prices: tuple[Floats, Floats] | None = None
     price_noise: float = 0.0  # a marginal cost that is smaller than this may as well be zero
     is_rough: bool = False  # it may miss its rows a little, and so is no plan even if integral
     work: float | None = None  # if the solver counts it: about how many numbers it went through
