@@ -46,6 +46,7 @@ nav:
       - docs/control-room.md
       - docs/timetable.md
       - docs/loading.md
+      - docs/forecasts.md
       - docs/outages.md
       - docs/storage.md
       - docs/absence.md

@@ -2,16 +2,18 @@
 
 import json
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 from typer import Argument, Option
 
 from tieline.cli import options
-from tieline.client import Access, Gateway
+from tieline.client import Access, BadRequestError, Gateway
 
 
 def revise(
-    path: Annotated[Path, Argument(metavar="FILE", help="The area's file, or a patch on it.")],
+    path: Annotated[
+        Path, Argument(metavar="FILE", help="The area's file, a patch on it, or a forecast in CSV.")
+    ],
     folder: options.Dir,
     area: options.Area = None,
     patch: Annotated[
@@ -20,16 +22,45 @@ def revise(
     scenario: Annotated[
         str, Option(metavar="NAME", help="FILE is a patch for this scenario's runs only.")
     ] = "",
+    zone: Annotated[
+        str,
+        Option(
+            metavar="NAME", help="The time zone of a CSV file's local times, such as Europe/Berlin."
+        ),
+    ] = "",
+    dates: Annotated[
+        Literal["dmy", "mdy"] | None,
+        Option(help="Whether its dates begin with the day or the month, if that is in doubt."),
+    ] = None,
+    decimal: Annotated[
+        Literal["point", "comma"] | None, Option(help="Its decimal mark, if that is in doubt.")
+    ] = None,
+    row_minutes: Annotated[
+        int | None,
+        Option(
+            metavar="N",
+            min=1,
+            max=527_040,
+            help="How long each of its rows lasts. The default is one period.",
+        ),
+    ] = None,
     as_json: options.Json = False,
 ) -> None:
     """Load a new forecast or a scenario for your area, for the runs that start next."""
     from tieline.client import revising
+    from tieline.study.forecast.patch import is_forecast
+    from tieline.study.forecast.sheet import Notation
     from tieline.study.model_file import read_area_source
 
     access, file = Access.open(folder), read_area_source(path)
     area = access.own_area(area)
+    notation = Notation(options.zone(zone) if zone else None, dates, decimal, row_minutes)
+    if notation != Notation() and not is_forecast(file):
+        raise BadRequestError("--zone, --dates, --decimal and --row-minutes: are for a CSV file")
     with Gateway(access.endpoint(area)) as gateway:
-        if scenario:
+        if is_forecast(file):
+            revision = revising.load_forecast(gateway, file, notation, scenario, access.coordinator)
+        elif scenario:
             revision = revising.load_patch(gateway, scenario, file, access.coordinator)
         else:
             load = revising.patch_file if patch else revising.replace_file

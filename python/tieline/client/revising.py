@@ -20,6 +20,8 @@ from tieline.common.engine_error import EngineError
 from tieline.study.area_file import parse_area_sources
 from tieline.study.documents import Source, merge_patch
 from tieline.study.errors import InputError
+from tieline.study.forecast.patch import forecast_patch
+from tieline.study.forecast.sheet import Notation
 from tieline.study.patch_start import check_start_is_stated
 from tieline.v1.border_pb2 import Brief, Tie
 from tieline.v1.gateway_pb2 import GetAreaResponse
@@ -38,7 +40,33 @@ def replace_file(gateway: Gateway, file: Source, coordinator: Endpoint | None = 
 
 def patch_file(gateway: Gateway, patch: Source, coordinator: Endpoint | None = None) -> int:
     """Applies a JSON Merge Patch to the file for good, and returns the new revision."""
+    return _patch_held(gateway, *_held(gateway), patch, coordinator)
+
+
+def load_forecast(
+    gateway: Gateway,
+    forecast: Source,
+    notation: Notation,
+    scenario: str = "",
+    coordinator: Endpoint | None = None,
+) -> int:
+    """Sets the numbers that a CSV file has, for good or as a scenario's patch."""
     held, file = _held(gateway)
+    if not (brief := _accepted(gateway, scenario)):
+        raise BadRequestError("the length of a period is not known: run `tieline load` first")
+    patch = forecast_patch(forecast, file, brief, notation)
+    if scenario:
+        return load_patch(gateway, scenario, patch, coordinator)
+    return _patch_held(gateway, held, file, patch, coordinator)
+
+
+def _patch_held(
+    gateway: Gateway,
+    held: GetAreaResponse,
+    file: Source,
+    patch: Source,
+    coordinator: Endpoint | None,
+) -> int:
     if held.has_moved:
         check_start_is_stated(file, patch)
     _check_revision(gateway, coordinator, file, patch)

@@ -1,0 +1,91 @@
+"""The series that an area's file has or could have, and the names by which a column means one."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from difflib import get_close_matches
+from typing import Any
+
+from tieline.common.known_fields import COMMENT_PREFIX
+from tieline.study.errors import FieldError
+
+Path = tuple[str, ...]
+
+# For each kind of item in a pglib-uc file, its series, with the number or field of the default.
+_SERIES: dict[Path, dict[str, float | str | None]] = {
+    ("thermal_generators",): {"available_mw": "power_output_maximum", "cost_factor": 1},
+    ("renewable_generators",): {"power_output_minimum": None, "power_output_maximum": None},
+    ("storage",): {
+        "discharge_mw": None,
+        "charge_mw": 0,
+        "capacity_mwh": None,
+        "minimum_mwh": 0,
+        "inflow_mw": 0,
+    },
+    ("network", "lines"): {"limit_mw": None, "emergency_limit_mw": "limit_mw", "in_service": 1},
+}
+# What an item's bare name means. The second kind is PyPSA's.
+_USUAL = {("renewable_generators", "power_output_maximum"), ("loads", "p_set")}
+_UNIT = re.compile(r"\s*[(\[]MWh?[)\]]$", re.I)
+
+
+def series_of(document: dict[str, Any]) -> dict[Path, Any]:
+    """Each series with its present value, which is one number or a list."""
+    if "solver" in document:  # Only that solver knows which of its numbers may vary.
+        return dict(_numbers(document, ()))
+    found: dict[Path, Any] = {(field,): document[field] for field in ("demand", "reserves")}
+    network = document.get("network") or {}
+    for bus, share in network.get("load_share", {}).items():
+        found["network", "load_share", bus] = share
+    for kind, defaults in _SERIES.items():
+        for name, item in (network if len(kind) > 1 else document).get(kind[-1], {}).items():
+            for field, default in defaults.items():
+                otherwise = item[default] if isinstance(default, str) else default
+                found[*kind, name, field] = otherwise if item.get(field) is None else item[field]
+    return found
+
+
+def _numbers(part: object, path: Path) -> Iterator[tuple[Path, Any]]:
+    if isinstance(part, dict):
+        for key, inner in part.items():
+            yield from () if key.startswith(COMMENT_PREFIX) else _numbers(inner, (*path, key))
+    elif isinstance(part, list):
+        if part and {*map(type, part)} <= {int, float, type(None)}:
+            yield path, part
+    elif type(part) in (int, float):
+        yield path, part
+
+
+class Names:
+    """A column has a series' dotted path, or any end of that which no other series shares."""
+
+    def __init__(self, paths: Iterable[Path]) -> None:
+        self._exact: dict[str, list[Path]] = defaultdict(list)
+        self._folded: dict[str, list[Path]] = defaultdict(list)
+        for path in paths:
+            bare = [path[1]] if len(path) == 3 and path[::2] in _USUAL else []
+            for name in (*bare, *(".".join(path[k:]) for k in range(len(path)))):
+                self._exact[name].append(path)
+                self._folded[name.casefold()].append(path)
+
+    def has(self, column: str) -> bool:
+        return bool(self._matches(column))
+
+    def paths(self, columns: list[str]) -> dict[str, Path]:
+        found: dict[Path, str] = {}
+        for column in columns:
+            paths, field = self._matches(column), f"column {column}"
+            if len(paths) != 1:
+                like = [*map(".".join, paths[:3])] or get_close_matches(column, self._exact, 1)
+                reason = "names several series" if paths else "is not a series of the area's file"
+                hint = f": did you mean {' or '.join(like)}?" if like else ""
+                raise FieldError(reason + hint, field)
+            if paths[0] in found:
+                raise FieldError(f"repeats column {found[paths[0]]}", field)
+            found[paths[0]] = column
+        return {column: path for path, column in found.items()}
+
+    def _matches(self, column: str) -> list[Path]:
+        name = column if column in self._exact else _UNIT.sub("", column)
+        paths = self._exact.get(name) or self._folded.get(name.casefold(), [])
+        return [path for path in paths if ".".join(path) == name] or paths
