@@ -5,12 +5,13 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import datetime, timedelta
+from datetime import date, datetime, timedelta, tzinfo
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Self
 
+from tieline.api.delivery_day import delivery_day
 from tieline.api.schedule import Schedule
 from tieline.api.trace import Trace
 from tieline.client import (
@@ -132,6 +133,11 @@ class Client:
                     yield in_full(found.version)
 
         return each(after)
+
+    def day(self, day: date, zone: tzinfo, as_of: Schedule | None = None) -> Schedule:
+        """One local delivery day, as it stood with a schedule, by default the latest version."""
+        with ControlRoom(self.access.endpoint()) as room:
+            return delivery_day(room, day, zone, as_of or self.schedule())
 
     def trace(self, run: str) -> Trace:
         """The rounds that a run has finished, whether it is open, refused or has a schedule."""

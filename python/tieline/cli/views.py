@@ -94,6 +94,12 @@ def export(
         str | None,
         Option(metavar="TIME", help="When period 0 begins, if the study has no start time."),
     ] = None,
+    day: Annotated[
+        str, Option(metavar="DATE", help="Only this delivery day, such as 2030-01-31.")
+    ] = "",
+    zone: Annotated[
+        str, Option(metavar="NAME", help="That day's time zone, such as Europe/Berlin or UTC.")
+    ] = "",
     codes: Annotated[
         Path | None,
         Option(
@@ -107,10 +113,14 @@ def export(
     as_json: options.Json = False,
 ) -> None:
     """Write a schedule as CSV, or as the market document that European operators exchange."""
+    if bool(day) != bool(zone):
+        raise BadRequestError("--day and --zone: each needs the other")
     client = Client(folder)
     schedule = _fetch(client, which)
     if start:
         schedule = schedule.starting(options.time("--start", start))
+    if day:
+        schedule = client.day(options.day(day), options.zone(zone), schedule)
     if area is None and client.access.is_one_area():
         area = client.access.own_area()
     if form == "csv":
@@ -122,6 +132,8 @@ def export(
         if not codes:
             log.warning("without --codes, names stand in for EICs: no real receiver will take it")
     facts = {**_name(schedule), "format": form, "area": area}
+    if day:
+        facts |= {"day": str(schedule.day), "revision": schedule.revision or None}
     if out:
         with replacing_output(out) as partial:
             partial.write_text(text, encoding="utf-8")

@@ -27,6 +27,7 @@ BY_AREA = "A01"
 MEGAWATT = "MAW"
 FIXED_BLOCKS = "A01"
 EIC = "A01"
+LAST_REVISION = 999
 
 
 def market_document(schedule: ScheduleData, area: str, codes: Codes) -> str:
@@ -50,15 +51,20 @@ def _check(schedule: ScheduleData) -> None:
             f"the market document of version {schedule.version} cannot be written again: its time "
             "and kind were lost when the coordinator was restored from a backup"
         )
+    if schedule.revision > LAST_REVISION:
+        raise BadRequestError(
+            f"--day: {schedule.day} has had {schedule.revision} revisions, and a market "
+            f"document's end at {LAST_REVISION}: export the whole version instead"
+        )
     if schedule.period_minutes % 1 or schedule.time_of(0).timestamp() % 60:
         raise BadRequestError("a market document needs periods that start on whole minutes")
 
 
 def _header(schedule: ScheduleData, area: str, codes: Codes) -> Element:
     root, domain = Element("Schedule_MarketDocument", xmlns=NAMESPACE), codes.of("areas", area)
-    # A revision number ends at 999, so each version is a document of its own.
-    _add(root, "mRID", f"{domain}-{schedule.version}")
-    _add(root, "revisionNumber", "1")
+    # A delivery day is one document, which later versions revise. A whole version is its own.
+    _add(root, "mRID", f"{domain}-{schedule.day or schedule.version}")
+    _add(root, "revisionNumber", str(schedule.revision))
     _add(root, "type", CROSS_BORDER_SCHEDULE)
     _add(root, "process.processType", INTRADAY_TOTAL if schedule.intraday else DAY_AHEAD)
     _add(root, "process.classificationType", DETAILED)
@@ -69,7 +75,7 @@ def _header(schedule: ScheduleData, area: str, codes: Codes) -> Element:
     _add(root, "createdDateTime", f"{schedule.decided:%Y-%m-%dT%H:%M:%SZ}")
     _interval(root, "schedule_Time_Period.timeInterval", schedule, 0)
     _add(root, "domain.mRID", domain, codingScheme=EIC)
-    if schedule.from_period:
+    if 0 < schedule.from_period < schedule.periods:
         _interval(root, "matching_Time_Period.timeInterval", schedule, schedule.from_period)
     return root
 
@@ -77,7 +83,7 @@ def _header(schedule: ScheduleData, area: str, codes: Codes) -> Element:
 def _series(root: Element, tie: str, exporter: str, importer: str, codes: Codes) -> Element:
     series = SubElement(root, "TimeSeries")
     _add(series, "mRID", str(len(root.findall("TimeSeries"))))
-    _add(series, "version", "1")
+    _add(series, "version", root.findtext("revisionNumber", ""))
     _add(series, "businessType", EXTERNAL_TRADE_WITHOUT_EXPLICIT_CAPACITY)
     _add(series, "product", ACTIVE_POWER)
     _add(series, "objectAggregation", BY_AREA)

@@ -1,0 +1,82 @@
+"""Each version's flow is its number, so a day's flows show where they came from."""
+
+from datetime import UTC, date, datetime
+from zoneinfo import ZoneInfo
+
+import pytest
+from tieline import BadRequestError, Schedule
+from tieline.api.delivery_day import delivery_day
+from tieline.v1.control_room_pb2 import GetDetailResponse
+from tieline.v1.coordinator_pb2 import Run
+
+from tests.api.exports.test_market_document import read
+
+BERLIN = ZoneInfo("Europe/Berlin")
+
+
+class Room:
+    """Versions of 192 quarter-hours, from midnight UTC of these days. None is a void number."""
+
+    def __init__(self, *days):
+        self.details = {n: detail(n, day) for n, day in enumerate(days, start=1) if day}
+
+    def detail(self, version):
+        return self.details[version]
+
+    def versions(self, before, limit):
+        runs = [d.run for n, d in self.details.items() if not before or n < before]
+        return runs[::-1][:limit]
+
+    def day(self, day, version=0, zone=BERLIN):
+        as_of = Schedule.from_message(self.detail(version or max(self.details)))
+        return delivery_day(self, date.fromisoformat(day), zone, as_of)  # type: ignore[arg-type]
+
+
+def detail(version, day):
+    made = GetDetailResponse(run=Run(id="r", version=version, outcome=Run.OUTCOME_COMMITTED))
+    for time in (made.run.start, made.run.decided, made.grid.start):
+        time.FromDatetime(datetime.fromisoformat(day))
+    made.grid.periods, made.grid.period_minutes = 192, 15
+    made.grid.areas.extend("ab")
+    made.grid.ties.add(name="t", from_area="a", to_area="b")
+    made.flows.add(tie="t", mw=[version] * 192)
+    made.prices.add(tie="t", per_mwh=range(192))
+    return made
+
+
+@pytest.mark.parametrize(
+    ("eve", "day", "first", "count"),
+    [("01-30", "01-31", 92, 96), ("03-30", "03-31", 92, 92), ("10-26", "10-27", 88, 100)],
+)
+def test_a_day_has_the_quarter_hours_of_the_local_clock(eve, day, first, count):
+    found = Room(f"2030-{eve}").day(f"2030-{day}")
+    assert found.prices_per_mwh["t"] == [*range(first, first + count)]
+    assert found.time_of(0).astimezone(BERLIN).hour == 0
+    assert len(found.to_csv().splitlines()) == 1 + count
+    assert len(read(found.to_market_document("a")).time_series[0].period[0].point) == count
+
+
+def test_a_days_document_is_revised_through_rolls_and_void_numbers():
+    room = Room("2030-01-01", "2030-01-02", None, "2030-01-02", "2030-01-03", *["2030-01-04"] * 150)
+    room.details[4].run.id = ""  # as after a restore
+    room.details[4].run.ClearField("start")
+    days = [room.day("2030-01-03", version) for version in (2, 4, 5, 0)]
+    documents = [read(day.to_market_document("a")) for day in days]
+    assert [document.revision_number for document in documents] == ["1", "2", "3", "3"]
+    assert len({document.m_rid for document in documents}) == 1
+    assert days[-1].flows_mw["t"] == [4] * 4 + [5] * 92
+    assert documents[-1] == documents[-2]
+
+
+def test_hours_are_not_taken_from_a_version_that_was_gone_back_on():
+    room = Room("2030-01-02", "2030-01-02", "2030-01-03")
+    room.details[3].run.request.back_to_version = 1
+    assert room.day("2030-01-03").flows_mw["t"] == [1] * 4 + [3] * 92
+
+
+def test_a_day_is_whole_or_refused():
+    room = Room("2030-01-02")
+    assert room.day("2030-01-02", zone=UTC).periods == 96
+    for day, lacking in (("2030-01-02", "00:45"), ("2030-01-04", "23:45"), ("2030-01-01", "23:45")):
+        with pytest.raises(BadRequestError, match=f"{lacking} on {day}"):
+            room.day(day)
