@@ -17,6 +17,7 @@ from tieline.adapter.search import Found, Search
 from tieline.common.arrays import Floats, Ints
 from tieline.common.solver_interface import Charge, Request, Solution
 from tieline.solvers.builder import Builder
+from tieline.solvers.conflict import conflict
 from tieline.solvers.money import money_unit
 from tieline.solvers.program import InfeasibleError, Program
 
@@ -84,6 +85,12 @@ class MatrixModel:
             self._programs.clear()
             solution = self._solve(request)
         return solution
+
+    def conflict(self, first_period: int) -> str:
+        matrix = self._matrix
+        row_limits = np.array([matrix.row_lower, matrix.row_upper])
+        limits, series = np.array([matrix.lower, matrix.upper]), self._area.series
+        return conflict(matrix.rows, row_limits, limits, series, first_period, matrix.integers)
 
     def _eased(self, request: Request) -> Matrix | None:
         """Move the rows' limits as little as lets the request be met, if rounding explains it.

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
 from typing import Annotated, Any
@@ -44,11 +44,11 @@ def answered(
 ) -> None:
     """List the runs that your area has answered or declined, with their tie limits."""
     with _own_gateway(folder, area) as gateway:
-        runs = gateway.answered(limit)
+        runs = [(run, _why_no_schedule(gateway, run)) for run in gateway.answered(limit)]
     if as_json:
-        print(json.dumps({"runs": [_report(run) for run in runs]}))
+        print(json.dumps({"runs": [_report(*each) for each in runs]}))
     else:
-        print("\n".join(map(_summary, runs)) or "No run has reached this area.")
+        print("\n".join(_summary(*each) for each in runs) or "No run has reached this area.")
 
 
 def what_ifs(
@@ -123,7 +123,13 @@ def _ties(limits: TieLimits) -> dict[str, dict[str, Any]]:
     }
 
 
-def _report(run: AnsweredRun) -> dict[str, object]:
+def _why_no_schedule(gateway: Gateway, run: AnsweredRun) -> str:
+    with suppress(BadRequestError):  # Only the last few texts are kept.
+        return gateway.failure(run.run) if run.no_schedule else ""
+    return ""
+
+
+def _report(run: AnsweredRun, why_no_schedule: str) -> dict[str, object]:
     return {
         "number": run.number,
         "run": run.run,
@@ -141,6 +147,7 @@ def _report(run: AnsweredRun) -> dict[str, object]:
         "reserve_short": _shortage(run.reserve_short),
         "overload": _shortage(run.overload),
         "no_schedule": run.no_schedule,
+        "why_no_schedule": why_no_schedule or None,
         "declined": run.declined or None,
     }
 
@@ -150,7 +157,7 @@ def _shortage(shortage: Shortage) -> dict[str, object] | None:
     return {"periods": periods, "peak_mw": shortage.peak_mw} if periods else None
 
 
-def _summary(run: AnsweredRun) -> str:
+def _summary(run: AnsweredRun, why_no_schedule: str) -> str:
     short = shortages.periods_text(run.short_periods)
     fewest = f"{run.calls - run.calls_in_advance} to " if run.calls_in_advance else ""
     facts = [
@@ -164,6 +171,7 @@ def _summary(run: AnsweredRun) -> str:
     ]
     lines = [
         ", ".join(filter(None, facts)),
+        why_no_schedule,
         *shortages.describe(shortages.of_entry(run)),
         _limits_text(run.limits) if run.HasField("limits") else "",
         run.declined and f"DECLINED: {run.declined}",

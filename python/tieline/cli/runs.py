@@ -182,7 +182,11 @@ def _wait_for(coordinator: Coordinator, run: Run, out: Path | None) -> Run:
 
 def _collect(access: Access, decided: Run, out: Path | None) -> tuple[Status, str]:
     """Fetches what only the areas know. Returns the exit status, and any error to go with it."""
-    if decided.refusal in (Run.REFUSAL_BAD_INPUT, Run.REFUSAL_AREA_FAILED):
+    if decided.refusal in (
+        Run.REFUSAL_BAD_INPUT,
+        Run.REFUSAL_AREA_FAILED,
+        Run.REFUSAL_NO_AGREEMENT,
+    ):
         texts = (f"{area}: {text}" for area, text in results.failures(access, decided).items())
         if decided.refusal == Run.REFUSAL_BAD_INPUT:  # Only an area's own keys get the details.
             return Status.BAD_INPUT, "\n".join(texts) or decided.reason

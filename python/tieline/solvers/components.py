@@ -6,6 +6,7 @@ import numpy as np
 
 from tieline.common.arrays import Ints
 from tieline.solvers.builder import Builder
+from tieline.solvers.conflict import conflict
 from tieline.solvers.problem import Component, Quantity
 from tieline.solvers.program import InfeasibleError, Program
 
@@ -47,3 +48,12 @@ def can_keep_rules(components: Sequence[Component], periods: int) -> bool:
         except InfeasibleError:
             return False
     return True
+
+
+def conflict_in(component: Component, periods: int, first_period: int) -> str:
+    """Says where it cannot keep its rules, if that can be found."""
+    variables = add_components(builder := Builder(), [component], periods)
+    builder.add(builder.rows(0), builder.variables(0))  # The rules may all be empty.
+    row_limits, limits = builder.limits()
+    series = dict(zip(component.quantities, variables, strict=True))
+    return conflict(builder.matrix().tocsr(), row_limits, limits, series, first_period)

@@ -95,6 +95,9 @@ class ModelFileSolver(Solver):
             return None
         return replace(solution, plan={**solution.plan, **self._lacking})
 
+    def conflict(self, first_period: int) -> str:
+        return self._model.conflict(first_period)
+
     def violations(self, dispatch: Dispatch) -> Iterator[str]:
         matrix, values, named = self._matrix, self._values(dispatch), self._named
         for name, series in dispatch.plan.items():  # It may have been made for an earlier model.

@@ -59,6 +59,9 @@ class PypsaSolver(Solver):
             return None
         return replace(solution, plan={**solution.plan, **self._history.counters(solution.plan)})
 
+    def conflict(self, first_period: int) -> str:
+        return self._model.conflict(first_period) if self._model else ""
+
     def translation(self) -> PypsaTranslation:
         return PypsaTranslation(self._area, self._file, self._history)
 

@@ -21,7 +21,7 @@ from tieline.area.model.translation import (
 )
 from tieline.common import solver_interface
 from tieline.common.arrays import Bools
-from tieline.solvers.components import can_keep_rules
+from tieline.solvers.components import can_keep_rules, conflict_in
 from tieline.solvers.problem import AreaProblem, InfeasibleAreaError, MarketFlows
 from tieline.solvers.relaxation import Solution
 from tieline.study.own_file import OwnFile, find_solver
@@ -71,7 +71,8 @@ class TranslatedEngine(BuiltinEngine):
         problem = translation.problem([tie_end(inputs, tie) for tie in inputs.brief.ties])
         if not can_keep_rules(problem.components, problem.periods):
             raise InfeasibleAreaError(
-                "its stores, links, ramps or budgets cannot keep their limits"
+                conflict_in(problem.components[0], problem.periods, inputs.brief.from_period)
+                or "its stores, links, ramps or budgets cannot keep their limits"
             )
         if not (inputs.mesh and inputs.network):
             return problem

@@ -60,8 +60,8 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
         must_be_on |= ~must_be_off if inputs.follows_on else True
     if generator.available_mw is not None:
         must_be_off = must_be_off | (generator.available_mw[from_period:] < low)
-    if (must_be_on & must_be_off).any() or (must_be_on.any() and high < low):
-        raise InfeasibleAreaError(f"unit {name} is obliged to run when it cannot")
+    for clash in np.flatnonzero(must_be_on & (must_be_off | (high < low))):
+        raise InfeasibleAreaError(_clash(name, generator, from_period + int(clash)))
     jump_mw = _within_reach(generator, state).output_mw - state.output_mw
     # (8) holds for a unit that stops, too. One that is above its reach may still be able to stop.
     if jump_mw > 1e-7 or (must_be_on[0] and jump_mw < -1e-7):
@@ -99,6 +99,18 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
     if generator.available_mw is not None:
         unit = derated(unit, generator.available_mw[from_period:], from_period)
     return unit
+
+
+def _clash(name: str, generator: ThermalGenerator, period: int) -> str:
+    low, available_mw = generator.power_output_minimum, generator.available_mw
+    duty = "must_run" if generator.must_run else "time_up_minimum or ramp_shutdown_limit"
+    if generator.power_output_maximum < low:
+        bar = "power_output_maximum"
+    elif available_mw is not None and available_mw[period] < low:
+        bar = "available_mw"
+    else:
+        bar = "time_down_minimum"
+    return f"unit {name} is obliged to run in period {period} by its {duty}, but its {bar} bars it"
 
 
 def derated(unit: Unit, available_mw: Floats, from_period: int) -> Unit:

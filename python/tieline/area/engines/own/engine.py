@@ -8,7 +8,7 @@ notion of shortfall. journal/own-solver.md has the measurements.
 import time
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
 
@@ -31,11 +31,17 @@ _DEARER_STILL = 1000
 _QUICK_SOLVE_S = 2.0  # An appraisal takes about three of its easiest solves.
 
 
+@runtime_checkable
+class _Diagnosing(Protocol):
+    def conflict(self, first_period: int) -> str:
+        """Where the area's rules contradict each other, if the solver can tell."""
+
+
 class NoPlanError(InfeasibleAreaError):
     """The solver found nothing, though nothing was fixed."""
 
-    def __init__(self, *, integral: bool) -> None:
-        super().__init__("its solver finds no plan at any flows")
+    def __init__(self, *, integral: bool, conflict: str = "") -> None:
+        super().__init__("its solver finds no plan at any flows" + (conflict and f": {conflict}"))
         self.integral = integral
 
     def doubt(self, *, relaxed: bool, whole: bool) -> None:
@@ -56,7 +62,7 @@ class OwnEngine:
 
     def __init__(self, inputs: AreaInputs) -> None:
         self._model = OwnModel(inputs)
-        self.terms = self._model.terms
+        self.terms, self._from_period = self._model.terms, inputs.brief.from_period
         self.decisions = len(self._model.solver.decisions)
         self.can_ignore_costs = self._model.solver.can_ignore_costs
         self._has_relaxed = self._has_whole = self.appraises_quickly = False
@@ -219,7 +225,11 @@ class OwnEngine:
             try:  # Nothing contradicts it yet, but one lapse must not have the run refused.
                 answer = solve()
             except NoSolutionError:
-                raise error from None
+                solver = self._model.solver
+                where = (
+                    solver.conflict(self._from_period) if isinstance(solver, _Diagnosing) else ""
+                )
+                raise NoPlanError(integral=error.integral, conflict=where) from None
         self._has_relaxed = True
         self.appraises_quickly |= time.monotonic() - began_s < _QUICK_SOLVE_S
         self._has_whole |= not fractional(answer.on).any()
