@@ -29,18 +29,20 @@ type (
 
 // withoutTicket says why each call that is no read and has no ticket needs none.
 var withoutTicket = map[string]string{
-	"SubmitRun":     "a run has its key, and a rejected submission its id",
-	"CancelRun":     "a run has one outcome, and its id is never used again",
-	"CreateLogin":   "a secret makes one login",
-	"ExchangeTrust": "only a file with a higher serial is taken",
-	"Attend":        "orders and answers are fenced by epochs",
-	"Relay":         "as Attend",
-	"Locate":        "it stores nothing",
-	"Inquire":       "it repeats what the gateway has stored for good",
-	"TakeJob":       "a job is given out again until it is finished",
-	"KeepJob":       "it stores nothing",
-	"FinishJob":     "a job is finished once, and its id is never used again",
-	"Probe":         "it stores nothing",
+	"SubmitRun":      "a run has its key, and a rejected submission its id",
+	"CancelRun":      "a run has one outcome, and its id is never used again",
+	"CreateLogin":    "a secret makes one login",
+	"ExchangeTrust":  "only a file with a higher serial is taken",
+	"Attend":         "orders and answers are fenced by epochs",
+	"Relay":          "as Attend",
+	"Locate":         "it stores nothing",
+	"Inquire":        "it repeats what the gateway has stored for good",
+	"TakeJob":        "a job is given out again until it is finished",
+	"KeepJob":        "it stores nothing",
+	"FinishJob":      "a job is finished once, and its id is never used again",
+	"TakeQuestion":   "it stores nothing",
+	"AnswerQuestion": "it stores nothing",
+	"Probe":          "it stores nothing",
 }
 
 // changer sends the same request, with any ticket or none.
@@ -107,6 +109,10 @@ func coordinatorChanges(c *cluster) changeable {
 			{
 				sending(c, g, coordinatorAPI.ChangeTieOutages, &pb.ChangeTieOutagesRequest{Add: outage}),
 				sending(c, g, coordinatorAPI.ChangeTieOutages, &pb.ChangeTieOutagesRequest{Remove: outage}),
+			},
+			{
+				sending(c, g, coordinatorAPI.SetQuota, &pb.SetQuotaRequest{Quota: &pb.Quota{Area: "north", Most: 1, Per: durationpb.New(time.Hour)}}),
+				sending(c, g, coordinatorAPI.SetQuota, &pb.SetQuotaRequest{Quota: &pb.Quota{Area: "north"}}),
 			},
 			{sending(c, g, coordinatorAPI.SetTimetable, &pb.SetTimetableRequest{Timetable: timetable}), sending(c, g, coordinatorAPI.SetTimetable, &pb.SetTimetableRequest{})},
 		},
