@@ -178,8 +178,9 @@ bench: install ## Time the main job on a fresh cluster; pass options in ARGS
 bench-failover: install ## Time the pause that a leader's death causes in a run
 	python -m bench failover $(or $(ARGS),--areas 3 --generators 6:10 --periods 8 --solve-floor 0.1)
 
-proto: go ## Regenerate the Go and Python code from proto/
+proto: go ## Regenerate the Go and Python code, and the OpenAPI description, from proto/
 	$(call generate,.)
+	python docs/site/openapi.py > docs/openapi.json
 
 requirements: ## Pin the dependencies in pyproject.toml (needs uv)
 	uv pip compile pyproject.toml --extra analysis --extra dev --extra pglib --python-version 3.11 \
