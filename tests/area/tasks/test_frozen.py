@@ -151,3 +151,10 @@ def test_no_vote_rests_on_unserved_load(solver, prices):
     again = frozen(tripped, base, brief([20] * PERIODS, first=2), solver)
     for reply in (again, tail(file, base, solver, mw=250)):
         assert (reply.answer.status, reply.plan_json) == (Answer.STATUS_NOT_CONFIRMED, b"")
+
+
+def test_another_unit_is_started_rather_than_hold_less_reserve():
+    file = FILE | {"reserve_shortfall_price": 500, "demand": [30] * len(DEMAND)}
+    file["thermal_generators"] = {n: unit_document(10, 100, p) for n, p in (("a", 10), ("b", 20))}
+    again = frozen(file | {"reserves": 80}, confirmed(file), brief([20] * PERIODS, first=2))
+    assert not any(plan_of(again)["reserve_short_mw"])

@@ -4,7 +4,7 @@ It is the plan for the next roll, or a new one after the area's files have chang
 journal/standing-plans.md has the measurements.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from copy import deepcopy
 from dataclasses import replace
 
@@ -15,12 +15,12 @@ from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.patience import Attempt, until_good
 from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import SHED, Plan
+from tieline.area.model.plan import SHED, Plan, StorePlan, UnitPlan
 from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.area.model.rolling import Row, roll
+from tieline.area.tasks.standing import verdict_on_old_plan
 from tieline.area.validator import Violation, validate
-from tieline.area.validator.findings import TOLERANCE_MW, Findings
-from tieline.area.validator.shape import check_past
+from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
 from tieline.external.program import ExternalProgram
 from tieline.solvers.problem import InfeasibleAreaError
@@ -80,17 +80,16 @@ class FrozenJob:
         judged = self._inputs(self._file, max(self._run.from_period - shift, 0))
         inputs = self._inputs(_unmeasured(self._file), self._brief.from_period)
         if self._hint:
-            if not inputs.own and _continues(inputs, self._hint):
-                yield judged, self._hint
-            inputs = replace(inputs, base=_guided(inputs, self._hint))
+            inputs = replace(inputs, base=_spliced(inputs, self._hint))
+            yield from _if_checkable(judged, inputs.past)
         for plan in self._plans(inputs, guided=self._hint is not None):
             yield judged, plan
 
     def _replans(self) -> Iterator[_Candidate]:
         """The old plan, or else as much of it as comes before the change, or else a new one."""
         inputs = self._inputs(self._file, self._brief.from_period)
-        if not inputs.own:  # An operator's check need not expect a plan for another file.
-            yield inputs, self._base
+        yield from _if_checkable(inputs, self._base)
+        if not inputs.own:
             broken = [each.period or 0 for each in validate(inputs, self._base).violations]
             if (first := min(broken, default=0)) > self._brief.from_period:
                 later = self._inputs(self._file, first)
@@ -140,6 +139,11 @@ def _at_own_flows(task: FrozenTask, base: Plan) -> Brief:
     return brief
 
 
+def _if_checkable(inputs: AreaInputs, old: Plan) -> Iterator[_Candidate]:
+    if not inputs.own or verdict_on_old_plan(inputs, old):
+        yield inputs, old
+
+
 def _unmeasured(file: AreaFile | OwnFile) -> AreaFile | OwnFile:
     """A tail starts from the stores' planned levels, which already follow from any measurement."""
     if isinstance(file, OwnFile):
@@ -148,26 +152,33 @@ def _unmeasured(file: AreaFile | OwnFile) -> AreaFile | OwnFile:
     return file.model_copy(update={"storage": stores})
 
 
-def _continues(inputs: AreaInputs, hint: Plan) -> bool:
-    """The area cannot know when the roll comes, so both of its plans must agree until the tail."""
-    findings = Findings(inputs.name, inputs.brief.from_period)
-    check_past(findings, inputs, hint)
-    return hint.start == inputs.past.start and not findings.violations
-
-
-def _guided(inputs: AreaInputs, hint: Plan) -> Plan:
-    """The base plan, with the hint's decisions in the open periods for an engine to start from."""
+def _spliced(inputs: AreaInputs, hint: Plan) -> Plan:
+    """The base plan, and then the hint in the open periods. The area cannot know when the roll
+    comes, so both of its plans must agree until the tail."""
     past, start = inputs.past, inputs.brief.from_period
 
-    def spliced(kept: Row, hinted: Row) -> Row:
+    def row(kept: Row, hinted: Row) -> Row:
         return np.concatenate([kept[:start], hinted[start:]])
 
-    thermal = {
-        name: replace(unit, on=spliced(unit.on, hint.thermal.get(name, unit).on))
-        for name, unit in past.thermal.items()
-    }
-    series = {name: spliced(row, hint.series.get(name, row)) for name, row in past.series.items()}
-    return replace(past, thermal=thermal, series=series)
+    def rows(kept: Mapping[str, Floats], hinted: Mapping[str, Floats]) -> dict[str, Floats]:
+        return {name: row(each, hinted.get(name, each)) for name, each in kept.items()}
+
+    def unit(kept: UnitPlan, hinted: UnitPlan) -> UnitPlan:
+        powers_mw = row(kept.output_mw, hinted.output_mw), row(kept.reserve_mw, hinted.reserve_mw)
+        return UnitPlan(row(kept.on, hinted.on), *powers_mw)
+
+    return replace(
+        past,
+        flows_mw=rows(past.flows_mw, hint.flows_mw),
+        thermal={n: unit(each, hint.thermal.get(n, each)) for n, each in past.thermal.items()},
+        renewable_mw=rows(past.renewable_mw, hint.renewable_mw),
+        series=rows(past.series, hint.series),
+        shortage_mw=rows(past.shortage_mw, hint.shortage_mw),
+        storage={
+            name: StorePlan._make(map(row, each, hint.storage.get(name, each)))
+            for name, each in past.storage.items()
+        },
+    )
 
 
 def _exports_mw(inputs: AreaInputs) -> Floats:
@@ -181,7 +192,10 @@ def _by_search(inputs: AreaInputs, engine: Engine, *, guided: bool) -> Iterator[
     terms = replace(engine.terms.pinned(Task(), _exports_mw(inputs)), pin_price=0)
     if guided and (on := engine.base_commitment()) is not None:
         nearby = ConfirmTask(margin_periods=_MARGIN_PERIODS)
-        yield engine.nearest_plan(terms, on, nearby, np.inf).plan()
+        plan = engine.nearest_plan(terms, on, nearby, np.inf).plan()
+        more_mw = (mw - inputs.past.shortage(name) for name, mw in plan.shortage_mw.items())
+        if all(mw.max() <= TOLERANCE_MW for mw in more_mw):  # Other units might avoid a shortage.
+            yield plan
     free = np.full((engine.decisions, engine.terms.shape[1]), FREE, np.int8)
     _, found = engine.fix(terms, free, FixTask(share=1), np.inf)
     yield found.plan()

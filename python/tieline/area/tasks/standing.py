@@ -5,26 +5,31 @@ from dataclasses import replace
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.plan import Plan
 from tieline.area.model.ramp_start import TOLERATED_MW
-from tieline.area.validator import validate
+from tieline.area.validator import Verdict, validate
 from tieline.area.validator.physical import market_flows_mw
 from tieline.common.arrays import Floats
 from tieline.study.errors import InputError
 
 
-def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats] | None:
-    """Return the base plan's cost today and its exports, if it is valid and meets the targets."""
-    if inputs.base is None:
-        return None
+def verdict_on_old_plan(inputs: AreaInputs, plan: Plan) -> Verdict | None:
     try:
-        verdict = validate(inputs, inputs.base)
+        return validate(inputs, plan)
     except Exception as error:
         # An operator's check need not expect a plan that was made for another file or horizon.
         # If the check is at fault, it fails again on the new plan.
         if not inputs.own or isinstance(error, InputError):
             raise
         return None
-    if verdict.violations or verdict.cost is None:
+
+
+def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats] | None:
+    """Return the base plan's cost today and its exports, if it is valid and meets the targets."""
+    if inputs.base is None:
+        return None
+    verdict = verdict_on_old_plan(inputs, inputs.base)
+    if not verdict or verdict.violations or verdict.cost is None:
         return None
     flows, start = inputs.base.flows_mw, inputs.brief.from_period
     exports_mw = np.reshape(
