@@ -43,6 +43,8 @@ NUMBERS = {
     "cost of idling": 1503.444450149838,
     "cost of a dear unit at full output": 3502.907875095892,
     "demand": 131.4159265358979,
+    "demand of a private plan": 132.4717957244746,
+    "demand that ends a vote": 834.6268416740731,
     "line limit": 466.9201609102990,
     "reactance": 0.1202056903159594,
     "emergency limit": 561.4594835668851,

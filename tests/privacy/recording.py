@@ -97,6 +97,7 @@ class Recording:
     runs: dict[str, Run] = field(default_factory=dict)
     # The text of the north's errors as its own gateway gives them, by scenario.
     failures: dict[str, str] = field(default_factory=dict)
+    why_revoked: str = ""
     north_cost: float = 0.0
     shedding_plan: dict[str, Any] = field(default_factory=dict)
 
@@ -174,10 +175,11 @@ class _Script:
         assert not asked.silent_areas
         runs["dated"] = self._run(start=_DAWN)
         runs["rolled"] = self._run(start=_DAWN + timedelta(hours=1))
+        runs["standing"] = self._vote_and_revoke()
         self.recording.failures = {name: self._failure(run) for name, run in runs.items()}
 
         nodes.restore(replica, backup)  # The areas must now tell what they remember.
-        assert self.coordinator.schedule().version == runs["rolled"].version
+        assert self.coordinator.schedule().version == runs["standing"].version
 
     def _run(self, **request: Any) -> Run:
         return self.coordinator.follow(self.coordinator.submit(DEADLINE, **request))
@@ -206,6 +208,24 @@ class _Script:
         eventually(lambda: self.coordinator.runs()[0].progress.waiting_for)  # It has a checkpoint.
         nodes.up(cluster)
         return self.coordinator.follow(run)
+
+    def _vote_and_revoke(self) -> Run:
+        """The north gives a standing vote, plans again in private, and then finds no plan."""
+        file = json.loads(self.north.area().json) | {"standing_vote": True}
+
+        def load(**changes: object) -> None:
+            self.north.load_area(json.dumps(file | changes).encode())
+
+        load()
+        run = self._run()
+        assert self.coordinator.status().standing_votes[0].HasField("rolled_start")
+        _, plan_json = self.north.in_force()
+        load(demand=NUMBERS["demand of a private plan"])
+        eventually(lambda: self.north.in_force()[1] != plan_json)
+        load(demand=NUMBERS["demand that ends a vote"])
+        eventually(lambda: self.coordinator.status().standing_votes[0].revoked)
+        self.recording.why_revoked = self.north.status().standing_votes[0].trouble
+        return run
 
     def _restart_worker(self, **settings: object) -> None:
         worker = self.recording.cluster.node("north-worker-0")

@@ -92,6 +92,7 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "bids-only": (Run.OUTCOME_EVALUATED, 0),
         "dated": (Run.OUTCOME_COMMITTED, 0),
         "rolled": (Run.OUTCOME_COMMITTED, 0),
+        "standing": (Run.OUTCOME_COMMITTED, 0),
     }
 
 
@@ -130,6 +131,12 @@ def test_a_priced_shortage_is_known_in_its_own_area_only(recording: Recording) -
     outside = files_of(node for node in recording.cluster.nodes if node.area != "north")
     assert search(files_of(recording.cluster.replicas("north")), amounts) >= amounts.keys()
     assert search(traffic(recording) + outside, amounts) == set()
+
+
+def test_only_the_area_knows_why_it_revoked_its_vote(recording: Recording) -> None:
+    outside = files_of(node for node in recording.cluster.nodes if node.area != "north")
+    assert "no plan was found" in recording.why_revoked
+    assert b"no plan was found" not in traffic(recording) + outside
 
 
 def test_a_priced_shortage_is_no_shortfall_at_the_border(recording: Recording) -> None:

@@ -1,0 +1,78 @@
+"""Standing votes on real processes. internal/testonly/sim has the cases and the faults."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from tests.cluster.rig import BASIN, NORTH, Rig, tieline, write_json
+from tests.waiting import eventually
+
+GATEWAY, PLAN = f"{NORTH}-gateway-0", f"dispatch/{NORTH}.json"
+
+
+def read(folder: Path, file: str) -> Any:
+    return json.loads((folder / file).read_bytes())
+
+
+def voting(folder: Path) -> Rig:
+    rig, file = Rig(folder, 1, "--replicas", 1), f"areas/{NORTH}.json"
+    write_json(rig.study / file, read(rig.study, file) | {"standing_vote": True})
+    return rig
+
+
+def test_runs_go_on_without_an_area_until_its_vote_is_revoked(tmp_path: Path) -> None:
+    with voting(tmp_path).running() as rig:
+        old, new = rig.new_result(), rig.new_result()
+        assert rig.run("--out", old).json()["absent"] == []
+        rig.kill(GATEWAY)
+        report = rig.run("--allow-hold", "--out", new).json()
+        assert (report["absent"], report["held"], report["gap_bound"]) == ([NORTH], [], None)
+        assert report["frozen_gap_bound"] >= 0
+        checked = tieline("check", rig.study, new, "--base", old, "--json").json()
+        assert (checked["valid"], checked["unchecked"]) == (True, [NORTH])
+        status = rig("status", "--json").json(4)
+        assert (status["absent"], [*status["standing_votes"]]) == ([NORTH], [NORTH])
+        assert status["standing_votes"][NORTH]["versions_left"] == 95
+
+        what_if = rig.run("--allow-hold", "--what-if", "--scenario", "wind-forecast").json()
+        assert (what_if["outcome"], what_if["absent"]) == ("evaluated", [NORTH])
+
+        rig("revoke-vote", "nowhere").assert_bad_input("nowhere")
+        assert rig("revoke-vote", NORTH, "--json").json()["revoked"]
+        assert "revoked" in rig.run("--allow-hold", deadline=20).json(3)["reason"]
+
+        rig.up()
+        assert f"standing votes of {NORTH}" in rig("audit").stdout
+        assert rig.schedule("--version", 2, "--out", new)["absent"] == [NORTH]
+        assert read(new, PLAN) == read(old, PLAN) | {"version": 2}
+        rig.assert_right_prices(new)
+        assert rig("report", 2, "--area", NORTH, "--no-alone", "--json").json()["cost"] > 0
+        assert rig.commit() == 3
+        assert rig.versions_by_area() == {NORTH: 3, BASIN: 3}
+
+
+def test_an_area_that_is_cut_off_plans_again_or_else_revokes_its_vote(tmp_path: Path) -> None:
+    def revise(factor: float) -> None:
+        demand = read(rig.study, f"areas/{NORTH}.json")["demand"]
+        write_json(patch := tmp_path / "patch.json", {"demand": [factor * mw for mw in demand]})
+        assert rig("revise", patch, "--patch", "--area", NORTH).status == 0
+
+    def in_force() -> Any:
+        rig.schedule("--in-force", "--node", GATEWAY, "--out", out := rig.new_result())
+        return read(out, PLAN)
+
+    def status() -> Any:
+        return json.loads(rig("status", "--json").stdout)
+
+    with voting(tmp_path).running() as rig:
+        rig.commit()
+        old = in_force()
+        with rig.paused("coordinator-0"):
+            assert rig("schedule", "--node", GATEWAY).status == 4
+            revise(1.001)
+            eventually(lambda: in_force() != old)
+            assert in_force()["flows"] == old["flows"]
+            revise(9)
+            eventually(lambda: "telephone a dispatcher" in str(status()["warnings"]))
+        eventually(lambda: "telephone" not in str(status()["warnings"]))
+        assert status()["standing_votes"][NORTH]["revoked"]
