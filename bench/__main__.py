@@ -19,6 +19,7 @@ COMMANDS = {
     "failover": ("failover", "what the death of a node costs a run"),
     "upgrade": ("upgrade", "the upgrade of a cluster that has a day of versions"),
     "days": ("days.command", "days of operation by a timetable, with faults"),
+    "absence": ("absence.command", "a day of runs in which areas drop out and return"),
     "split-network": ("split_network", "a PyPSA network as two areas, timed against PyPSA"),
     "own-solver": ("own_solver", "runs with PyPSA areas, against PyPSA's own central solve"),
     "spread": ("spread", "lay a service over separate machines, and start or stop each part"),

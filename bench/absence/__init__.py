@@ -1,0 +1,1 @@
+"""A day of runs in which areas are absent."""
