@@ -3,6 +3,7 @@
 import json
 import shutil
 from collections import Counter
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -10,7 +11,7 @@ from typing import Any
 from tests.chains import limits
 from tests.chains.central import cheapest, wrong_prices
 from tests.chains.cluster import LocalCluster
-from tests.chains.history import History, Period, read_periods
+from tests.chains.history import SCHEDULE, History, Period, read_periods
 from tests.chains.problem import TOLERANCE_MW, Problem, problem_of
 from tests.chains.system import PERIOD_HOURS, SHEDDING_PRICE, System
 from tests.cluster.rig import write_json
@@ -32,7 +33,12 @@ class Request:
     what_if: bool = False
     scenario: System | None = None
     held: str = ""  # the area that has no worker
+    absent: str = ""  # the area that is out of reach
     improve_for_s: int = 0
+
+    @property
+    def frozen(self) -> str:
+        return self.held or self.absent
 
     @property
     def offset(self) -> int:
@@ -77,12 +83,16 @@ class Chain:
             self._expect_rejection(request, "limit_mw: has no number for")
             return False
         problem = problem_of(system, request.base, request.offset, request.first)
-        held = request.base.periods[problem.periods.start :]
-        best = cheapest(problem, held, request.held, TOLERANCE_MW * bool(request.held))
+        held = [*request.base.periods[problem.periods.start :], *self._tail(request)]
+        best = cheapest(problem, held, request.frozen, TOLERANCE_MW * bool(request.frozen))
         self.counts["runs"] += 1
         out = self._folder / f"result-{self.counts['runs']}"
         deadline = f"{self._deadline_for(request, feasible=bool(best))}s"
-        report = self.cluster.run("--deadline", deadline, "--out", out, *self._options(request))
+        options = "--deadline", deadline, "--out", out, *self._options(request)
+        with self.cluster.without(request.absent) if request.absent else nullcontext():
+            report = self.cluster.run(*options)
+        if request.absent and report["version"]:
+            self.cluster.command("schedule", "--version", report["version"], "--out", out)
         shutil.rmtree(self.cluster.study / "scenarios", ignore_errors=True)
         for name, each in (*problem.units.items(), *problem.ties.items(), *problem.stores.items()):
             self.cluster.note(f"  {name}: {each}")
@@ -108,6 +118,18 @@ class Chain:
             self.versions.append(History(*place, stitched, origin, signs, levels))
         return True
 
+    def _tail(self, request: Request) -> list[Period]:
+        """The flows that the frozen area has confirmed for the periods that the run adds."""
+        if not (request.frozen and request.shift):
+            return []
+        tails, signs = self.cluster.tails(request.frozen), request.base.signs
+        return [
+            Period(
+                flows_mw={(tie, SCHEDULE): signs[tie] * mw[t] for tie, mw in tails.items() if mw}
+            )
+            for t in range(request.shift)
+        ]
+
     def _expect_rejection(self, request: Request, reason: str) -> None:
         self.counts["runs"] += 1
         self.counts["beyond the ties' limits"] += 1
@@ -119,7 +141,7 @@ class Chain:
         assert reason in done.stderr, f"the run was rejected for another reason: {done.stderr}"
 
     def _deadline_for(self, request: Request, *, feasible: bool) -> int:
-        if not (feasible or request.held):
+        if not (feasible or request.frozen):
             return HOPELESS_DEADLINE_S
         return min(self._deadline_s, WHAT_IF_DEADLINE_S) if request.what_if else self._deadline_s
 
@@ -129,7 +151,7 @@ class Chain:
             self.counts["what-ifs that got no processor time"] += 1
             return
         assert not feasible, f"a feasible run was refused: {report['reason']}"
-        assert late or report["refusal"] == "no_agreement" or request.held, report
+        assert late or report["refusal"] == "no_agreement" or request.frozen, report
 
     def _judge(
         self,
@@ -148,8 +170,9 @@ class Chain:
         trips += [each.trip for each in problem.ties.values()]
         self.counts["forced trips"] += sum(trip is not None for trip in trips)
         assert report["held"] == [request.held] * bool(request.held), report
-        if request.held:
-            self.counts["held"] += 1
+        assert report["absent"] == [request.absent] * bool(request.absent), report
+        if request.frozen:
+            self._judge_frozen(request, problem, planned, report)
             return
         best = best or cheapest(problem, slack_mw=TOLERANCE_MW)
         assert best, "the central solve found no schedule, but the run did"
@@ -160,6 +183,19 @@ class Chain:
             f"the bound is false: it is {report['gap_bound']:.1f}, and {saving:.1f} can be saved"
         )
         self.counts["bounds"] += 1
+
+    def _judge_frozen(
+        self, request: Request, problem: Problem, planned: list[Period], report: Any
+    ) -> None:
+        area, system = request.frozen, problem.system
+        ties = [name for name, each in problem.ties.items() if area in each.tie.ends]
+        units = [name for name, unit in system.units.items() if unit.area == area]
+        for old, new in zip(request.base.periods[problem.periods.start :], planned, strict=False):
+            assert all(new.flow_mw(tie) == old.flow_mw(tie) for tie in ties), "frozen flows moved"
+            assert all(new.running.get(u) == old.running.get(u) for u in units), "its plan changed"
+        assert report["gap_bound"] is None, report
+        kind = "absent" if request.absent else "held"
+        self.counts[f"{kind} across a roll" if request.shift else kind] += 1
 
     def _judge_prices(
         self, request: Request, problem: Problem, planned: list[Period], result: Path
@@ -174,7 +210,7 @@ class Chain:
             }
             if any(None in series for series in prices.values()):
                 # It has those of the version before, which a restore may have rebuilt without any.
-                assert area == request.held, f"{area} has unknown prices: {prices}"
+                assert area == request.frozen, f"{area} has unknown prices: {prices}"
                 self.counts["held areas without prices"] += 1
                 continue
             per_period = {
@@ -199,7 +235,7 @@ class Chain:
                     self.cluster.note(f"{name} patches {path} with {patch}")
                     write_json(self.cluster.study / "scenarios" / name / path, patch)
                     options += ["--scenario", name]
-        return options + ["--what-if"] * request.what_if + ["--allow-hold"] * bool(request.held)
+        return options + ["--what-if"] * request.what_if + ["--allow-hold"] * bool(request.frozen)
 
     def _write(self, system: System) -> None:
         for path, file in system.files().items():

@@ -5,13 +5,14 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from random import Random
 from typing import Any
 
 import psutil
-from tieline.client import group_client
+from tieline.client import Gateway, group_client
 from tieline.operations.cluster import Cluster, processes
 from tieline.operations.programs import program
 
@@ -64,6 +65,25 @@ class LocalCluster:
         workers = [n for n in Cluster.open(self._dir).nodes if (n.role, n.area) == ("worker", area)]
         for worker in processes.find(workers).values():
             worker.kill()
+
+    @contextmanager
+    def without(self, group: str | None) -> Iterator[None]:
+        """Pauses all of a group's replicas."""
+        self.note(f"{group or 'the coordinator'} is out of reach")
+        replicas = processes.find(Cluster.open(self._dir).replicas(group)).values()
+        for replica in replicas:
+            replica.suspend()
+        faults, self._faults = self._faults, None  # `up` would wait for this group.
+        try:
+            yield
+        finally:
+            self._faults = faults
+            for replica in replicas:
+                replica.resume()
+
+    def tails(self, area: str) -> dict[str, list[float]]:
+        with Gateway(Cluster.open(self._dir).endpoint(area)) as gateway:
+            return {flow.tie: list(flow.tail_mw) for flow in gateway.in_force()[0].flows}
 
     def back_up(self, group: str | None) -> None:
         self._daemon("backup", group)

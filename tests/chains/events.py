@@ -21,6 +21,7 @@ def play(seed: int, folder: Path, deadline_s: int, *, faults: bool = False) -> C
     system = random_system(Random(seed))
     if seed % 2:
         system = with_real_features(system, Random(f"{seed}/features"))
+    system = replace(system, standing_votes=seed % 4 >= 2)
     chain = Chain(folder, cluster, system, deadline_s)
     try:
         cluster.up()
@@ -61,6 +62,9 @@ class _Events:
             self._rng.seed(f"{self._seed}/{step}/stores")
             if self._system.stores and self._chain.latest.version and self._rng.random() < 0.3:
                 self._change_store()
+            self._rng.seed(f"{self._seed}/{step}/absence")
+            if self._system.standing_votes and self._rng.random() < 0.1:
+                self._go_on_without()
             # Each step has its own numbers, so that a different result moves no later event.
             self._rng.seed(f"{self._seed}/{step}")
             event = self._rng.choices(list(weights), list(weights.values()))[0]
@@ -115,6 +119,25 @@ class _Events:
         self._cluster.kill_worker(held)
         base = self._chain.latest
         self._chain.run(Request(base, first=self._rng.randrange(base.first, PERIODS), held=held))
+        self._cluster.up()
+
+    def _go_on_without(self) -> None:
+        """An area is out of reach, or else has no worker, in a run that may roll to midnight."""
+        if not self._chain.run(replace(self._request(), what_if=False)):
+            return
+        area, other = self._rng.sample(list(self._system.areas), 2)
+        self._chain.load(self._new_forecast(other, 5))
+        status = self._cluster.command("status", "--json", statuses=(0, 4)).json()
+        base, may_roll = self._chain.latest, status["standing_votes"][area]["covers_next_roll"]
+        self._chain.counts["votes with a tail" if may_roll else "votes without a tail"] += 1
+        self._cluster.note(f"  {status['warnings']}")
+        shift = PERIODS - base.offset % PERIODS if may_roll and self._rng.random() < 0.7 else 0
+        first = self._rng.randint(max(base.first - shift, 0), PERIODS - max(shift, 1))
+        if self._rng.random() < 0.7:
+            self._chain.run(Request(base, shift, first, absent=area))
+        else:
+            self._cluster.kill_worker(area)
+            self._chain.run(Request(base, shift, first, held=area))
         self._cluster.up()
 
     # Outages.

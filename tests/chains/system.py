@@ -166,6 +166,7 @@ class System:
     limits_until: int | None = None  # the period at which the ties' limits run out
     stores: dict[str, Store] = field(default_factory=dict)
     position_mw: float | None = None  # a shared limit on the north's net export, either way
+    standing_votes: bool = False
 
     def with_store(self, name: str, store: Store) -> "System":
         return replace(self, stores=self.stores | {name: store})
@@ -212,6 +213,7 @@ class System:
             "time_periods": len(demand_mw),
             "demand": demand_mw,
             "reserves": area.reserve_mw,
+            "standing_vote": self.standing_votes,
             "thermal_generators": {
                 label: unit.entry(days)
                 for label, unit in self.units.items()
