@@ -79,6 +79,14 @@ groups:
         expr: tieline_area_held == 1
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.area }} is held in the latest version."}
+      - alert: TielineAreaAbsent
+        expr: tieline_area_absent == 1
+        labels: {severity: warning}
+        annotations: {summary: "The latest version went on without {{ $labels.area }}."}
+      - alert: TielineStandingVoteEnding
+        expr: tieline_standing_vote_versions_left < 16
+        labels: {severity: warning}
+        annotations: {summary: "The standing vote of {{ $labels.area }} is revoked, or nearly used up."}
       - alert: TielineShortage
         expr: tieline_shed_mw > 0 or tieline_reserve_short_mw > 0 or tieline_overload_mw > 0
         labels: {severity: critical}

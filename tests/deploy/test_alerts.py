@@ -22,6 +22,8 @@ FAULTS = {
     'tieline_area_attending{area="a",': (1, "0x20", "AreaCutOff"),
     'tieline_area_can_answer{area="a",': (1, "0x20", "AreaCannotAnswer"),
     'tieline_area_held{area="a",': (0, "1x20", "AreaHeld"),
+    'tieline_area_absent{area="a",': (0, "1x20", "AreaAbsent"),
+    'tieline_standing_vote_versions_left{area="a",': (96, "0x20", "StandingVoteEnding"),
     "tieline_coordinator_heard{": (1, "0x20", "CoordinatorUnheard"),
     'tieline_workers{state="idle",': (2, "0x20", "NoWorker"),
     "tieline_clock_disputed{": (0, "1x20", "ClockDisputed"),

@@ -93,6 +93,8 @@ func (s *session) gauges(gauge monitor.Gauge, areas []string) {
 	gauge("latest_version", "The latest committed version.", float64(c.LatestVersion))
 	for _, area := range areas {
 		gauge("area_held", "Whether the latest version holds the area at its earlier plan.", monitor.Flag(slices.Contains(c.Held, area)), "area", area)
+		gauge("area_absent", "Whether the latest version went on without the area.", monitor.Flag(slices.Contains(c.Absent, area)), "area", area)
+		voteGauges(gauge, leader.StandingVote(area), c.LatestVersion)
 	}
 	gauge("open_runs", "Runs without an outcome.", float64(c.Publishing), "kind", publishing)
 	gauge("open_runs", "Runs without an outcome.", float64(c.WhatIfs), "kind", whatIf)
@@ -107,5 +109,16 @@ func (s *session) gauges(gauge monitor.Gauge, areas []string) {
 	for _, area := range areas {
 		awaited := slices.Contains(c.Urgent.GetWaitingFor(), area)
 		gauge("urgent_run_awaits", "Whether that run is waiting for the area.", monitor.Flag(awaited), "area", area)
+	}
+}
+
+func voteGauges(gauge monitor.Gauge, vote *pb.StandingVote, latest uint64) {
+	if vote == nil {
+		return
+	}
+	left := float64(max(vote.LastVersion, latest)-latest) * monitor.Flag(!vote.Revoked)
+	gauge("standing_vote_versions_left", "How many more versions can commit without the area.", left, "area", vote.Area)
+	if vote.Until != nil {
+		gauge("standing_vote_until_timestamp_seconds", "When the last period ends that the area's standing vote covers.", float64(vote.Until.Seconds), "area", vote.Area)
 	}
 }

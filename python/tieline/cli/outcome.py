@@ -31,6 +31,7 @@ def report_of(run: Run) -> dict[str, object]:
         "from_period": run.request.from_period,
         "what_if": run.request.what_if,
         "stage": None if run.outcome else stage_of(run),
+        "stuck": None if run.outcome else run.progress.stuck or None,
         "outcome": outcome_of(run),
         "refusal": _word(Run.Refusal.Name(run.refusal)) if run.refusal else None,
         "reason": run.reason or None,

@@ -74,6 +74,8 @@ def show_runs(runs: Sequence[Run]) -> None:
         for run in runs:
             for warning in run.warnings:
                 print(f"{run.id}: {warning}")
+            if run.progress.stuck and not run.outcome:
+                print(f"{run.id} will be refused unless this changes: {run.progress.stuck}")
     else:
         print("No run has been submitted.")
 

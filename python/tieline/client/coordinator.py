@@ -150,7 +150,7 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         give_up = time.monotonic() + allowed_s + GRACE_S
         request = pb.GetRunRequest(run=run.id)
         request.wait.FromTimedelta(timedelta(seconds=PROGRESS_S))
-        warned, unsaved = _warn(run, 0), False
+        warned, unsaved, stuck = _warn(run, 0), False, ""
         while run.outcome == pb.Run.OUTCOME_UNSPECIFIED:
             watch(run)
             if run.progress.checkpoint_failing and not unsaved:
@@ -158,6 +158,9 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
                     "the run's checkpoint cannot be stored, so a failover would set it back"
                 )
             unsaved = run.progress.checkpoint_failing
+            if run.progress.stuck not in ("", stuck):
+                stuck = run.progress.stuck
+                log.warning("the run will be refused unless this changes: %s", stuck)
             left_s = min(give_up - time.monotonic(), max(0.0, seconds_left(run)) + GRACE_S)
             try:
                 run = self.call(lambda stub: stub.GetRun, request, left_s, PROGRESS_S + HEDGE_S).run

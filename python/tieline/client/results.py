@@ -145,7 +145,9 @@ def failures(access: Access, run: Run) -> dict[str, str]:
         except UnavailableError as error:
             return f"its gateway gives no details ({error})"
 
-    texts = ask_gateways(access, [a for a in run.areas_at_fault if a in access.areas], failure)
+    ours = [area for area in run.areas_at_fault if area in access.areas]
+    in_reach = [area for area in ours if not run.reason.startswith(f"{area} is out of reach")]
+    texts = ask_gateways(access, in_reach, failure)
     return {area: text for area, text in texts.items() if text}
 
 
