@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
 .PHONY: install wheel demo docs test simulate fuzz chains differential faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-storage faults-slow \
-	faults-hold faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto requirements page-libraries clean go
+	faults-hold faults-absent faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -94,6 +94,10 @@ faults-slow: install ## The first kind, with an area whose solver is much slower
 faults-hold: install ## The first kind, with runs that may hold an area whose workers are gone
 	rm -rf build/faults-hold
 	go run ./tests/faults run build/faults-hold --hold --workers 1 --faults 250 --versions 100 $(ARGS)
+
+faults-absent: install ## The first kind, with standing votes, and whole areas that are out of reach
+	rm -rf build/faults-absent
+	go run ./tests/faults run build/faults-absent --absent --areas 4 --workers 1 --storm 1 --faults 100 --versions 100 $(ARGS)
 
 faults-loops: install ## The first kind, with reactances, and the default search for a cheaper agreement
 	rm -rf build/faults-loops

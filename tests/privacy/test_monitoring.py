@@ -77,7 +77,7 @@ def test_the_monitor_port_has_no_back_door(cluster: Cluster) -> None:
 
 def test_the_coordinator_measures_nothing_inside_an_area(cluster: Cluster) -> None:
     about_north = totals(cluster, "coordinator-0", area=NORTH)
-    flags = {"attending": 1, "can_answer": 1, "relayed": 0, "held": 0}
+    flags = {"attending": 1, "can_answer": 1, "relayed": 0, "held": 0, "absent": 0}
     assert about_north == {f"tieline_area_{name}": value for name, value in flags.items()}
     assert not [
         name for name in totals(cluster, "coordinator-0") if "job" in name or "worker" in name

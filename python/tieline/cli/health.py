@@ -201,7 +201,7 @@ def of_remote(access: Access) -> Health:
         _add_own_area(health, area, access.endpoint(area), coordinator=bool(seen.epoch))
         for area in access.areas
     ]
-    health.review_votes(_status_of(access.endpoint()) if seen.epoch else None, gateways)
+    health.review_votes(_votes_in(seen, overview.latest_version) if overview else None, gateways)
     if overview and not (health.obstacles and overview.latest_version):
         areas = [] if health.obstacles else access.areas
         try:
@@ -213,10 +213,13 @@ def of_remote(access: Access) -> Health:
     return health
 
 
-def _status_of(coordinator: Endpoint) -> GetStatusResponse | None:
-    with suppress(UnavailableError), Coordinator(coordinator, _PATIENCE_S) as client:
-        return client.status()
-    return None
+def _votes_in(seen: GetHealthResponse, latest_version: int) -> GetStatusResponse:
+    """An area's operator may not ask for the coordinator's status."""
+    return GetStatusResponse(
+        standing_votes=[a.standing_vote for a in seen.areas if a.HasField("standing_vote")],
+        absent_areas=[area.name for area in seen.areas if area.absent],
+        latest_version=latest_version,
+    )
 
 
 def _add_coordinators_view(health: Health, seen: GetHealthResponse, access: Access) -> None:
