@@ -16,13 +16,15 @@ import (
 // such walls close a mismatch in one step, where the pump would hand it from area to area. journal/twins.md has the measurements.
 
 // walls has those of each period.
-type walls [][]coupling.Cut
+type walls [][]coupling.Wall
 
 const (
 	// A price that has risen by this share of the premium shows a wall although the target was met.
 	strainedShare = 0.4
 	// After a miss the flows stay inside the wall by a margin, and by a share of the miss up to a limit.
 	wallMarginMW, wallShare, mostWallMarginMW = 0.05, 0.02, 1
+	// A wall that was only touched yields far more than one that was hit.
+	strainedGive, missedGive = 1e-2, 1e-5
 )
 
 // with returns these walls and those that the area's latest answer shows. The margins grow by the given factor.
@@ -40,8 +42,9 @@ func (w walls) with(a *area, task *pb.ConfirmTask, caution float64) walls {
 		}
 		if strained {
 			floats.Scale(1/floats.Norm(normal, math.Inf(1)), normal)
-			cut := coupling.Cut{Area: a.Index, Normal: normal, MostMW: floats.Dot(normal, exportsMW)}
+			cut := coupling.Wall{Cut: coupling.Cut{Area: a.Index, Normal: normal, MostMW: floats.Dot(normal, exportsMW)}, Give: strainedGive}
 			if missedMW > 0 {
+				cut.Give = missedGive
 				cut.MostMW -= caution * min(wallMarginMW+wallShare*missedMW, mostWallMarginMW)
 			}
 			w[t] = append(slices.Clip(w[t]), cut)
@@ -53,7 +56,7 @@ func (w walls) with(a *area, task *pb.ConfirmTask, caution float64) walls {
 // nearest returns the flows inside the walls that cost least to move to from the anchor. Walls may contradict each other
 // or the ties' limits, and then give way.
 func (w walls) nearest(m *market, anchorMW table.Table) table.Table {
-	const splitShare = 0.1
+	const splitShare, clearings = 0.1, 8
 	curves := make([]coupling.Curve, len(m.Areas))
 	for i, a := range m.Areas {
 		slope := m.openingWeight(a)
@@ -62,6 +65,9 @@ func (w walls) nearest(m *market, anchorMW table.Table) table.Table {
 			Net: slices.Repeat([]float64{slope}, len(w)), Split: slices.Repeat([]float64{splitShare * slope}, len(w)),
 		}
 	}
-	walled := m.coupling.Within(w)
-	return m.coupling.Project(walled.Project(walled.Clear(curves, anchorMW)))
+	walled, flowsMW, rents := m.coupling.Within(w), anchorMW, table.Table(nil)
+	for range clearings { // Where ramps bind, each is a step of an iteration.
+		flowsMW, rents = walled.ClearAgain(curves, flowsMW, rents)
+	}
+	return m.coupling.Project(flowsMW)
 }

@@ -25,6 +25,8 @@ type Limit struct {
 	Name        string
 	Ties, Areas []Weight
 	MostMW      []float64
+	// gives is only for a wall: how readily it yields in each period, as a share of how readily the flows do.
+	gives []float64
 }
 
 // A Weight is that of one tie or area. It has a number for each period, or one for all.
@@ -108,6 +110,9 @@ func (c *Coupling) setLimits(p *period, startPrices table.Table, t int) {
 		p.rows[l] = row{
 			weights: dense.weights, mostMW: c.Limits[l].MostMW[t], binds: startPrices != nil && startPrices[l][t] > 0,
 			leastGive: relativeGive * max(dense.size, 1e-12) / steepest,
+		}
+		if gives := c.Limits[l].gives; gives != nil {
+			p.rows[l].leastGive += gives[t] / steepest
 		}
 	}
 }

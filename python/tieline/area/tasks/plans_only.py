@@ -123,6 +123,8 @@ class PlansOnlyTasks:
             state = with_end_prices(state, self._prices.of_new_plan(task, bids, found))
             state = replace(state, planned_mw=found.exports_mw)
             return confirmed(state, answer, found.plan, remember=not task.plan.exploring)
+        if task.HasField("confirm"):  # Its unit commitment may yet be redispatched.
+            state = replace(state, plan=np.frombuffer(found.plan.to_json(), np.uint8))
         reply = solved(state, answer)
         # Other targets may cure a broken ramp or a shortfall. Anything else is the engine's fault.
         reply.answer.status = Answer.STATUS_NOT_CONFIRMED
