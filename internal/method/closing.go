@@ -3,25 +3,29 @@ package method
 import (
 	"math"
 	"slices"
+	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
 )
 
 const (
-	// firmPremium is in usual prices. It grows tenfold with each further full call.
-	firmPremium = 100
+	// firmPremium is in typical prices. It grows tenfold with each further full call.
+	firmPremium = 200
 	// firmMW is how near an engine comes to a firm target. The narrow bids that show its prices take it that far off.
 	firmMW = 0.004
 	// After so many full calls to the engines the twins are given up.
 	mostFirmCalls = 3
+	// The twins have so many rounds, and so long, to come to their targets first.
+	mostApproaches, longestApproach = 20, 20 * time.Second
 )
 
 // closing takes the place of confirming where engines have twins. Each engine plans once, for firm targets. The flows then
 // move to just inside the walls that the answers show, and the engines follow with their unit commitments kept.
 type closing struct {
-	// AnchorMW are the flows on which the twins agreed.
-	AnchorMW table.Table
+	// AnchorMW are the flows on which the twins agreed after so many Approaches, or nil until then.
+	AnchorMW   table.Table
+	Approaches int
 	// Walls has all that are known, and FirmWalls those that had been found before the engines last redispatched.
 	Walls, FirmWalls walls
 	// Calls counts the times that the mismatch has stopped falling, and Afresh has the areas that are yet to plan again for that.
@@ -32,6 +36,8 @@ type closing struct {
 	// LeastMW is the least mismatch that any has left since the last full call, and Stalls counts those that hardly lowered it.
 	LeastMW float64
 	Stalls  int
+	// Misses counts, for each period, those that have left it open.
+	Misses []int
 }
 
 // closesByWalls leaves loops and stand-ins to the pump, which an engine follows by redispatching too.
@@ -40,10 +46,9 @@ func closesByWalls(b *branch) bool {
 }
 
 func startClosing(b *branch) stage {
-	m, none := b.Market, make(walls, b.run.Coupling.Periods)
+	none := make(walls, b.run.Coupling.Periods)
 	b.Attempt.SettledAgain = true // The twins would only come to the same flows.
-	m.setFlows(m.coupling.Project(m.FlowsMW))
-	return &closing{AnchorMW: m.FlowsMW, Walls: none, FirmWalls: none, LeastMW: math.Inf(1)}
+	return &closing{Walls: none, FirmWalls: none, LeastMW: math.Inf(1), Misses: make([]int, len(none))}
 }
 
 func (*closing) name() stageName { return confirmStage }
@@ -52,6 +57,9 @@ func (c *closing) withoutOpenRound() stage { return c }
 
 func (c *closing) step(b *branch) event {
 	r, m := b.run, b.Market
+	if c.AnchorMW == nil && c.approach(b) {
+		return pending
+	}
 	if b.StageRounds > 0 {
 		if m.every(confirmed) && c.isClosed(m) && r.consider(b, m) {
 			return finished
@@ -59,13 +67,15 @@ func (c *closing) step(b *branch) event {
 		if b.Stage == nil { // The run has started over.
 			return pending
 		}
-		if c.Waited == 0 {
-			c.noteProgress(m)
+		flowsMW := c.Walls.nearest(m, c.AnchorMW)
+		if c.Waited == 0 && c.hasStalled(m, flowsMW) {
+			c.startAfresh(m)
+			flowsMW = c.Walls.nearest(m, c.AnchorMW)
 		}
 		if c.Calls >= mostFirmCalls || holding(b) && (c.Calls > 0 || m.optimalityResidual() > r.allowedGap()) {
 			return stuck
 		}
-		m.setFlows(c.Walls.nearest(m, c.AnchorMW))
+		m.setFlows(flowsMW)
 	}
 	if c.Waited++; c.Waited <= m.settings.Confirm.ExactRounds { // The engines wait until the others have found their own walls.
 		b.ask(func(a *area) *pb.Task { return c.task(b, a, !r.twinned(a)) })
@@ -80,34 +90,74 @@ func (c *closing) step(b *branch) event {
 	return pending
 }
 
-// isClosed tolerates more as the engines' rounds go on.
-func (c *closing) isClosed(m *market) bool {
-	return m.mismatchMW() <= 2*firmMW || c.EngineRounds > 1 && m.totalMismatchMW() <= toleratedMW || c.EngineRounds > 3 && m.mismatchMW() <= toleratedMW
-}
-
-// noteProgress has the areas that miss decide afresh once the mismatch has stopped falling. The walls of their
-// unit commitments go with those.
-func (c *closing) noteProgress(m *market) {
-	const fallingShare, mostStalls = 0.7, 2
-	if mw := m.totalMismatchMW(); mw < fallingShare*c.LeastMW {
-		c.LeastMW, c.Stalls = mw, 0
-	} else if c.Stalls++; c.Stalls >= mostStalls {
-		c.Calls, c.Walls, c.LeastMW, c.Afresh = c.Calls+1, c.FirmWalls, math.Inf(1), map[int]bool{}
-		for _, a := range m.Areas {
-			c.Afresh[a.Index] = true
+// approach goes on settling until the twins agree to the MW, and reports whether it has opened a round for that. An engine
+// would meet a target that is just out of reach at almost any cost.
+func (c *closing) approach(b *branch) bool {
+	m := b.Market
+	if b.Attempt.FromBase == nil && c.Approaches < min(mostApproaches, int(longestApproach/b.run.Budget.roundTime())) {
+		if m.clear(); !m.every(func(a *area) bool { return a.within(m.noiseMW(a)) }) {
+			c.Approaches++
+			b.askAside(func(a *area) *pb.Task {
+				return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms()}}}
+			})
+			dbg(" %.0f/%.1f", m.totalMismatchMW(), m.mismatchMW())
+			return true
 		}
 	}
+	c.AnchorMW = m.coupling.Project(m.FlowsMW)
+	m.setFlows(c.AnchorMW)
+	return false
+}
+
+// isClosed tolerates more as the engines' rounds go on.
+func (c *closing) isClosed(m *market) bool {
+	return openMW(m) == 0 || c.EngineRounds > 1 && openMW(m) <= toleratedMW/2 || c.EngineRounds > 3 && m.mismatchMW() <= toleratedMW
+}
+
+// hasStalled takes in a round of the engines. It reports whether the mismatch has stopped falling, or the walls leave
+// the flows nowhere to go.
+func (c *closing) hasStalled(m *market, nextMW table.Table) bool {
+	const fallingShare, mostStalls = 0.7, 3
+	mismatchesMW := m.mismatchesMW()
+	for t := range c.Misses {
+		if slices.ContainsFunc(mismatchesMW, func(row []float64) bool { return math.Abs(row[t]) > 2*firmMW }) {
+			c.Misses[t]++
+		}
+	}
+	if c.Stalls++; openMW(m) < fallingShare*c.LeastMW {
+		c.LeastMW, c.Stalls = openMW(m), 0
+	}
+	return c.Stalls >= mostStalls || c.Walls.areBrokenBy(m, nextMW)
+}
+
+// startAfresh lets every engine that has to move choose another unit commitment. The walls of the old ones go.
+func (c *closing) startAfresh(m *market) {
+	c.Calls, c.Walls, c.LeastMW, c.Afresh = c.Calls+1, c.FirmWalls, math.Inf(1), map[int]bool{}
+	for _, a := range m.Areas {
+		c.Afresh[a.Index] = true
+	}
+}
+
+// openMW sums the mismatches that are more than the engines' noise.
+func openMW(m *market) (sum float64) {
+	for _, mw := range m.mismatchesMW().Flatten() {
+		sum += max(math.Abs(mw)-2*firmMW, 0)
+	}
+	return sum
 }
 
 func (c *closing) task(b *branch, a *area, due bool) *pb.Task {
 	if !due || a.Confirmed && a.within(firmMW) {
 		return nil
 	}
-	m, converged := b.Market, b.run.Equilibrium.Market.Areas[a.Index].Curve.Multipliers
+	m, s, converged := b.Market, b.run.Settings.Confirm, b.run.Equilibrium.Market.Areas[a.Index].Curve.Multipliers
 	premiums := converged.Map(func(_, t int) float64 {
-		return min(firmPremium*math.Pow(10, float64(c.Calls))*m.usualPrice(a, converged, t)/2, mostPremium*m.TypicalPrice)
+		// In a scarce hour, a few MW at such a multiple of its own price would cost more than all other rounding.
+		share := min(math.Pow(s.PremiumGrowth, float64(1+c.Misses[t])), firmPremium)
+		premium := firmPremium*m.TypicalPrice + share*m.usualPrice(a, converged, t)
+		return min(premium*math.Pow(10, float64(c.Calls)), mostPremium*m.TypicalPrice)
 	})
-	margins := m.settings.Confirm.MarginPeriods
+	margins := s.MarginPeriods
 	task := &pb.ConfirmTask{
 		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: converged.Flatten(), Premiums: premiums.Flatten(),
 		MarginPeriods: margins[min(2*c.Calls, len(margins)-1)], Seed: uint32(c.Calls), Thorough: c.Calls > 0,
@@ -120,6 +170,16 @@ func (c *closing) task(b *branch, a *area, due bool) *pb.Task {
 }
 
 func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	if m := b.Market; task.GetSettle() != nil {
+		m.tighten(a, task.GetSettle().GetTerms(), answer)
+		m.rescale(a, func(t int) float64 {
+			if slices.ContainsFunc(a.OffMW, func(row []float64) bool { return math.Abs(row[t]) > m.noiseMW(a) }) {
+				return 2
+			}
+			return 1
+		})
+		return
+	}
 	multipliers := a.Latest.Multipliers // A solve under an exact penalty shows no true price.
 	b.Market.record(a, answer)
 	a.MarginalCosts, a.Latest.Multipliers, a.Confirmed = a.Latest.Multipliers, multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED

@@ -29,7 +29,7 @@ type twin struct {
 const (
 	// As shares of the value traded: the regret at which an approximate twin is no longer believed, and the proven gap
 	// at which firm targets have cost more than a slow engine's calls would.
-	mostRegret, mostFirmGap = 0.01, 0.04
+	mostRegret, mostFirmGap = 0.01, 0.1
 	// A run without twins takes about so many calls.
 	callsWithoutTwins = 16
 )
@@ -100,7 +100,7 @@ func twinsHaveMisled(b *branch) bool {
 	case call < time.Second:
 		most = r.goodEnoughGap() / r.Equilibrium.ValueTraded
 	default:
-		most = mostFirmGap
+		most = mostFirmGap * (1 + b.Market.valueOfSpikes()/r.Equilibrium.ValueTraded)
 	}
 	if r.within(b.Market.gap(), most) {
 		return false

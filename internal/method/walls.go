@@ -71,3 +71,8 @@ func (w walls) nearest(m *market, anchorMW table.Table) table.Table {
 	}
 	return m.coupling.Project(flowsMW)
 }
+
+// areBrokenBy reports whether some flows pass a wall by more than its margin.
+func (w walls) areBrokenBy(m *market, flowsMW table.Table) bool {
+	return slices.ContainsFunc(m.coupling.Within(w).ExcessesMW(flowsMW), func(row []float64) bool { return slices.Max(row) > mostWallMarginMW })
+}

@@ -132,6 +132,8 @@ def _settings(cluster: Cluster, node: Node, solver: str) -> dict[str, object]:
     floor_s = floors_s.get(node.area or "", floors_s.get("", 0.0))
     if not solver and {node.area, "all"} & set(cluster.settings.bids_only):
         solver = "bids-only"
+    if {node.area, "all"} & set(cluster.settings.twin):
+        settings["twin"] = True
     if program := cluster.settings.programs.get(node.area or ""):
         return settings | {"program": program, "solve_floor_s": floor_s}
     return settings | {"solver": solver or cluster.settings.solver, "solve_floor_s": floor_s}
