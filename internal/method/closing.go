@@ -100,7 +100,6 @@ func (c *closing) approach(b *branch) bool {
 			b.askAside(func(a *area) *pb.Task {
 				return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms()}}}
 			})
-			dbg(" %.0f/%.1f", m.totalMismatchMW(), m.mismatchMW())
 			return true
 		}
 	}

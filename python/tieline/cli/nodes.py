@@ -42,6 +42,14 @@ def up(
             help="Imitate an operator's engine that takes bids and returns only complete plans.",
         ),
     ] = None,
+    # Only for trials: see `twin` in area/worker/config.py.
+    twin: Annotated[
+        list[str] | None,
+        Option(
+            metavar="AREA|all",
+            help="Let the relaxation of an area's file answer the rounds for its slow solver.",
+        ),
+    ] = None,
     solver: Annotated[
         str,
         Option(metavar="NAME", help="The areas' solver: default, columns, plain or MODULE:CLASS."),
@@ -63,6 +71,7 @@ def up(
     most_s = None if most is None else most.total_seconds()
     settings = Settings(str(study.resolve()), replicas, workers, solver, floors_s, most_s)
     settings = replace(settings, bids_only=sorted(set(bids_only or [])))
+    settings = replace(settings, twin=sorted(set(twin or [])))
     for area, program in options.programs(engines, engine_time_limit).items():
         settings.programs[area] = program.model_dump()
     with waiting.reminding(waiting.STARTING):

@@ -7,6 +7,8 @@ from copy import deepcopy
 from functools import cached_property
 from typing import NamedTuple, Self
 
+import numpy as np
+
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.twin import Correction, Twin, is_approximate
 from tieline.area.model.inputs import AreaInputs
@@ -93,6 +95,11 @@ class TwinnedTasks:
         answer.source = answer.source or Answer.SOURCE_ENGINE
         beats_bound = bool(reply.plan_json) and state.residual() < -_NOISE * abs(state.cost)
         answer.unproven = self._approximate or bool(beats_bound)
+        correction = Correction.from_bytes(memory.correction, state.exports_mw.shape)
+        if (
+            self._approximate and not correction.constant
+        ):  # It would show any cost that the twin lacks.
+            answer.residual = 0
         return _remembering(reply, memory._replace(engine=reply.state))
 
     def _probe(self, task: Task, memory: Memory) -> FinishJobRequest:
@@ -103,7 +110,7 @@ class TwinnedTasks:
                 task, task.plan.terms
             )
             multipliers = twin.terms.table(reply.answer.multipliers)
-            cost = found.cost if reply.plan_json else None
+            cost = None if reply.answer.shortfall or found.cost == np.inf else found.cost
             twin.learn(terms, found.exports_mw, multipliers, cost)
         return _remembering(reply, memory._replace(correction=twin.correction.to_bytes()))
 
