@@ -58,6 +58,7 @@ nav:
       - docs/loop-law.md
       - docs/solvers.md
       - docs/pypsa.md
+      - docs/explaining.md
       - docs/exports.md
       - docs/api.md
   - Run it:

@@ -88,6 +88,16 @@ def test_a_day_of_runs(rig: Rig, engine: Path) -> None:
         for out in (day_ahead, intraday)
     ]
     assert lake_mwh[0] == lake_mwh[1]
+
+
+def test_each_is_explained_as_far_as_its_model_allows(rig: Rig) -> None:
+    rig.run().json()
+    for area in ("harbour", "quarry", "valley"):
+        found = rig("explain", "--area", area, "--period", 5, "--json").json()
+        assert (found["price"], found["bus_prices"], found["marginal"]) == (None, {}, [])
+        balances = [abs(b["shadow_price"]) for b in found["binding"] if b["kind"] == "equation"]
+        for tie in found["ties"]:
+            assert (pytest.approx(tie["price"], rel=0.01) in balances) == (area == "valley")
     for area in ("harbour", "quarry", "valley"):
         assert rig("report", "--area", area).status == 0
 

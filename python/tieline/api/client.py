@@ -29,6 +29,7 @@ from tieline.operations.cluster import Cluster, Settings, loading
 from tieline.v1.coordinator_pb2 import Run
 
 if TYPE_CHECKING:
+    from tieline.api.explanations import Explanations
     from tieline.api.report import Report
 
 
@@ -143,6 +144,14 @@ class Client:
         """The rounds that a run has finished, whether it is open, refused or has a schedule."""
         with Coordinator(self.access.endpoint()) as coordinator:
             return Trace.from_message(coordinator.trace(run))
+
+    def explain(
+        self, version: int = 0, *, run: str = "", since: int | None = None, area: str | None = None
+    ) -> Explanations:
+        """Why an area's plan is as it is, period by period. It takes that area's keys."""
+        from tieline.api.explanations import Explanations
+
+        return Explanations(self.access, self.access.own_area(area), version, run, since)
 
     def report(self, schedule: Schedule | None = None, area: str | None = None) -> Report:
         """An area's own view of a schedule, by default the latest. It takes that area's keys."""

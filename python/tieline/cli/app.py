@@ -10,6 +10,7 @@ from tieline.cli import (
     audit,
     conform,
     demo,
+    explain,
     imports,
     invitations,
     login,
@@ -62,7 +63,7 @@ def _common_options(
 
 PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Runs": (runs.run, runs.follow, runs.runs, trace.trace, runs.cancel, login.login),
-    "Schedules": (schedules.schedule, views.diff, views.export, views.report),
+    "Schedules": (schedules.schedule, views.diff, views.export, views.report, explain.explain),
     "Daily operation": (
         timetable.timetable,
         revisions.revise,

@@ -1,7 +1,7 @@
 """HiGHS solves the file's model. The check multiplies out its rows, and uses no solver."""
 
 import logging
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import replace
 from functools import cached_property
 
@@ -13,8 +13,10 @@ from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
 from tieline.adapter.model_file.lost_level import Past
 from tieline.adapter.model_file.misnumbered import misnumbered
 from tieline.adapter.model_file.reading import PERIOD, read_model
+from tieline.adapter.model_file.row_prices import row_duals
 from tieline.adapter.model_file.stores import Unfollowed
 from tieline.area.engines.own.model import INTEGER_TOLERANCE
+from tieline.area.explain.rows import PricedRow
 from tieline.area.model.assemble import DECIMALS
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats, Ints
@@ -121,6 +123,23 @@ class ModelFileSolver(Solver):
 
     def cost(self, dispatch: Dispatch) -> float:
         return float(self._matrix.costs @ self._values(dispatch))
+
+    def priced_rows(self, dispatch: Dispatch, end_prices: Mapping[str, Floats]) -> list[PricedRow]:
+        matrix, exports = self._matrix, np.array([*self._exports.values()], np.int64)
+        prices = np.array([end_prices[tie] for tie in self._exports])
+        duals = row_duals(matrix, self._values(dispatch), exports, prices, self.typical_price)
+        limits = np.where(duals > 0, matrix.row_lower, matrix.row_upper)
+        members = np.split(matrix.rows.indices, matrix.rows.indptr[1:-1])
+        return [
+            PricedRow(
+                self._named.rows[row],
+                int(self._periods[members[row]].max(initial=0)),
+                bool(matrix.row_lower[row] == matrix.row_upper[row]),
+                limits[row],
+                duals[row],
+            )
+            for row in np.flatnonzero(duals).tolist()
+        ]
 
     def _series(self, periods: range) -> dict[str, Ints]:
         """Each series over these periods. A variable of none of them is in all of them."""

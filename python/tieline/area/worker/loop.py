@@ -7,6 +7,7 @@ from typing import NoReturn
 from tieline.area.worker import monitor, probes, renewal
 from tieline.area.worker.config import WorkerConfig
 from tieline.area.worker.lane import PublishingLane, WhatIfLane
+from tieline.area.worker.questions import Questions
 from tieline.area.worker.watchdog import LOOK_S
 
 # A gateway's leader answers a worker at least every second, and an election takes two.
@@ -19,13 +20,14 @@ class Worker:
     def __init__(self, config: WorkerConfig) -> None:
         self._config = config
         self._gateway = renewal.connect(config)
+        self._questions = Questions(config.solver)
         self._what_ifs = WhatIfLane(config, self._gateway)
         self._publishing = PublishingLane(config, self._gateway, self._what_ifs)
 
     def serve(self) -> NoReturn:
         if self._config.monitor:
             monitor.serve(self._config.monitor, self._obstacle)
-        probes.answer_probes(self._gateway, self._publishing.has_solver)
+        probes.answer_probes(self._gateway, self._publishing.has_solver, self._questions.take_from)
         threading.Thread(target=self._look_after_solvers, daemon=True).start()
         threading.Thread(target=self._what_ifs.serve, daemon=True).start()
         self._publishing.serve()

@@ -3,10 +3,12 @@
 Only the leader gives out jobs. Without these calls the other replicas could not tell that they
 reach a worker which the leader does not, and so should take over from it. They also show
 the leader that a worker is there while it restarts its solver, and so asks for no job.
+Their replies say when a replica has a question from the area's page.
 """
 
 import threading
 import time
+from collections.abc import Callable
 from typing import NoReturn
 
 import grpc
@@ -19,22 +21,30 @@ from tieline.v1.worker_pb2_grpc import WorkerServiceStub
 _PATIENCE_S = 4.0
 _PAUSE_AFTER_ERROR_S = 0.5
 
+Asked = Callable[[grpc.Channel], None]
 
-def answer_probes(gateway: Replicas[WorkerServiceStub], of_use: threading.Event) -> None:
+
+def answer_probes(
+    gateway: Replicas[WorkerServiceStub], of_use: threading.Event, asked: Asked
+) -> None:
     """Returns at once, and goes on in the background while `of_use` is set."""
     for index in range(len(gateway.channels)):
-        threading.Thread(target=_answer, args=(gateway, index, of_use), daemon=True).start()
+        threading.Thread(target=_answer, args=(gateway, index, of_use, asked), daemon=True).start()
 
 
-def _answer(gateway: Replicas[WorkerServiceStub], index: int, of_use: threading.Event) -> NoReturn:
+def _answer(
+    gateway: Replicas[WorkerServiceStub], index: int, of_use: threading.Event, asked: Asked
+) -> NoReturn:
     follows_reply = False
     while True:
         follows_reply = follows_reply and of_use.is_set()
         of_use.wait()
         try:
             stub = gateway.stubs()[index]
-            stub.Probe(ProbeRequest(follows_reply=follows_reply), timeout=_PATIENCE_S)
+            reply = stub.Probe(ProbeRequest(follows_reply=follows_reply), timeout=_PATIENCE_S)
             follows_reply = True
+            if reply.has_question:
+                asked(list(gateway.channels.values())[index])
         except (grpc.RpcError, ValueError, IndexError):  # The channels may have been replaced.
             follows_reply = False
             time.sleep(_PAUSE_AFTER_ERROR_S)

@@ -1,0 +1,82 @@
+"""The prices inside an area, from its dispatch with the published unit commitment.
+
+A dispatch has many sets of duals. Letting each tie trade a little at its published end price picks
+one that agrees with those prices, since they are marginal costs well within that range.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from tieline.area.engines.appraisal import REACH_MW
+from tieline.area.engines.terms import least_shortfall_price
+from tieline.common.arrays import Bools, Floats
+from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
+from tieline.solvers.line_limits import LineLimits, LineRows
+from tieline.solvers.money import typical_price
+from tieline.solvers.problem import AreaProblem, TieEnd, Unit
+from tieline.solvers.relaxation import Solution, prices_only
+
+_SHORTFALL_IN_PRICES = 1000
+_NOISE_IN_PRICES = 1e-5
+
+
+@dataclass(frozen=True)
+class Duals:
+    """Prices are for a MW in one period."""
+
+    solution: Solution
+    demand: Floats  # [period]
+    reserve: Floats  # [period]
+    buses: Floats  # [bus, period]
+    lines: LineRows  # those that have a price
+    shadow_prices: Floats  # of each of those
+    noise: float  # prices that differ by less are the same
+
+
+class _Dispatcher(Dispatcher):
+    def duals(self) -> tuple[Floats, Floats, LineRows, Floats]:
+        """Those of the balance and the reserve, then the watched lines and their shadow prices."""
+        duals, lines = self._coupling.vertex.duals, self._coupling._lines.limits
+        demand, reserve = duals[: 2 * self._problem.periods].reshape(2, -1)
+        return demand, reserve, lines, -duals[len(duals) - len(lines.line) :]
+
+
+def slopes(unit: Unit) -> Floats:
+    """The cost of a MW on each segment of its curve."""
+    return np.asarray(np.diff(unit.curve_cost) / np.diff(unit.curve_mw).clip(min=1e-12))
+
+
+def duals_of(problem: AreaProblem, on: Bools, exports_mw: Floats, end_prices: Floats) -> Duals:
+    """The tables are [tie, period]. A tie stays as it is where its price is NaN."""
+    reaches_mw, paid = 2 * REACH_MW * np.isfinite(end_prices), np.nan_to_num(end_prices)
+    ties = tuple(
+        TieEnd(tie.name, tie.bus, mw - reach, mw + reach, None, None, loss_share=tie.loss_share)
+        for tie, mw, reach in zip(problem.ties, exports_mw, reaches_mw, strict=True)
+    )
+    highest = float(np.abs(paid).max(initial=0))
+    typical = typical_price(problem.units) or highest or 1.0
+    dearest = max([highest, *(slopes(unit).max(initial=0) for unit in problem.units)])
+    shortfall = max(_SHORTFALL_IN_PRICES * typical, 10 * dearest, least_shortfall_price(problem))
+    terms = replace(prices_only(-paid, shortfall), targets_mw=exports_mw, exact_prices=True)
+    solver = _Dispatcher(replace(problem, ties=ties, market_flows=None))
+    solution = solver.solve(terms, on.astype(np.int8))
+
+    noise = _NOISE_IN_PRICES * typical
+    demand, reserve, lines, prices = solver.duals()
+    lines, prices = lines.take(prices > noise), prices[prices > noise]
+    tables = demand, reserve, demand - _congestion(problem, lines, prices)
+    demand, reserve, buses = (np.where(np.abs(each) > noise, each, 0) for each in tables)
+    return Duals(solution, demand, reserve, buses, lines, prices, noise)
+
+
+def _congestion(problem: AreaProblem, rows: LineRows, prices: Floats) -> Floats:
+    """[bus, period]: what the lines charge a MW that enters there, and serves the load."""
+    charges = np.zeros((len(problem.load_share), problem.periods))
+    for topology in LineLimits(problem).topologies if len(prices) else ():
+        for period in np.intersect1d(topology.periods, rows.period):
+            now = rows.take(rows.period == period)
+            factors = topology.shift_factors(now.line.tolist())
+            factors += now.share[:, None] * topology.shift_factors(now.lost.tolist())
+            charges[:, period] = (now.sign * prices[rows.period == period]) @ factors
+    return np.asarray(charges - (problem.load_shares * charges).sum(axis=0))
