@@ -2,6 +2,7 @@
 
 import json
 from datetime import UTC, datetime, timedelta
+from typing import Any
 
 import numpy as np
 import pytest
@@ -18,12 +19,18 @@ START = datetime(2090, 1, 1, tzinfo=UTC)
 KEPT = 3
 
 
+class Row(Rig):
+    tie: str  # which the limits weigh
+    ends: list[str]
+    unit: str  # which goes out
+
+
 @pytest.fixture(scope="module")
 def rig(tmp_path_factory):
     """Version 2 keeps three periods, and loses its largest unit."""
-    rig = Rig(tmp_path_factory.mktemp("explanations"), 1, "--replicas", 1)
+    rig = Row(tmp_path_factory.mktemp("explanations"), 1, "--replicas", 1)
     rig.study = rig.study.with_name("row")
-    features = {"storage": True, "losses": True, "contingencies": True, "start": START}
+    features: Any = {"storage": True, "losses": True, "contingencies": True, "start": START}
     settings = Settings(3, (12, 16), 2, PERIODS, 1, 30, Networks.ALL, **features)
     grid = generate(rig.study, settings).grid
     rig.tie = next(name for name, tie in grid["ties"].items() if NORTH in tie.values())
@@ -90,12 +97,13 @@ def test_a_what_if_is_compared_with_the_version_in_force(rig):
 
 def test_only_the_ends_of_its_ties_learn_of_a_shared_limit(rig):
     prices = Client(rig.folder).schedule().shadow_prices
-    period, limit = prices.stack().idxmax()
-    assert prices[limit][period] > 0
+    limit = prices.max().idxmax()
+    period = int(prices[limit].argmax())
+    assert prices[limit].max() > 0
     for area in json.loads((rig.study / "grid.json").read_bytes())["areas"]:
         found = explain(rig, "--period", period, "--json", area=area).json()
         shared = {b["name"]: b["shadow_price"] for b in found["binding"] if b["kind"] == "shared"}
-        expected = {limit: prices[limit][period]} if area in rig.ends else {}
+        expected = {limit: prices[limit].max()} if area in rig.ends else {}
         assert shared == pytest.approx(expected)
 
 

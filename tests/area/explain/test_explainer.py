@@ -23,7 +23,8 @@ NOON_MS = 1_893_499_200_000  # on 1 January 2030
 def tie(name, sign=1, **fields):
     ends = dict(zip(("from_area", "to_area"), "ab"[::sign], strict=True))
     limits = {"limit_mw": [50] * PERIODS, "reverse_limit_mw": [30] * PERIODS}
-    return Tie(name=name, **ends | limits | fields)
+    fields = ends | limits | fields
+    return Tie(name=name, **fields)
 
 
 def published(area, plan, ties, prices=None, hours=HOURS, **brief):
@@ -116,7 +117,7 @@ def test_changes_are_between_like_times_and_name_what_replaced_a_unit(with_files
     outages = {"cheap": {"from": 1, "until": 2}}
     now = two_units([20, 0, 40, 50], [0, 28, 0, 0], [0, 7, 0, 0], hour=1, outages=outages)
     causes = [("outage", "cheap", 0, 1, None), ("demand", "a", 30, 35, None)]
-    assert list(map(astuple, changes(now, earlier, 1))) == [
+    assert list(map(astuple, changes(now, earlier, 1) or [])) == [
         *causes * with_files,
         ("export", "ba", 0, -7, None),
         ("thermal", "cheap", 30, 0, "stopped"),

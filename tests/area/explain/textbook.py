@@ -28,7 +28,7 @@ def random_area(seed):
     ends = [*((n, (n + 1) % BUSES) for n in range(BUSES)), (0, 3), (1, 4), (2, 5)]
     lines = {
         f"l{n}": {"from": f"b{one}", "to": f"b{other}", "reactance": draw(0.1, 0.4)}
-        | {"limit_mw": (mw := draw(35, 70)), "emergency_limit_mw": 1.4 * mw}
+        | {"limit_mw": (most := draw(35, 70)), "emergency_limit_mw": 1.4 * most}
         for n, (one, other) in enumerate(ends)
     }
     lines["l8"]["in_service"] = [1, 1, 0, 1]

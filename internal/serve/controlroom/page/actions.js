@@ -29,7 +29,7 @@ export function startRun(whatIf) {
     ${choice("First period to plan", "from", [[0, first], ...later])}
     <label>Deadline in minutes
       <input name="minutes" type="number" min="0.1" max="10080" step="any" required value=${USUAL_DEADLINE_MINUTES} /></label>
-    <label class="tick"><input name="hold" type="checkbox" />Go on around an area whose solver is down</label>`;
+    <label class="tick"><input name="hold" type="checkbox" />Go on around an area whose solver is down, or that is absent</label>`;
   confirmFirst(whatIf ? "Start a what-if" : "Start a run", fields, (values) =>
     proposeRun(whatIf, values, latest),
   );
@@ -55,7 +55,8 @@ function proposeRun(whatIf, { scenario, from, minutes, hold }, latest) {
       : html`If the areas agree, <b>the new schedule ${replaces} in every area</b>.`,
     `It uses ${scenario ? `the scenario ${scenario}` : "no scenario"}, and is refused unless it is done within ${count(Number(minutes), "minute")}.`,
     fromText && `It plans from ${fromText}, and keeps the periods before that.`,
-    hold && "An area whose solver is down may be held at its last plan.",
+    hold &&
+      "An area whose solver is down may be held at its last plan. One that is out of reach may be left at the flows of its standing vote.",
   ];
   // A rejection must hold for the earlier tries too, whose copies may still be on their way.
   let id = randomId();

@@ -3,7 +3,7 @@
 import { noteEnded, ownLogin, unendedLogins } from "./login.js";
 
 const PATIENCE_MS = 2500;
-/** A plan or a file has every unit of an area, and may take long to read. */
+/** A plan, a file or a continent's schedule has megabytes, and may take long to read. */
 const PLAN_PATIENCE_MS = 20_000;
 const GREETING_MS = 30_000;
 
@@ -32,6 +32,7 @@ const caller =
 export const call = caller("ControlRoomService");
 export const callCoordinator = caller("CoordinatorService");
 export const callGateway = caller("GatewayService");
+export const callExplanations = caller("ExplanationService");
 
 /** Makes a call that changes something. */
 export async function act(method, request) {
@@ -76,7 +77,9 @@ async function attempt(url, method, body, login = ownLogin()) {
       Authorization: `Bearer ${login}`,
       "Content-Type": "application/json",
     },
-    signal: AbortSignal.timeout(/\/Get(Plan|Changes)$/.test(url) ? PLAN_PATIENCE_MS : PATIENCE_MS),
+    signal: AbortSignal.timeout(
+      /\/Get(Plan|Changes|Explanation|Detail)$/.test(url) ? PLAN_PATIENCE_MS : PATIENCE_MS,
+    ),
   });
   return { status: response.status, text: await response.text() };
 }

@@ -1,30 +1,66 @@
 // An area's own page. It is served by the area's gateway, and calls nothing else.
 
-import { callGateway } from "./api.js";
-import { changesOf, livePeriods, noticeView, readChanges } from "./changes.js";
-import { isStale, stamp } from "./clock.js";
-import { firstContact, isSound, readHealth, replicaList } from "./health.js";
+import { gain, outages, shortages, standingVote } from "./area-facts.js";
+import { lastVersion, shownPlan, shownVersion, startFeed } from "./area-feed.js";
+import { changesOf, noticeView } from "./changes.js";
+import { isStale } from "./clock.js";
+import { isSound, replicaList } from "./health.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
-import { planView, readPlan, shortageText } from "./plan.js";
+import { shownPeriod } from "./periods.js";
+import { planView, unitTable } from "./plan.js";
 import { planNotices } from "./plan-notices.js";
-import { failed, poll, staleness, startPage, topBar } from "./shell.js";
+import { searchField } from "./search.js";
+import { staleness, startPage, topBar } from "./shell.js";
 import { state, update } from "./state.js";
+import { changeTable, tieTable, whyView } from "./why.js";
 import { beside, count, few, sentence } from "./words.js";
 
-/** The gateway reads the area's whole file for each answer. */
-const CHANGES_POLL_MS = 3000;
+/** A gateway keeps the files of so many. */
+const VERSIONS_OFFERED = 200;
 
-const TIE_OUTAGES = html`<p class="muted footnote">A tie’s outage reaches this page only with the next version.
-  The control-room page shows it at once.</p>`;
+const ELSEWHERE = html`<p class="muted footnote">A tie’s outage reaches this page only with the next version.
+  The control-room page shows it at once, and has the limits that ties share.</p>`;
 
-const changes = () => changesOf(state.schedule?.version ?? 0);
+const changes = () => changesOf(lastVersion());
+const unitOutages = () => changes().version && (changes().unitOutages ?? []);
 
-const page = () => html`
-  <div class="overhead">${topBar(inForce(), summary())} ${staleness("your gateway")} ${planNotices().map(noticeView)}</div>
-  <main class=${isStale(state.overviewAt) ? "stale" : ""}>
-    <div class="wide">${state.plan ? planView(state.plan, changes().unitOutages ?? []) : html`<section class="card plan empty">${whyNoPlan()}</section>`}</div>
-    <aside>${state.plan ? shortages(state.plan) : nothing} ${replicas()} ${state.plan?.ties.length ? TIE_OUTAGES : nothing}</aside>
-  </main>`;
+function page() {
+  const plan = shownPlan();
+  return html`
+    <div class="overhead">${topBar([inForce(), searchField("Search units, buses and lines")], summary())} ${staleness("your gateway")} ${planNotices().map(noticeView)}</div>
+    <main class=${isStale(state.overviewAt) ? "stale" : ""}>
+      <div class="wide">
+        <section class="card plan" aria-label="Plan">
+          ${lastVersion() ? heading() : nothing} ${plan ? planView(plan) : html`<p class="muted absence">${whyNoPlan()}</p>`}
+        </section>
+        ${plan ? periodView(plan, shownPeriod(plan)) : nothing}
+      </div>
+      <aside>
+        ${plan ? [gain(plan), shortages(plan)] : nothing} ${state.plan ? outages(state.plan, unitOutages()) : nothing}
+        ${standingVote()} ${replicas()} ${plan?.ties.length ? ELSEWHERE : nothing}
+      </aside>
+    </main>`;
+}
+
+const periodView = (plan, t) => html`
+  ${whyView(plan, t)}
+  <div class="ties">${plan.units.length ? unitTable(plan, t, (plan === state.plan && unitOutages()) || []) : nothing} ${changeTable(plan, t)}</div>
+  ${tieTable(plan, t)}`;
+
+function heading() {
+  const [last, shown] = [lastVersion(), shownVersion()];
+  const recent = Array.from({ length: Math.min(last, VERSIONS_OFFERED) }, (_, k) => last - k);
+  const choice = (label, usual, versions, chosen, choose) =>
+    html`<label class="against">${label} <select @change=${({ target }) => choose(Number(target.value) || null)}>
+      <option value="" .selected=${!chosen}>${usual}</option>
+      ${versions.map((version) => html`<option value=${version} .selected=${version === chosen}>version ${version}</option>`)}
+    </select></label>`;
+  return html`<header><h2>Plan</h2>
+    ${shown === last ? nothing : html`<span class="tag aside">version ${shown}, superseded</span>`}
+    ${choice("Show", "the latest", recent, state.shown, (version) => update({ shown: version, compared: null }))}
+    ${choice("Compare with", "the one before", recent, state.compared, (compared) => update({ compared }))}
+  </header>`;
+}
 
 const inForce = () =>
   html`<span><b>${state.holder?.area}</b>
@@ -32,29 +68,15 @@ const inForce = () =>
     ${beside("· scenario ", state.plan?.scenario)}</span>`;
 
 function whyNoPlan() {
-  if (!state.schedule) return "Loading…";
-  if (!state.schedule.version) return "No version has been committed yet.";
+  if (shownPlan() === undefined) return "Loading…";
+  if (!lastVersion()) return "No version has been committed yet.";
+  if (state.shown) return "The gateway has no plan for this version.";
   return state.schedule.absent
     ? "Your area has no part in this version."
     : "The gateway no longer has this version’s plan.";
 }
 
 const alarmWord = () => (isStale(state.overviewAt) ? "STALE" : planNotices()[0]?.word);
-
-function shortages(plan) {
-  const live = livePeriods(plan);
-  const past = [...Array(plan.periods - live.length).keys()];
-  const line = (name, seriesMw) => {
-    const earlier = shortageText(plan, seriesMw, past, 3);
-    return html`<p><span class="muted">${name}:</span> ${shortageText(plan, seriesMw, live, 6) || (earlier ? "none ahead" : "none")}
-      ${earlier ? html`<br /><span class="muted">Earlier: ${earlier}</span>` : nothing}</p>`;
-  };
-  return html`<section class="card facts" aria-label="Shortages">
-    <header><h3>Shortages</h3></header>
-    ${line("Load shed", plan.shedMw)} ${line("Reserve lacking", plan.reserveShortMw)}
-    ${plan.overloadMw.some(Boolean) ? line("Lines overloaded", plan.overloadMw) : nothing}
-  </section>`;
-}
 
 /** What needs attention, the gravest first, as [level, text]. */
 function troubles() {
@@ -85,7 +107,9 @@ function troubles() {
     ["bad", noAcceptedTies && "Your area has accepted no ties"],
     ["bad", full && `The store of ${full} is full`],
     ...mismatches.map((text) => ["bad", sentence(text)]),
+    ["bad", changes().coordinatorUnconfirmed && "The coordinator was restored, and refuses runs"],
     ["weak", cut && `${state.status.node} cannot reach the coordinator`],
+    ["weak", state.cutOff && "The latest version is not known"],
     ["weak", down && `${down} down`],
     ["weak", changes().refusedRuns && "Runs are refused"],
   ].filter(([, text]) => text);
@@ -117,37 +141,5 @@ function replicas() {
   </section>`;
 }
 
-/** A version's number is shown together with its plan, never ahead of it. */
-async function readSchedule() {
-  const { schedule = {} } = await callGateway("GetSchedule");
-  const change = { schedule, overviewAt: stamp() };
-  if (schedule.version && schedule.version !== state.schedule?.version) {
-    readChanges().catch(failed);
-    const found = !schedule.absent && (await fetchPlan(schedule.version));
-    change.plan = found && readPlan(state.holder.area, schedule, found);
-  }
-  update(change);
-}
-
-/** The gateway does not keep the inputs of a very large area. */
-const fetchPlan = async (version) =>
-  (await callGateway("GetPlan", { version, withInputs: true })) ??
-  callGateway("GetPlan", { version });
-
-async function readFailure() {
-  const run = changes().refusedRuns?.[0].run;
-  if (run && run !== state.failure?.run) {
-    update({ failure: { run, ...(await callGateway("GetFailure", { run })) } });
-  }
-}
-
-/** Unlike the replicas' health, this needs a majority. */
-const readStatus = async () => update({ status: await callGateway("GetStatus").catch(failed) });
-
 startPage(page, alarmWord, "tieline login --dir DIR --gateway");
-poll(readHealth);
-await firstContact;
-poll(readSchedule);
-poll(readChanges, CHANGES_POLL_MS);
-poll(readFailure);
-poll(readStatus);
+startFeed();

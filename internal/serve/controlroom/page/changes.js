@@ -103,11 +103,15 @@ export function gridNotices(latest) {
   const version = latest?.run?.version;
   if (!version) return [];
   const live = livePeriods(latest);
+  const changed = latest.ties.filter((tie) => todays(latest, tie) !== tie);
+  const kept = live.filter((t) => t < latest.fromPeriod); // The run itself allowed for its limits in the others.
   const uses = (kind) =>
     latest.ties
       .map((tie) => ({
         name: tie.name,
-        periods: live.filter((t) => breach(latest, tie, t)?.breach === kind),
+        periods: (changed.includes(tie) ? live : kept).filter(
+          (t) => breach(latest, tie, t)?.breach === kind,
+        ),
         mw: (t) => Math.abs(tie.flowMw[t]),
       }))
       .filter(({ periods }) => periods.length);

@@ -3,9 +3,11 @@
 import { call, meetReplica } from "./api.js";
 import { isStale, now, setClock, stamp } from "./clock.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { isSearching, matches } from "./search.js";
 import { readHolder } from "./shell.js";
-import { state, update } from "./state.js";
+import { latestVersion, state, update } from "./state.js";
 import { fullStores, storeWarnings } from "./stores.js";
+import { briefVoteText, stands, voteText } from "./votes.js";
 import { count, duration, enumWord, few } from "./words.js";
 
 const contact = Promise.withResolvers();
@@ -23,7 +25,7 @@ export async function readHealth() {
 
 export const isSound = ({ state }) => /^STATE_(LEADING|FOLLOWING|ATTENDING)$/.test(state);
 const isDisputed = ({ state }) => state === "STATE_CLOCK_DISPUTED";
-/** With more areas than this, those that are well are only dots. */
+/** With more areas than this, their list is folded. */
 const MOST_NAMED = 15;
 /** The coordinator learns the name of an area's replica only when that replica calls. */
 const UNNAMED = "Another replica";
@@ -92,7 +94,6 @@ export function health() {
   if (!state.health) return nothing;
   const { node, replicas, areas = [] } = state.health;
   const known = !isStale(state.healthAt);
-  const terse = areas.length > MOST_NAMED;
   const away = awayAreas();
   return html`<section class="card health" aria-label="Health">
     <header><h3>Health</h3><span class="muted">${known ? `as ${node} sees it` : "unknown"}</span></header>
@@ -106,7 +107,7 @@ export function health() {
         .filter((area) => area.relayedBy)
         .map(relayView)}
       ${(known ? warnings() : []).map((warning) => html`<p class="weak">${warning}</p>`)}
-      <ul class=${terse ? "dots" : "areas"}>${areas.map((area) => areaView(area, known, terse))}</ul>
+      ${known ? votesView(areas) : nothing} ${areaList(areas, known)}
     </div>
   </section>`;
 }
@@ -137,13 +138,48 @@ const gatewayView = ({ name = UNNAMED, heard }, area, known) =>
 const relayView = ({ name, relayedBy }) =>
   html`<p class="weak"><b>${name}</b> reaches the leader through ${relayedBy}</p>`;
 
-function areaView(area, known, terse) {
-  const sound = isWeak(area) ? "weak" : "good";
-  const level =
-    known && area.state ? (isSound(area) && !area.storeFull ? sound : "bad") : "unknown";
-  const hint =
-    level === "good" && area.replica ? `${area.name}: led by ${area.replica}` : area.name;
-  return html`<li class="light ${level}" title=${hint}>${terse ? nothing : area.name}</li>`;
+/** The votes that runs rest on, or soon may, and then the least that all the others last. */
+function votesView(areas) {
+  const version = latestVersion();
+  const isNeeded = (area) => area.absent || (area.standingVote && area.state && !isSound(area));
+  const needed = ({ name, absent, standingVote }) =>
+    html`<p class="weak"><b>${name}</b>${absent ? ` is absent from version ${version}.` : ":"}
+      ${standingVote ? `Its standing vote ${voteText(standingVote, version)}.` : nothing}</p>`;
+  const others = areas
+    .filter((area) => !isNeeded(area))
+    .map((area) => area.standingVote)
+    .filter((vote) => stands(vote, version));
+  const least = {
+    lastVersion: Math.min(...others.map((vote) => Number(vote.lastVersion))),
+    until: others.map((vote) => vote.until).sort()[0],
+  };
+  const tally = html`<p class="muted">${others.length} areas have a standing vote in reserve, which at the least ${voteText(least, version)}.</p>`;
+  return [areas.filter(isNeeded).map(needed), others.length > 1 ? tally : nothing];
+}
+
+function levelOf(area, known) {
+  if (!known || !area.state) return "unknown";
+  if (!isSound(area) || area.storeFull) return "bad";
+  return isWeak(area) ? "weak" : "good";
+}
+
+function areaList(areas, known) {
+  const found = areas.filter(({ name }) => matches(name));
+  const list = html`<ul class="areas">${found.map((area) => areaView(area, known))}</ul>`;
+  const well = areas.filter((area) => levelOf(area, known) === "good").length;
+  return found.length <= MOST_NAMED || isSearching()
+    ? list
+    : html`<details><summary>${known ? `${well} of ${areas.length} areas are well` : "All areas"}</summary>${list}</details>`;
+}
+
+function areaView(area, known) {
+  const { name, replica, standingVote } = area;
+  const level = levelOf(area, known);
+  const vote =
+    known &&
+    standingVote &&
+    html`<small>vote ${briefVoteText(standingVote, latestVersion())}</small>`;
+  return html`<li class="light ${level}" title=${level === "good" && replica ? `${name}: led by ${replica}` : name}>${name}${vote || nothing}</li>`;
 }
 
 const TROUBLES = {

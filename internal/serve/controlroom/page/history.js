@@ -4,11 +4,11 @@ import { now } from "./clock.js";
 import { readOlderVersions } from "./feed.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { latestVersion, state, update } from "./state.js";
+import { frozenAreas } from "./votes.js";
 import {
   beside,
   clock,
   day,
-  few,
   localClock,
   nameOf,
   runKind,
@@ -47,7 +47,7 @@ function versionEntry(run) {
   return {
     name,
     title: `Version ${run.version}`,
-    text: withScenario(runKind(run), run) + (run.held?.length ? ` · ${few(run.held, 2)} held` : ""),
+    text: [withScenario(runKind(run), run), ...frozenAreas(run, 2)].join(" · "),
     at: run.decided,
     choice: { shown, inspected: shown, compared: null },
   };

@@ -2,26 +2,35 @@
 
 import { netExportMw, TOLERANCE_MW } from "./detail.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { matches } from "./search.js";
+import { state } from "./state.js";
 import { price, whole } from "./words.js";
 
 /** A limit's series is one number, or one for each period. */
 const at = (series, t) => series[series.length > 1 ? t : 0];
 
 /** It is NaN if it depends on a tie that the viewer is not shown. */
-function weightedSumMw({ ties: byTie = [], netExports = [] }, ties, t) {
-  const flowOf = (name) => ties.find(({ tie }) => tie.name === name)?.flowMw ?? 0;
-  const exportOf = (name) => netExportMw(name, ties, ({ flowMw }) => flowMw);
-  const total = (weights, mwOf) =>
-    weights.reduce((sum, { name, series }) => sum + at(series, t) * mwOf(name), 0);
-  return total(byTie, flowOf) + total(netExports, exportOf);
+function weightedSumMw({ ties = [], netExports = [] }, flowsMw, exportsMw, t) {
+  const total = (weights, mw) =>
+    weights.reduce((sum, { name, series }) => sum + at(series, t) * (mw.get(name) ?? 0), 0);
+  return total(ties, flowsMw) + total(netExports, exportsMw);
 }
+
+const weighed = ({ ties = [], netExports = [] }) =>
+  [...ties, ...netExports].map(({ name }) => name);
 
 /** The dearest first, then those with the least room. */
 export function limitTable({ shown, other, ties, period }) {
   if (other || !shown.run) return nothing;
+  const flowsMw = new Map(ties.map(({ tie, flowMw }) => [tie.name, flowMw]));
+  const exportsMw = new Map(shown.areas.map((area) => [area, netExportMw(area, ties)]));
   const rows = shown.limits
+    .filter((limit) => !state.search || matches(limit.name, ...weighed(limit)))
     .map((limit) => {
-      const [mw, limitMw] = [weightedSumMw(limit, ties, period), at(limit.limitMw, period)];
+      const [mw, limitMw] = [
+        weightedSumMw(limit, flowsMw, exportsMw, period),
+        at(limit.limitMw, period),
+      ];
       return { name: limit.name, mw, limitMw, roomMw: limitMw - mw, perMwh: limit.perMwh[period] };
     })
     .filter(({ mw }) => !Number.isNaN(mw))

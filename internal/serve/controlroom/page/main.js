@@ -10,12 +10,13 @@ import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { outages } from "./outages.js";
 import { runs } from "./runs.js";
 import { schedule } from "./schedule.js";
+import { searchField } from "./search.js";
 import { startPage, topBar } from "./shell.js";
 import { latestVersion, state } from "./state.js";
 import { duration, slotKind, when } from "./words.js";
 
 const page = () => html`
-  <div class="overhead">${topBar([inForce(), nextSlot()], healthSummary())} ${alarms()}</div>
+  <div class="overhead">${topBar([inForce(), nextSlot(), searchField("Search areas, ties and limits", state.latest?.areas)], healthSummary())} ${alarms()}</div>
   <main class=${isStale(state.overviewAt) ? "stale" : ""}>
     <div class="wide">${schedule()}</div>
     <aside>${runs()} ${history()} ${outages()} ${health()}</aside>

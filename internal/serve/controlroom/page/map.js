@@ -15,8 +15,14 @@ import { arrow, draw, isDense, path } from "./drawing.js";
 import { remembering } from "./elements.js";
 import { awayAreas } from "./health.js";
 import { html, nothing, svg } from "./lib/lit-html/lit-html.js";
+import { isSearching, matches, tieMatches } from "./search.js";
 import { state, update } from "./state.js";
 import { BREACHES, beside, prices, signed, whole } from "./words.js";
+
+const FROZEN = {
+  held: "is held at its earlier plan",
+  absent: "was absent, at the flows of its standing vote",
+};
 
 /** The latest grid gives the map its shape, so that areas stay put between versions. */
 const drawingFor = remembering((latest, shown, other, area, width, height) => {
@@ -31,7 +37,7 @@ const drawingFor = remembering((latest, shown, other, area, width, height) => {
 });
 
 export function map({ shown, other, ties: all, widestMw }) {
-  const held = shown.run?.held ?? [];
+  const frozen = (area) => Object.keys(FROZEN).find((how) => shown.run?.[how]?.includes(area));
   const view = (width, height) => {
     const drawing = drawingFor(state.latest, shown, other, state.area, width, height);
     const { dense, closeUp, boxes, borders, lines } = drawing;
@@ -47,7 +53,7 @@ export function map({ shown, other, ties: all, widestMw }) {
     return html`<svg class=${dense ? "dense" : ""} width=${width} height=${height}
         aria-label="Map" @click=${() => update({ area: null, tie: null })}>
       ${ties.map((each) => tieLine(each, drawing, widestMw))}
-      ${[...boxes].map(([area, box]) => areaBox(area, box, all, dense, held.includes(area)))}
+      ${[...boxes].map(([area, box]) => areaBox(area, box, all, dense, frozen(area)))}
       ${borders.map(label)}
       <text class="hint" x=${width - 12} y=${height - 3}>${dense || closeUp ? hint : nothing}</text>
     </svg>`;
@@ -56,7 +62,7 @@ export function map({ shown, other, ties: all, widestMw }) {
 }
 
 const isChosen = (tie) => tie.name === state.tie || touches(tie, state.area);
-const isDimmed = (tie) => state.area !== null && !isChosen(tie);
+const isDimmed = (tie) => (state.area !== null && !isChosen(tie)) || !tieMatches(tie);
 const moves = (mw) => Math.abs(mw) >= TOLERANCE_MW;
 
 const choose = (choice) => (event) => {
@@ -113,23 +119,25 @@ function borderLabel(each, { x, y }) {
   </g>`;
 }
 
-function areaBox(area, { x, y, width, height }, ties, dense, held) {
+function areaBox(area, { x, y, width, height }, ties, dense, frozen) {
   const position = ties[0]?.was
     ? changeOfPosition(area, ties)
     : netPosition(netExportMw(area, ties));
   const classes = [
     area === state.area && "chosen",
     area === state.holder?.area && "own",
-    held && "held",
+    frozen && "held",
+    isSearching() && matches(area) && "found",
     awayAreas().includes(area) && "away",
   ];
+  const toggle = choose({ area: area === state.area ? null : area, tie: null });
   return svg`<g class="area ${classes.filter(Boolean).join(" ")}" transform="translate(${x} ${y})"
-      data-area=${area} @click=${choose({ area: area === state.area ? null : area, tie: null })}>
-    <title>${area} ${position}${held ? ", and is held at its earlier plan" : ""}</title>
+      data-area=${area} tabindex="0" @click=${toggle} @keydown=${(event) => event.key === "Enter" && toggle(event)}>
+    <title>${area} ${position}${beside(", and ", FROZEN[frozen])}</title>
     <rect x=${-width / 2} y=${-height / 2} width=${width} height=${height} rx=${dense ? 4 : 8} />
     <text class="name" y=${dense || !position ? 3.5 : -3}>${area}</text>
     ${dense ? nothing : svg`<text class="position" y="12">${position}</text>`}
-    ${held ? svg`<text class="flag" y=${-height / 2 - 4}>HELD</text>` : nothing}
+    ${frozen ? svg`<text class="flag" y=${-height / 2 - 4}>${frozen.toUpperCase()}</text>` : nothing}
   </g>`;
 }
 

@@ -2,7 +2,7 @@
 
 import { now } from "./clock.js";
 import { periodAt, touches } from "./detail.js";
-import { axis, colour } from "./elements.js";
+import { axis, colour, remembering } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { state, update } from "./state.js";
 import { beside, day, local, moment, shortClock, weekday, when } from "./words.js";
@@ -16,7 +16,7 @@ export function periods({ shown, other, horizon, period }) {
 
 export const FOLLOW_THE_CLOCK = { instantMs: null, period: null };
 
-const choiceOf = (shown, period) =>
+export const choiceOf = (shown, period) =>
   shown.startMs === null ? { period } : { instantMs: startOf(shown, period) };
 
 /** The period that the viewer has chosen, which may lie outside this horizon, or null. */
@@ -49,8 +49,20 @@ export function periodBars(shown, period, sizes, look) {
       <input type="range" aria-label="Period" max=${shown.periods - 1} .value=${String(period)}
         @input=${(event) => update(choiceOf(shown, event.target.valueAsNumber))} />
     </div>
+    ${goTo(shown)}
   </div>`;
 }
+
+const goTo = remembering((shown) => {
+  const choose = ({ target }) => {
+    update(choiceOf(shown, Number(target.value)));
+    target.value = "";
+  };
+  return html`<select aria-label="Go to" @change=${choose}>
+    <option value="" hidden>Go to…</option>
+    ${periodChoices(shown).map(([t, name]) => html`<option value=${t}>${name}</option>`)}
+  </select>`;
+});
 
 /** Each period with its name, for a choice in a dialog. */
 export const periodChoices = (shown) =>
@@ -79,7 +91,7 @@ export const startOf = (shown, period) => shown.startMs + period * shown.periodM
 
 const tickEvery = (periods) => [1, 2, 3, 6, 12, 24].find((n) => periods / n <= 12) ?? 48;
 
-function tick(shown, period) {
+export function tick(shown, period) {
   if (shown.startMs === null) return String(period);
   const start = startOf(shown, period);
   return `${weekday(start)} ${shortClock(start)}`;

@@ -9,8 +9,13 @@ import { count, sentence, when } from "./words.js";
 export function planNotices() {
   const { plan, schedule, holder } = state;
   if (!schedule) return [];
-  const { version = 0, held = [] } = schedule;
-  const { filesChanged, unitOutages = [], refusedRuns } = changesOf(version);
+  const { version = 0, held = [], absentAreas = [] } = schedule;
+  const {
+    filesChanged,
+    unitOutages = [],
+    refusedRuns,
+    coordinatorUnconfirmed,
+  } = changesOf(version);
   const outage = plan && misusedUnits(plan, version, unitOutages);
   const shed = plan && shortageText(plan, plan.shedMw, livePeriods(plan));
   const overload = plan && shortageText(plan, plan.overloadMw, livePeriods(plan));
@@ -24,20 +29,49 @@ export function planNotices() {
       headline: `This plan overloads lines, as it is or after a contingency, in ${overload}.`,
     },
     refusedRuns && refusal(refusedRuns, version),
+    coordinatorUnconfirmed && {
+      look: "standing",
+      word: "RESTORED",
+      headline:
+        "The coordinator was restored from a backup, and refuses every run that would publish.",
+      more: "A dispatcher must load or confirm its files.",
+    },
+    state.cutOff && cutOff(version),
+    absentAreas.includes(holder.area) && {
+      look: "past",
+      word: "ABSENT",
+      headline: "Your area was out of reach, so this version has the flows of your standing vote.",
+    },
     held.includes(holder.area) && {
       look: "past",
       word: "HELD",
       headline: "Your solver did not answer, so this version keeps your earlier plan and flows.",
     },
-    filesChanged && {
-      look: "past",
-      word: "OUTDATED",
-      headline: `Version ${version} was planned before the last change to your files or outages.`,
-      more: "The next run takes it into account.",
-    },
+    filesChanged &&
+      !state.cutOff && {
+        look: "past",
+        word: "OUTDATED",
+        headline: `Version ${version} was planned before the last change to your files or outages.`,
+        more: "The next run takes it into account.",
+      },
     unchecked(),
   ].filter(Boolean);
   return notices.toSorted((a, b) => (b.look === "standing") - (a.look === "standing"));
+}
+
+function cutOff(version) {
+  const { revoked, replanning } = state.status?.standingVotes?.[0] ?? {};
+  const advice = replanning
+    ? "Keep its flows. The plan does not yet allow for the last change to your files."
+    : `Keep following this plan. Its prices, changes and gain are those of version ${version} as it was published.`;
+  return {
+    look: revoked ? "standing" : "past",
+    word: "CUT OFF",
+    headline: `Runs may be going on without your area, at the flows of version ${version}.`,
+    more: revoked
+      ? "Your area has revoked its standing vote, but the coordinator may not have heard. Telephone a dispatcher."
+      : advice,
+  };
 }
 
 function misusedUnits(plan, version, outages) {

@@ -3,6 +3,8 @@
 import { axis, line } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { periodAxis, periodBars, periodMark, shownPeriod, span, stretches } from "./periods.js";
+import { matches } from "./search.js";
+import { table } from "./table.js";
 import { amount, whole } from "./words.js";
 
 /** Less than this is a solver's rounding, and no shortage. */
@@ -29,7 +31,18 @@ export function readPlan(area, schedule, { json, inputs }) {
     const [sign, neighbour] =
       tie?.fromArea === area ? [1, tie.toArea] : [tie ? -1 : Number.NaN, tie?.fromArea];
     const lossMw = flowMw.map((mw) => ((tie?.lossFactor ?? 0) * Math.abs(mw)) / 2);
-    return { name, neighbour, lossMw, exportMw: flowMw.map((mw) => sign * mw) };
+    const { fromPerMwh, toPerMwh } =
+      schedule.flows?.find((flow) => flow.tie === name)?.prices ?? {};
+    const ends = sign > 0 ? [fromPerMwh, toPerMwh] : [toPerMwh, fromPerMwh];
+    return {
+      name,
+      neighbour,
+      lossMw,
+      exportMw: flowMw.map((mw) => sign * mw),
+      limitMw: (t) => (flowMw[t] < 0 ? tie?.reverseLimitMw : tie?.limitMw)?.[t],
+      /** The area's own, and its neighbour's. */
+      prices: (t) => ends.map((series) => Number(tie && series?.[t])),
+    };
   });
   const periods = (units[0]?.mw ?? ties[0]?.exportMw ?? [0]).length;
   const series = (read) => Array.from({ length: periods }, (_, t) => read(t));
@@ -42,6 +55,8 @@ export function readPlan(area, schedule, { json, inputs }) {
   const lossMw = series((t) => sum(ties.map((tie) => tie.lossMw[t])));
   const shedMw = shortage(plan.shed_mw);
   return {
+    version: Number(schedule.version),
+    keptFrom: Number(inputs?.brief.backToVersion ?? inputs?.brief.baseVersion ?? 0),
     periods,
     periodMs: schedule.periodMinutes * 60_000,
     startMs: schedule.start ? Date.parse(schedule.start) : null,
@@ -58,22 +73,21 @@ export function readPlan(area, schedule, { json, inputs }) {
   };
 }
 
-export function planView(plan, unitOutages) {
+export function planView(plan) {
   const period = shownPeriod(plan);
   const sheds = plan.shedMw.some(Boolean);
   const figure = (name, mw) =>
     html`<div><dt class="muted">${name}</dt><dd>${Number.isNaN(mw) ? "not known" : `${whole(mw)} MW`}</dd></div>`;
   return html`
-    <section class="card plan" aria-label="Plan">
-      <header><h2>Plan</h2><ul class="legend">
-        <li class="limit">demand</li><li class="flowing">generation</li><li class="priced">net export</li>
-        ${sheds ? html`<li class="shed">load shed</li>` : nothing}</ul></header>
+    <div class="figures">
       <dl>${figure("Demand", plan.demandMw[period])} ${figure("Generation", plan.generationMw[period])}
         ${figure("Net export", plan.exportMw[period])} ${figure("Load shed", plan.shedMw[period])}</dl>
-      <line-chart .chart=${chart(plan, period, sheds)}></line-chart>
-      ${periodBars(plan, period, plan.units.length ? plan.generationMw : plan.exportMw.map(Math.abs), "flowing")}
-    </section>
-    <div class="ties">${plan.units.length ? unitTable(plan, period, unitOutages) : nothing} ${tieTable(plan, period)}</div>`;
+      <ul class="legend">
+        <li class="limit">demand</li><li class="flowing">generation</li><li class="priced">net export</li>
+        ${sheds ? html`<li class="shed">load shed</li>` : nothing}</ul>
+    </div>
+    <line-chart .chart=${chart(plan, period, sheds)}></line-chart>
+    ${periodBars(plan, period, plan.units.length ? plan.generationMw : plan.exportMw.map(Math.abs), "flowing")}`;
 }
 
 function chart(plan, period, sheds) {
@@ -105,15 +119,6 @@ function chart(plan, period, sheds) {
   };
 }
 
-const table = (
-  label,
-  headings,
-  rows,
-) => html`<section class="card table" aria-label=${label}><table>
-  <thead><tr>${headings.map((heading) => html`<th>${heading}</th>`)}</tr></thead>
-  <tbody>${rows.map((cells) => html`<tr>${cells.map((cell) => html`<td>${cell}</td>`)}</tr>`)}</tbody>
-</table></section>`;
-
 /** A renewable unit and a store have no `on`. */
 export const runsWhileOut = (unit, t, outages) =>
   (unit.on?.[t] ?? Math.abs(unit.mw[t]) >= LEAST_SHORTAGE_MW) && isOut(unit, t, outages);
@@ -123,7 +128,7 @@ const isOut = ({ name }, t, outages) =>
     ({ unit, fromPeriod = 0, untilPeriod }) => unit === name && fromPeriod <= t && t < untilPeriod,
   );
 
-function unitTable({ units }, t, outages) {
+export function unitTable({ units }, t, outages) {
   const thermal = units.filter(({ on }) => on);
   const title = `Units: ${thermal.filter(({ on }) => on[t]).length} of ${thermal.length} thermal on`;
   const breaks = (unit) => Number(Boolean(runsWhileOut(unit, t, outages)));
@@ -133,18 +138,15 @@ function unitTable({ units }, t, outages) {
     if (unit.level_mwh) return `store, ending at ${whole(unit.level_mwh[t])} MWh`;
     return unit.on ? (unit.on[t] ? "on" : "off") : "renewable";
   };
-  const rows = units
-    .toSorted((a, b) => breaks(b) - breaks(a) || b.mw[t] - a.mw[t])
-    .map((unit) => [unit.name, standing(unit), whole(unit.mw[t]), whole(unit.reserve_mw?.[t])]);
-  return table("Units", [title, "State", "MW", "Reserve MW"], rows);
-}
-
-const tieTable = ({ ties }, t) =>
-  table(
-    "Ties",
-    ["Ties", "Neighbour", "Export MW"],
-    ties.map((tie) => [tie.name, tie.neighbour, whole(tie.exportMw[t])]),
+  return table(
+    "Units",
+    [title, "State", "MW", "Reserve MW"],
+    units
+      .filter(({ name }) => matches(name))
+      .sort((a, b) => breaks(b) - breaks(a) || b.mw[t] - a.mw[t]),
+    (unit) => [unit.name, standing(unit), whole(unit.mw[t]), whole(unit.reserve_mw?.[t])],
   );
+}
 
 /** A shortage in some of a plan's periods, beginning with the first that is short. Empty if none is. */
 export function shortageText(plan, seriesMw, among, mostSpans) {

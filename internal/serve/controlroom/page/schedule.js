@@ -11,7 +11,8 @@ import { legend, map } from "./map.js";
 import { FOLLOW_THE_CLOCK, periods, shownPeriod } from "./periods.js";
 import { latestVersion, state, update } from "./state.js";
 import { tieChart, tieTable } from "./ties.js";
-import { count, few, moment, nameOf, scheduleTitle, whole } from "./words.js";
+import { frozenAreas } from "./votes.js";
+import { count, moment, nameOf, scheduleTitle, whole } from "./words.js";
 
 export function schedule() {
   const shown = state.shown ? state.details.get(state.shown) : state.latest;
@@ -40,15 +41,35 @@ function absence(shown, other) {
 const horizonOf = remembering((shown, other) => {
   const horizon = Array.from({ length: shown.periods }, (_, t) => tiesIn(shown, other, t));
   const widestMw = horizon.flat().reduce((most, { mw }) => Math.max(most, Math.abs(mw) || 0), 1);
-  return { horizon, widestMw };
+  const movements =
+    other &&
+    horizon[0].map((_, row) =>
+      movement(
+        shown,
+        horizon.map((ties) => ties[row].mw),
+      ),
+    );
+  return { horizon, widestMw, movements, usualPeriod: other ? mostChanged(horizon) : undefined };
 });
+
+/** How one tie's flow has changed over the whole horizon. */
+function movement(shown, changesMw) {
+  const sizes = changesMw.map((mw) => Math.abs(mw) || 0);
+  const largestMw = Math.max(...sizes);
+  const movedMwh = (sizes.reduce((sum, mw) => sum + mw, 0) * shown.periodMs) / 3_600_000;
+  return { largestMw, largestIn: sizes.indexOf(largestMw), movedMwh };
+}
 
 /** Gathers what every part of the view needs. Widths compare across periods: they have one scale. */
 function stage(shown, other) {
-  const { horizon, widestMw } = horizonOf(shown, other);
-  const period = shownPeriod(shown, other ? mostChanged(horizon) : undefined);
+  const { horizon, widestMw, movements, usualPeriod } = horizonOf(shown, other);
+  const period = shownPeriod(shown, usualPeriod);
   const inForce = !other && Number(shown.run?.version) === latestVersion();
-  const judged = (each) => ({ ...each, ...(inForce && breach(shown, each.tie, period)) });
+  const judged = (each, row) => ({
+    ...each,
+    ...movements?.[row],
+    ...(inForce && breach(shown, each.tie, period)),
+  });
   return { shown, other, horizon, widestMw, period, ties: horizon[period].map(judged) };
 }
 
@@ -65,7 +86,7 @@ function heading(scene) {
     <h2>${scheduleTitle(run)}</h2>
     <span class="tag ${standing === "in force" ? "" : "aside"}">${standing}</span>
     ${run.version && run.request?.scenario ? html`<span class="tag">scenario ${run.request.scenario}</span>` : nothing}
-    ${run.held?.length ? html`<span class="tag caution">${few(run.held, 1)} held</span>` : nothing}
+    ${frozenAreas(run, 1).map((text) => html`<span class="tag caution">${text}</span>`)}
     ${run.wideGap ? html`<span class="tag caution">wide gap</span>` : nothing}
     ${run.noGapBound ? html`<span class="tag caution">no gap bound</span>` : nothing}
     <span class="muted summary">${summary(scene)}</span>
@@ -78,7 +99,7 @@ function standingOf(shown) {
   return hasEnded(shown) ? "ended" : periodAt(shown, now()) < 0 ? "not begun" : "in force";
 }
 
-function summary({ shown, other, horizon, period, ties }) {
+function summary({ shown, other, period, ties }) {
   if (!other) {
     const congested = ties.filter((tie) => tie.congested && !tie.breach).length;
     const known = ties.filter(({ tie }) => !tie.hidden).length;
@@ -86,8 +107,7 @@ function summary({ shown, other, horizon, period, ties }) {
   }
   const matching = matchingPeriod(shown, other, period);
   if (matching < 0 || matching >= other.periods) return "The other does not cover this period";
-  const movedMw = horizon.flat().reduce((sum, { mw }) => sum + (Math.abs(mw) || 0), 0);
-  return `${whole((movedMw * shown.periodMs) / 3_600_000)} MWh differ over the periods that both have`;
+  return `${whole(ties.reduce((sum, { movedMwh }) => sum + movedMwh, 0))} MWh differ over the periods that both have`;
 }
 
 const backButton = () =>

@@ -16,7 +16,7 @@ import { beside, clock, day, duration, local, when } from "./words.js";
 
 const POLL_MS = 1000;
 /** The viewer's choices, which a reload keeps. */
-const VIEW = ["shown", "compared", "inspected", "instantMs", "period", "area", "tie"];
+const VIEW = ["shown", "compared", "inspected", "instantMs", "period", "area", "tie", "search"];
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** Draws the whole page again from the state whenever that changes. */

@@ -27,6 +27,14 @@ export const state = {
   // An area's own page has these instead of the overview, the versions and the outages.
   schedule: null,
   plan: null,
+  /** The gateway cannot name the latest version, so those two are the ones in force under its standing vote. */
+  cutOff: false,
+  /** {version, plan} for an earlier version that the viewer has chosen. */
+  earlier: null,
+  /** The workers' answers, by question. */
+  answers: new Map(),
+  /** The version for which the viewer has asked the area's own solver to go alone. */
+  gainWanted: null,
   status: null,
   /** {run, text} for the last refused run. The text is there if the area's own files or solver failed in it. */
   failure: null,
@@ -40,6 +48,7 @@ export const state = {
   period: null,
   area: null,
   tie: null,
+  search: "",
   dialog: null,
 };
 

@@ -1,19 +1,22 @@
 // The ties of one period as a table, and one tie over the horizon.
 
-import { along, hasEndPrices, routeOf, signOf, touches } from "./detail.js";
+import { along, hasEndPrices, routeOf, signOf, TOLERANCE_MW, touches } from "./detail.js";
 import { axis, colour, line } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
-import { periodAxis, periodMark, span } from "./periods.js";
+import { choiceOf, periodAxis, periodMark, span, tick } from "./periods.js";
+import { isSearching, tieMatches } from "./search.js";
 import { state, update } from "./state.js";
 import { BREACHES, cents, nameOf, price, prices, scheduleTitle, signed, whole } from "./words.js";
 
-/** The viewer's own first, then the fullest or most changed. Only the chosen area's, if any. */
+/** The viewer's own first, then the fullest, or those with the largest change in any period. Only the chosen area's, if any. */
 function ranked({ ties, other }) {
-  const size = ({ mw, loading, breach }) =>
-    breach ? 1000 : (other ? Math.abs(mw) : Math.round(100 * loading)) || 0;
+  const size = ({ largestMw, loading, breach }) =>
+    breach ? 1000 : (other ? largestMw : Math.round(100 * loading)) || 0;
   const own = ({ tie }) => touches(tie, state.holder?.area);
   return ties
-    .filter(({ tie }) => !tie.hidden && (!state.area || touches(tie, state.area)))
+    .filter(
+      ({ tie }) => !tie.hidden && tieMatches(tie) && (!state.area || touches(tie, state.area)),
+    )
     .sort(
       (a, b) => own(b) - own(a) || size(b) - size(a) || Math.abs(b.flowMw) - Math.abs(a.flowMw),
     );
@@ -26,7 +29,7 @@ export function tieTable(scene) {
   const physical = scene.shown.ties.some((tie) => tie.reactance);
   const priceTitles = hasEndPrices(scene.shown) ? ["End prices", "Zone"] : ["Price", "Spread"];
   const titles = scene.other
-    ? ["Was", "Is", "Change", "Price was", "Price is"]
+    ? ["Was", "Is", "Change", "Price was", "Price is", "Largest change", "MWh moved"]
     : ["MW", ...(physical ? ["Physical"] : []), "Limit", "Loading", ...priceTitles];
   const chosen = charted(scene);
   return html`<section class="card table" aria-label="Ties"><table>
@@ -34,17 +37,17 @@ export function tieTable(scene) {
       <th>${state.area ? `Ties of ${state.area}` : "Ties"}</th>
       ${titles.map((title) => html`<th>${title}</th>`)}
     </tr></thead>
-    <tbody>${ranked(scene).map((each) => row(each, each === chosen, physical))}</tbody>
+    <tbody>${ranked(scene).map((each) => row(scene.shown, each, each === chosen, physical))}</tbody>
   </table></section>`;
 }
 
-function row(each, chosen, physical) {
+function row(shown, each, chosen, physical) {
   const { tie, was } = each;
   const choose = () => update({ tie: tie.name });
   return html`<tr class=${chosen ? "chosen" : ""} data-tie=${tie.name} @click=${choose}>
     <td title=${tie.name}><button class="plain">${routeOf(each)}</button>
       <span class="muted">${distinction(tie)}</span></td>
-    ${was ? changeCells(each, signOf(each)) : flowCells(each, physical)}
+    ${was ? [changeCells(each, signOf(each)), horizonCells(shown, each)] : flowCells(each, physical)}
   </tr>`;
 }
 
@@ -101,12 +104,19 @@ const changeCells = (each, sign) => html`
   <td class="muted">${priceText(each.was, sign)}</td>
   <td class="price">${priceText(each, sign)}</td>`;
 
+function horizonCells(shown, { largestMw, largestIn, movedMwh }) {
+  const time = html`<button class="link" @click=${() => update(choiceOf(shown, largestIn))}
+    >${shown.startMs === null ? "in period " : ""}${tick(shown, largestIn)}</button>`;
+  return html`<td><b>${whole(largestMw)}</b> ${largestMw < TOLERANCE_MW ? nothing : time}</td>
+    <td>${whole(movedMwh)}</td>`;
+}
+
 export function tieChart(scene) {
   const chosen = charted(scene);
   if (!chosen) {
     const hidden = scene.ties.some(({ tie }) => tie.hidden);
     const text = hidden ? "You are shown only your own ties." : `${state.area} has no ties.`;
-    return html`<section class="card empty">${text}</section>`;
+    return html`<section class="card empty">${isSearching() ? "No tie matches the search." : text}</section>`;
   }
   const { tie, was } = chosen;
   return html`<section class="card chart" aria-label="One tie">

@@ -1,0 +1,88 @@
+// What an area's plan means over the whole horizon: its gain, its shortages, its outages and its standing vote.
+
+import { answerTo, gainOf, lastVersion, wantsGain } from "./area-feed.js";
+import { livePeriods } from "./changes.js";
+import { html, nothing } from "./lib/lit-html/lit-html.js";
+import { span, stretches } from "./periods.js";
+import { shortageText } from "./plan.js";
+import { state, update } from "./state.js";
+import { stands, voteText } from "./votes.js";
+import { pending } from "./why.js";
+import { sentence, whole } from "./words.js";
+
+const card = (title, remark, body) => html`<section class="card facts" aria-label=${title}>
+  <header><h3>${title}</h3><span class="muted">${remark}</span></header>
+  <div class="scroll">${body}</div>
+</section>`;
+
+const NO_GAIN = {
+  impossible: "Your area cannot go alone, so there is no gain to calculate.",
+  unknown: "No plan for going alone was found, though one may exist.",
+};
+
+export function gain(plan) {
+  const answer = answerTo(gainOf(plan.version));
+  const ask = html`<button @click=${() => update({ gainWanted: plan.version })}>Have your solver plan without the ties</button>`;
+  const waiting = html`<p class="muted">${wantsGain(plan) ? pending(answer) : ask}</p>`;
+  return card(
+    "Gain",
+    span(plan, plan.fromPeriod, plan.periods - 1),
+    answer.found ? account(answer.found) : waiting,
+  );
+}
+
+function account({ cost, income, trades, alone, gain }) {
+  const congestion = trades.reduce((sum, each) => sum + (each.congestion_income ?? Number.NaN), 0);
+  const line = (name, money) => html`<dt>${name}</dt><dd>${whole(money)}</dd>`;
+  return html`<dl class="account">
+      ${line("Cost of the plan", cost)} ${line("Income at the border prices", income)}
+      ${line(html`<small>with half of the congestion income</small>`, congestion / 2)}
+      ${line("Cost of going alone", alone.cost)} ${line("Gain from trading", gain)}
+    </dl>
+    ${alone.finding in NO_GAIN ? html`<p>${NO_GAIN[alone.finding]}</p>` : nothing}`;
+}
+
+export function shortages(plan) {
+  const live = livePeriods(plan);
+  const past = [...Array(plan.periods - live.length).keys()];
+  const line = (name, seriesMw) => {
+    const earlier = shortageText(plan, seriesMw, past, 3);
+    return html`<p><span class="muted">${name}:</span> ${shortageText(plan, seriesMw, live, 6) || (earlier ? "none ahead" : "none")}
+      ${earlier ? html`<br /><span class="muted">Earlier: ${earlier}</span>` : nothing}</p>`;
+  };
+  return card("Shortages", "", [
+    line("Load shed", plan.shedMw),
+    line("Reserve lacking", plan.reserveShortMw),
+    plan.overloadMw.some(Boolean) ? line("Lines overloaded", plan.overloadMw) : nothing,
+  ]);
+}
+
+/** Those of the files in force, on the latest plan's horizon. */
+export function outages(latest, listed) {
+  const line = ({ unit, fromPeriod = 0, untilPeriod }) => {
+    const periods = Array.from({ length: untilPeriod - fromPeriod }, (_, k) => fromPeriod + k);
+    return html`<p><b>${unit}</b> ${stretches(latest, periods)}${untilPeriod < latest.periods ? "" : ", or longer"}</p>`;
+  };
+  const remark = listed?.length
+    ? "in the latest horizon"
+    : listed
+      ? "none in the latest horizon"
+      : "not known";
+  return card("Outages", remark, listed?.map(line));
+}
+
+export function standingVote() {
+  const vote = state.status?.standingVotes?.[0];
+  if (!vote || !state.schedule) return nothing;
+  const stale =
+    state.cutOff && stands(vote, lastVersion())
+      ? ` That counts from version ${lastVersion()}.`
+      : "";
+  return card("Standing vote", `given with version ${vote.version}`, [
+    html`<p class=${stands(vote, lastVersion()) ? "" : "refused"}>It ${voteText(vote, lastVersion())}.${stale}</p>`,
+    vote.trouble ? html`<p class="caution">${sentence(vote.trouble)}</p>` : nothing,
+    vote.replanning
+      ? html`<p class="caution">Your files have changed, and the plan is being made again at the same flows.</p>`
+      : nothing,
+  ]);
+}
