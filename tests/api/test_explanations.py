@@ -107,6 +107,19 @@ def test_only_the_ends_of_its_ties_learn_of_a_shared_limit(rig):
         assert shared == pytest.approx(expected)
 
 
+def test_a_limit_on_others_ties_too_is_only_counted(rig):
+    ties = json.loads((rig.study / "grid.json").read_bytes())["ties"]
+    weights = {"to": dict.fromkeys(ties, 1), "fro": dict.fromkeys(ties, -1)}
+    patch = {"limits": {name: {"ties": each} for name, each in weights.items()}}
+    write_json(rig.study / "scenarios/wider/grid.json", patch)
+    what_if = Client(rig.folder).run(scenario="wider", what_if=True, improve_for=timedelta(0))
+    prices = what_if.shadow_prices.max(axis=1)
+    assert prices.max() > 0
+    found = explain(rig, what_if.run, "--period", prices.argmax(), "--json").json()
+    assert "shared" not in {each["kind"] for each in found["binding"]}
+    assert found["notes"][-1].endswith("hidden: 2.")
+
+
 def test_it_takes_the_areas_own_keys(rig):
     for keys in "coordination", f"areas/{BASIN}":
         done = tieline("explain", "--dir", rig.folder / "credentials" / keys, "--area", NORTH)

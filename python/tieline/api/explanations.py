@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 
 from tieline.api.report import published_of
 from tieline.api.schedule import Schedule
-from tieline.api.shared_limits import reached_limits
+from tieline.api.shared_limits import with_shared_limits
 from tieline.area.explain.explainer import Explainer
 from tieline.area.explain.facts import Explanation
 from tieline.area.explain.published import Published
@@ -69,8 +69,7 @@ class Explanations:
             found = self._as_planned(found)
         if self._detail is None:
             return replace(found, notes=[*found.notes, _NO_COORDINATOR])
-        shared = reached_limits(self._detail, self.area, period)
-        return replace(found, binding=[*found.binding, *shared])
+        return with_shared_limits(found, self._detail, self.area)
 
     @property
     def present_period(self) -> int:

@@ -2,16 +2,18 @@
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 
-from tieline.area.explain.facts import Binding, figure, known
+from tieline.area.explain.facts import Binding, Explanation, figure, known
 from tieline.v1.control_room_pb2 import GetDetailResponse
 from tieline.v1.coordinator_pb2 import Grid, Limit
 
 _REACHED_MW = 0.5
 
 
-def reached_limits(detail: GetDetailResponse, area: str, period: int) -> list[Binding]:
-    """The dearest first. One that also weighs ties that the reader is not shown is left out."""
+def with_shared_limits(so_far: Explanation, detail: GetDetailResponse, area: str) -> Explanation:
+    """The dearest first. Those that also weigh ties that the reader is not shown are counted."""
+    period, hidden = so_far.period, 0
     flows_mw = {flow.tie: flow.mw[period] for flow in detail.flows}
     prices = {price.limit: price.per_mwh[period] for price in detail.run.shadow_prices}
     own = {tie.name for tie in detail.grid.ties if area in (tie.from_area, tie.to_area)}
@@ -22,7 +24,14 @@ def reached_limits(detail: GetDetailResponse, area: str, period: int) -> list[Bi
         price = prices.get(limit.name, math.nan)
         if own & weights.keys() and (price > 0 or mw >= limit_mw - _REACHED_MW):
             reached.append(Binding(limit.name, "shared", figure(limit_mw), known(price)))
-    return sorted(reached, key=lambda limit: -(limit.shadow_price or 0))
+        elif own & weights.keys() and math.isnan(mw):
+            hidden += 1
+    reached.sort(key=lambda limit: -(limit.shadow_price or 0))
+    note = (
+        f"Shared limits that may hold your ties, but weigh others' too and so are hidden: {hidden}."
+    )
+    notes = so_far.notes + [note] * bool(hidden)
+    return replace(so_far, binding=so_far.binding + reached, notes=notes)
 
 
 def _weights(limit: Limit, grid: Grid, period: int) -> dict[str, float]:
