@@ -127,7 +127,7 @@ def test_one_tie_that_is_out_is_not_taken_for_its_whole_border(
 def test_a_what_if_says_that_it_planned_the_past_although_a_version_came_after_it(
     timed: TimedRoom, page: Page
 ) -> None:
-    timed.run("--what-if").json()
+    timed.run("--what-if", "--from-period", 0).json()
     version = timed.run("--from-period", LAST).json()["version"]
     page.goto(timed.link())
     region(page, "History").get_by_text("What-if").first.click()

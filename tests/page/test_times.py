@@ -121,12 +121,17 @@ def test_a_what_if_says_what_else_it_changes(timed: TimedRoom, page: Page) -> No
     press(page, "What-if…")
     press(page, "Review")
     expect(page.get_by_role("dialog")).to_contain_text("drops the scenario cold-snap")
-    expect(page.get_by_role("dialog")).to_contain_text(moment(timed.start))
+    expect(page.get_by_role("dialog")).not_to_contain_text("again")
+    page.keyboard.press("Escape")
+    press(page, "What-if…")
+    page.get_by_label("First period to plan").select_option("1")
+    press(page, "Review")
+    expect(page.get_by_role("dialog")).to_contain_text(moment(timed.time(1)))
     press(page, "Start the what-if")
     region(page, "History").get_by_role("button", name="What-if").click()
     note = region(page, "Schedule").locator(".note")
     expect(note).to_contain_text(f"Unlike version {version}, the what-if drops the scenario cold")
-    expect(note).to_contain_text(re.compile(f"plans {moment(timed.start).pattern}.* again"))
+    expect(note).to_contain_text(re.compile(f"plans {moment(timed.time(1)).pattern}.* again"))
 
 
 def test_a_chosen_period_keeps_its_time_when_the_horizon_rolls(

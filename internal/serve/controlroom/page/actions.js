@@ -2,6 +2,7 @@
 
 import { noteCancelled } from "./alarms.js";
 import { act, callCoordinator, Rejected, randomId } from "./api.js";
+import { hasEnded } from "./changes.js";
 import { now } from "./clock.js";
 import { periodAt } from "./detail.js";
 import { choice, confirmFirst } from "./dialog.js";
@@ -22,7 +23,7 @@ export function startRun(whatIf) {
   const { latest } = state;
   const marked = ([t, name]) => [t, t < begun(latest) ? `${name}, which has begun` : name];
   const later = latestVersion() ? periodChoices(latest).slice(1).map(marked) : [];
-  const keeps = latest?.startMs && latestVersion() && !whatIf;
+  const keeps = latest?.startMs && latestVersion() && !(whatIf && hasEnded(latest));
   const first = keeps ? "the first that has not begun" : "the first of the horizon";
   const fields = () => html`
     ${choice("Scenario", "scenario", [["", scenarios ? "none" : "none (the list is loading)"], ...(scenarios ?? []).map((name) => [name, name])])}
@@ -83,9 +84,9 @@ function warningsOf({ whatIf, scenario, fromPeriod }, chosenOn, minutes) {
   return [
     drops && `This drops the scenario ${inForce}, which version ${latestVersion()} has.`,
     latest &&
-      (fromPeriod || whatIf || !latestVersion()
+      (fromPeriod || (whatIf && hasEnded(latest)) || !latestVersion()
         ? replanning(fromPeriod ? chosenOn : latest, fromPeriod, whatIf)
-        : keeping(latest, minutes)),
+        : !whatIf && keeping(latest, minutes)),
   ];
 }
 
