@@ -8,7 +8,7 @@ from datetime import timedelta
 from pathlib import Path
 
 import pytest
-from tieline.client import Coordinator, Gateway, UnavailableError
+from tieline.client import Coordinator, Gateway, UnavailableError, following, group_client
 from tieline.operations.cluster import Cluster, processes
 from tieline.operations.programs import program
 from tieline.v1.coordinator_pb2 import Run
@@ -85,3 +85,6 @@ def test_only_a_person_gives_up_a_version_whose_tie_has_two_new_stores(cluster):
     restore(cluster, None, "--give-up", "2")
     eventually(lambda: not isinstance(latest(cluster), str))
     assert (latest(cluster).version, latest(cluster).flows) == (4, first.flows)
+    for area in (None, *ENDS):
+        with group_client(area, cluster.endpoint(area)) as group:
+            assert next(following.versions(group, 1, PATIENCE_S)).version == 4

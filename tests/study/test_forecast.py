@@ -41,6 +41,7 @@ def patch(text, area=AREA, minutes=60, **notation):
     "text",
     [
         "time,demand\n2030-01-13T12:00Z,2100.5\n2030-01-13T15:00+01:00,7",
+        "time,x-note,demand\n2030-01-13T12:00Z,cold,2100.5\n2030-01-13T14:00Z,,7",
         "Zeit;Demand [MW]\r\n13.01.2030 13:00;2.100,5\r\n13.01.2030 15:00;7\r\n;\r\n",
         "Load, north;;\nMade;12.01.2030 08:00;\n\nDay;Hour;demand\n13.01.30;13:00;2100,5\n"
         "13.01.30;14:00;\n13.01.30;15:00;7,0",
@@ -74,6 +75,7 @@ def test_every_way_of_saving_a_forecast_gives_the_same_patch(text):
         ("time,w2\n2030-01-13T15:00Z,1", "demand.*no number for 2030-01-13T15:00"),
         ("time,demnd\n2030-01-13T12:00Z,1", "did you mean demand"),
         ("time,demand (GW)\n2030-01-13T12:00Z,1", "not a series"),
+        ("time,demand,Remarks\n2030-01-13T12:00Z,1,cold", "Remarks.*x-"),
         ("time,demand,demand\n2030-01-13T12:00Z,1,2", "repeats"),
         ("time,power_output_maximum\n2030-01-13T12:00Z,1", "several"),
         ("2030-01-13T12:00Z,1\n2030-01-13T13:00Z,1", "needs a header"),

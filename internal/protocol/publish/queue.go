@@ -18,4 +18,4 @@ func (l Ledger) Undecided(ctx context.Context, ids []string) ([]*pb.Run, error) 
 }
 
 // ErrNotAllowed means that the caller may make a call, but not with this request.
-var ErrNotAllowed = errors.New("not allowed")
+var ErrNotAllowed = errors.New("you may not make this request")

@@ -79,6 +79,8 @@ def _series(value: Any, info: ValidationInfo) -> Floats:
 
 
 def read_series(value: Any, periods: int) -> Floats:
+    if isinstance(value, dict):
+        raise FieldError("must be a number or a list: to change some periods, revise from CSV")
     if not isinstance(value, list):
         _check_number(value)
         return np.full(periods, float(value))

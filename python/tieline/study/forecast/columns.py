@@ -78,7 +78,11 @@ class Names:
             if len(paths) != 1:
                 like = [*map(".".join, paths[:3])] or get_close_matches(column, self._exact, 1)
                 reason = "names several series" if paths else "is not a series of the area's file"
-                hint = f": did you mean {' or '.join(like)}?" if like else ""
+                hint = (
+                    f": did you mean {' or '.join(like)}?"
+                    if like
+                    else ": to skip it, begin its name with x-"
+                )
                 raise FieldError(reason + hint, field)
             if paths[0] in found:
                 raise FieldError(f"repeats column {found[paths[0]]}", field)

@@ -65,9 +65,8 @@ class _Axis:
 def _patch(text: str, document: dict[str, Any], brief: Brief, notation: Notation) -> dict[str, Any]:
     start, series = document.get("start"), series_of(document)
     axis = _Axis(read_time(start) if start else None, brief.period_ms * MS)
-    names = Names(series)
-    sheet = read_sheet(text, notation, names.has)
-    paths, spans = names.paths(sheet.columns), _spans(sheet, axis, notation.row_minutes)
+    sheet = read_sheet(text, notation, Names(series))
+    paths, spans = sheet.paths, _spans(sheet, axis, notation.row_minutes)
     changes: dict[Path, dict[int, float]] = defaultdict(dict)
     for (line, column), number in sheet.numbers.items():
         changes[paths[column]] |= dict.fromkeys(spans[line], number)

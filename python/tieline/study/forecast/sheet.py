@@ -8,8 +8,10 @@ from datetime import datetime, tzinfo
 from itertools import islice, zip_longest
 from typing import NamedTuple
 
+from tieline.common.known_fields import COMMENT_PREFIX
 from tieline.study.errors import FieldError
 from tieline.study.forecast.clock import CLOCK, DATED, DateOrder, read_times
+from tieline.study.forecast.columns import Names, Path
 from tieline.study.forecast.numbers import Decimal, read_numbers
 
 _PERIOD = "period"
@@ -38,21 +40,22 @@ class Cell(NamedTuple):
 
 @dataclass(frozen=True)
 class Sheet:
-    columns: list[str]
+    paths: dict[str, Path]  # by column
     moments: dict[int, datetime] | dict[int, int]  # by line: a time, or a period's number
     numbers: dict[Cell, float]  # without the empty cells
 
 
-def read_sheet(text: str, notation: Notation, is_series: Callable[[str], bool]) -> Sheet:
+def read_sheet(text: str, notation: Notation, names: Names) -> Sheet:
     """Raises FieldError, with a line or a column for its field."""
-    header, when, rows = _table(text, is_series)
-    columns = [name for k, name in enumerate(header) if name and k not in when]
+    header, when, rows = _table(text, names.has)
+    remarks = [k for k, name in enumerate(header) if name.startswith(COMMENT_PREFIX)]
+    paths = names.paths([name for k, name in enumerate(header) if name and k not in when + remarks])
     cells, moments = {}, {}
     for line, row in rows.items():
         if any(header[len(row) :]) or len(row) <= max(when):
             raise FieldError("has fewer cells than the header", f"line {line}")
         for k, (name, cell) in enumerate(zip_longest(header, row)):
-            if cell and k not in when:
+            if cell and k not in when + remarks:
                 if not name:
                     raise FieldError(f"{cell!r} is in a column without a name", f"line {line}")
                 cells[Cell(line, name)] = cell
@@ -61,11 +64,11 @@ def read_sheet(text: str, notation: Notation, is_series: Callable[[str], bool]) 
         raise FieldError("has no numbers")
     numbers = read_numbers(cells, notation.decimal)
     if header[when[0]].lower() != _PERIOD or any(map(DATED.fullmatch, moments.values())):
-        return Sheet(columns, read_times(moments, notation.zone, notation.dates), numbers)
+        return Sheet(paths, read_times(moments, notation.zone, notation.dates), numbers)
     for line, cell in moments.items():
         if not cell.isdecimal() or len(cell) > 9:
             raise FieldError(f"{cell!r} is not a period's number", f"line {line}")
-    return Sheet(columns, {line: int(cell) for line, cell in moments.items()}, numbers)
+    return Sheet(paths, {line: int(cell) for line, cell in moments.items()}, numbers)
 
 
 def _table(text: str, is_series: Callable[[str], bool]) -> tuple[list[str], list[int], _Rows]:
@@ -89,7 +92,8 @@ def _table(text: str, is_series: Callable[[str], bool]) -> tuple[list[str], list
     if tables:
         return max(tables, key=lambda table: _rank(table[0], table[2], is_series))
     raise FieldError(
-        "needs a header such as `time,demand`, above rows such as `2030-01-31T14:00Z,2100`"
+        "needs a header such as `time,demand`, above rows whose dates are written out, "
+        "such as `2030-01-31T14:00Z,2100`"
     )
 
 
