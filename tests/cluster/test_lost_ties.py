@@ -85,6 +85,6 @@ def test_only_a_person_gives_up_a_version_whose_tie_has_two_new_stores(cluster):
     restore(cluster, None, "--give-up", "2")
     eventually(lambda: not isinstance(latest(cluster), str))
     assert (latest(cluster).version, latest(cluster).flows) == (4, first.flows)
-    for area in (None, *ENDS):
-        with group_client(area, cluster.endpoint(area)) as group:
+    for party in (None, *ENDS):
+        with group_client(party, cluster.endpoint(party)) as group:
             assert next(following.versions(group, 1, PATIENCE_S)).version == 4

@@ -78,20 +78,24 @@ func (l *Load) aboutRun(op record.Op, node *testbed.Node, r record.Request, id s
 
 func (l *Load) readSchedule(node *testbed.Node, version uint64) record.Call {
 	call := record.Call{Op: record.ReadSchedule, Node: node.Name, Asked: version}
-	return l.perform(call, readTimeout, func(ctx context.Context, call *record.Call) (err error) {
-		var reply *pb.GetScheduleResponse
-		if request := (&pb.GetScheduleRequest{Version: version}); node.Gateway != nil {
-			reply, err = node.Gateway.GetSchedule(ctx, request)
-		} else {
-			reply, err = node.Coordinator.GetSchedule(ctx, request)
-		}
-		if err == nil {
-			schedule := reply.GetSchedule()
-			call.Version, call.Body = schedule.GetVersion(), l.keepFlows(schedule.GetFlows())
-			call.Held, call.Absent = strings.Join(schedule.GetHeld(), " "), strings.Join(schedule.GetAbsentAreas(), " ")
-		}
-		return err
+	return l.perform(call, readTimeout, func(ctx context.Context, call *record.Call) error {
+		return l.getSchedule(ctx, node, &pb.GetScheduleRequest{Version: version}, call)
 	})
+}
+
+func (l *Load) getSchedule(ctx context.Context, node *testbed.Node, request *pb.GetScheduleRequest, call *record.Call) (err error) {
+	var reply *pb.GetScheduleResponse
+	if node.Gateway != nil {
+		reply, err = node.Gateway.GetSchedule(ctx, request)
+	} else {
+		reply, err = node.Coordinator.GetSchedule(ctx, request)
+	}
+	if err == nil {
+		schedule := reply.GetSchedule()
+		call.Version, call.Body = schedule.GetVersion(), l.keepFlows(schedule.GetFlows())
+		call.Held, call.Absent = strings.Join(schedule.GetHeld(), " "), strings.Join(schedule.GetAbsentAreas(), " ")
+	}
+	return err
 }
 
 func (l *Load) readPlan(node *testbed.Node, version uint64) record.Call {

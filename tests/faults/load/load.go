@@ -94,6 +94,7 @@ func Start(ctx context.Context, cluster *testbed.Layout, study string, o Options
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	for _, node := range cluster.Replicas() {
 		l.readers.Go(func() { l.keepReading(node, Random(l.seed, "reader of "+node.Name)) })
+		l.readers.Go(func() { l.keepFollowing(node) })
 	}
 	clients := dispatchers
 	if l.pool {
