@@ -22,6 +22,7 @@ COMMANDS = {
     "absence": ("absence.command", "a day of runs in which areas drop out and return"),
     "split-network": ("split_network", "a PyPSA network as two areas, timed against PyPSA"),
     "own-solver": ("own_solver", "runs with PyPSA areas, against PyPSA's own central solve"),
+    "real-engines": ("real_engines", "Egret or HiGHS in every area, with and without twins"),
     "spread": ("spread", "lay a service over separate machines, and start or stop each part"),
     "at-scale": ("at_scale", "a run beside what-ifs and readers, on such a service"),
 }

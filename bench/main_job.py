@@ -27,7 +27,7 @@ GENERATE_OPTIONS = (
     *("seed", "fleet", "networks", "buses", "day", "updates"),
 )
 GENERATE_FLAGS = ("storage", "contingencies", "losses", "flow-based")
-UP_OPTIONS = ("replicas", "workers", "solver", "improve-for")
+UP_OPTIONS = ("replicas", "workers", "solver", "improve-for", "bids-only", "twin")
 INVALID, BAD_INPUT, REFUSED = 1, 2, 3
 LEAST_WAIT_S = 0.25  # a shorter pause between rounds is the service's, whoever is still solving
 SETTLING_S = 5  # after the last request, before a cluster counts as idle

@@ -18,6 +18,7 @@ CASES: dict[str, dict[str, Any]] = {
     "continent": _CONTINENT,
     "continent-real": _CONTINENT | _FEATURES,
     "continent-slow": _CONTINENT | {"solve_floor": [f"{area}=40" for area in _SLOW_AREAS]},
+    "continent-twins": _CONTINENT | {"solve_floor": ["40"], "bids_only": "all", "twin": "all"},
 }
 DAYS = "ordinary", "scarce", "solar", "ordinary", "ordinary"
 COLUMNS = "Cold s", "Core-s", "Rounds", "Gap %", "Update s", "Gap %"

@@ -4,6 +4,7 @@ import argparse
 import hashlib
 import os
 import random
+import re
 import shutil
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor, as_completed
@@ -19,8 +20,10 @@ from tieline.area.engines.solver_choice import load_solver
 from tieline.generate import Day, Fleet, Networks, Settings
 from tieline.generate.updates import ONE_MORE_MW, update_periods
 from tieline.study import Study
+from tieline.study.twin_file import RELAXATION
 
 from bench.rehearsal import REPOSITORY
+from bench.twins import APPROXIMATE, add_twins
 from tests.catalogue import FEASIBLE
 
 FIRST_SEEDS = {"tuning": 10_000, "reporting": 20_000}
@@ -47,6 +50,7 @@ class Kind:
     engines: int = 0  # so many areas are integer-only: those with the most tie capacity
     deadline_s: float = 900
     loops: Networks | None = None  # the AC ties have reactances, and these areas have networks
+    twins: str = ""  # the kind that every area has
 
 
 _SLOW = Kind(updates=1, floor_s=2, slow_floor_s=40)
@@ -65,6 +69,9 @@ KINDS = {
     "slow-area": _SLOW,
     "slow-scarce": replace(_SLOW, day=Day.SCARCE),
     "slow-solar": replace(_SLOW, day=Day.SOLAR),
+    "mixed-days": Kind(None),  # the studies of the next two, with no engine
+    "twins": replace(_SLOW, day=None, engines=1000, twins=RELAXATION),
+    "approximate-twins": replace(_SLOW, day=None, engines=1000, twins=APPROXIMATE),
     "loops": Kind(loops=Networks.NONE),
     "loops-networks": Kind(loops=Networks.ALL),
     "loops-slow": Kind(floor_s=2, slow_floor_s=40, loops=Networks.NONE),
@@ -146,7 +153,7 @@ class Case:
 
     def folder(self) -> Path:
         """The study's folder. It is generated once for each state of the generator's sources."""
-        own = self.name if self.name in ("catalogue", "own-solver") else ""
+        own = self.name if self.name in ("catalogue", "own-solver") else self.kind.twins
         home = CACHE / _digest(f"{_sources_digest()} {own} {self.settings}".encode())
         if not home.exists():
             CACHE.mkdir(parents=True, exist_ok=True)
@@ -167,6 +174,8 @@ class Case:
             )
         else:
             generate.generate(home / "study", self.settings)
+        if self.kind.twins:
+            add_twins(home / "study", self.kind.twins, self.seed)
 
 
 def _largest_traders(study: Study, count: int) -> tuple[str, ...]:
@@ -178,9 +187,10 @@ def _largest_traders(study: Study, count: int) -> tuple[str, ...]:
 
 def study_key(folder: Path) -> str:
     """Names a study by its contents, so that no figure outlives a change of the generator."""
-    files = folder / "grid.json", *sorted(folder.glob("areas/*"))
-    # The consent to offers changes the search, and not what there is to be found.
-    return _digest(b"".join(map(Path.read_bytes, files)).replace(b', "share_offers": true', b""))
+    areas = sorted({*folder.glob("areas/*")} - {*folder.glob("areas/*.twin.json")})
+    content = b"".join(map(Path.read_bytes, (folder / "grid.json", *areas)))
+    # A twin or the consent to offers changes the search, and not what there is to be found.
+    return _digest(re.sub(rb', "share_offers": true|, "twin": "[^"]*"', b"", content))
 
 
 @cache

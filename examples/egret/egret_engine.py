@@ -127,6 +127,9 @@ def add_bids(elements, tie, bids, bus):
 def plan(request, folder):
     started, file, bids = time.monotonic(), request["file"], request["bids"]
     network = file.get("network", ONE_BUS)
+    redispatched = request.get("may_redispatch", False)
+    for name, unit in file["thermal_generators"].items() if redispatched else ():
+        unit["fixed_on"] = [round(on) for on in request["warm_start"]["plan"][f"thermal/{name}/on"]]
     split_at_trips(file, network)
     stated = deepcopy(file["thermal_generators"])
     for unit in file["thermal_generators"].values():
@@ -150,7 +153,7 @@ def plan(request, folder):
     highs = Highs()
     highs.config.mip_gap, highs.config.load_solution = GAP, False
     highs.highs_options = {"threads": 1}
-    if "warm_start" in request:
+    if "warm_start" in request and not redispatched:
         start_from(model, highs, stated, request["warm_start"]["plan"])
     highs.config.time_limit = max(request["time_limit_s"] - (time.monotonic() - started), 1)
     results = highs.solve(model)
@@ -165,7 +168,8 @@ def plan(request, folder):
     results.solution_loader.load_vars()
     duals = dispatch(model, highs)
     prices = {tie: [price(model, duals, buses[tie], t) for t in model.TimePeriods] for tie in bids}
-    return answer(model, file, bids, steps) | {"prices": prices} | ending
+    ending |= {"prices": prices, "redispatched": redispatched}
+    return answer(model, file, bids, steps) | ending
 
 
 def start_from(model, highs, units, plan):

@@ -3,6 +3,7 @@
 import json
 import textwrap
 from dataclasses import asdict
+from itertools import chain
 from typing import Annotated
 
 from typer import Argument, Exit
@@ -28,6 +29,7 @@ def conform(
     from tieline.area.engines.own.conformance import examine
     from tieline.area.model.inputs import AreaInputs
     from tieline.area.tasks.meshed import check_bids_suffice
+    from tieline.area.tasks.twin_trial import TwinTrial
     from tieline.study import load_study
 
     loaded = load_study(study, scenario, only=[area])
@@ -41,7 +43,8 @@ def conform(
     if inputs.program:
         check_bids_suffice(inputs)
     examination, findings = examine(inputs), []
-    for finding in examination.findings():
+    twin = TwinTrial(loaded, area) if inputs.content.twin else None
+    for finding in chain(examination.findings(), twin.findings() if twin else ()):
         findings.append(finding)
         if not as_json:
             print(f"{_MARKS[finding.passed]:<7}It {finding.promise}.", flush=True)
@@ -49,7 +52,7 @@ def conform(
                 words, *output = finding.fault.splitlines()  # a program's output is left as it is
                 print(textwrap.indent("\n".join([*textwrap.wrap(words, 85), *output]), " " * 9))
     conforms, seconds = all(finding.passed for finding in findings), examination.seconds()
-    warnings = list(examination.warnings()) if conforms else []
+    warnings = [*examination.warnings(), *(twin.warnings if twin else ())] if conforms else []
     if as_json:
         checks = [asdict(finding) for finding in findings]
         report = {"conforms": conforms, "checks": checks, "seconds": seconds}

@@ -66,6 +66,7 @@ class TwinnedTasks:
         # An approximate twin cannot prove that there is no agreement.
         if task.without_twin or kind == "appraise" or (kind == "certify" and self._approximate):
             reply = self._engine.do(Job(task=task, state=memory.engine))
+            reply.answer.plans_only &= task.without_twin
             return _remembering(reply, memory._replace(engine=reply.state))
         try:
             if task.plan.probe:
@@ -75,9 +76,9 @@ class TwinnedTasks:
             if kind == "keep":
                 return self._keep(task, memory)
             return (self._by_engine if kind == "confirm" else self._by_twin)(task, memory)
-        except _TwinError:
+        except _TwinError as error:
             log.exception("the run goes on without the area's twin")
-            return _declined(Answer.STATUS_TWIN_FAILED)
+            return _declined(Answer.STATUS_TWIN_FAILED, f"the twin failed: {error.__cause__}")
 
     def _by_twin(self, task: Task, memory: Memory) -> FinishJobRequest:
         with self._corrected(memory):
@@ -157,5 +158,7 @@ def _remembering(reply: FinishJobRequest, memory: Memory) -> FinishJobRequest:
     return reply
 
 
-def _declined(status: Answer.Status.ValueType) -> FinishJobRequest:
-    return FinishJobRequest(answer=Answer(status=status, source=Answer.SOURCE_TWIN))
+def _declined(status: Answer.Status.ValueType, failure: str = "") -> FinishJobRequest:
+    return FinishJobRequest(
+        answer=Answer(status=status, source=Answer.SOURCE_TWIN), failure=failure
+    )
