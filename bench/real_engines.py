@@ -93,7 +93,7 @@ def _simplify(area: dict[str, Any]) -> None:
 def _as_mps(area: dict[str, Any], ties: list[str], path: Path) -> dict[str, Any]:
     units = sorted(area["thermal_generators"].values(), key=_full_load_price)
     (text := path.with_suffix(".lp")).write_text("\n".join(_model(area, units, len(ties))))
-    highs = Highs()
+    highs = Highs()  # type: ignore[no-untyped-call]
     highs.silent()
     highs.readModel(str(text))
     highs.writeModel(str(model := path.with_suffix(".mps")))

@@ -72,7 +72,7 @@ func (c *closing) step(b *branch) event {
 			c.startAfresh(m)
 			flowsMW = c.Walls.nearest(m, c.AnchorMW)
 		}
-		if c.Calls >= mostFirmCalls || holding(b) && (c.Calls > 0 || m.optimalityResidual() > r.allowedGap()) {
+		if c.Calls >= mostFirmCalls || holding(b) && (c.Calls > 1 || m.optimalityResidual() > r.allowedGap()) {
 			return stuck
 		}
 		m.setFlows(flowsMW)
@@ -116,7 +116,7 @@ func (c *closing) isClosed(m *market) bool {
 // hasStalled takes in a round of the engines. It reports whether the mismatch has stopped falling, or the walls leave
 // the flows nowhere to go.
 func (c *closing) hasStalled(m *market, nextMW table.Table) bool {
-	const fallingShare, mostStalls = 0.7, 3
+	const fallingShare, mostStalls, leastMove = 0.7, 3, 0.05
 	mismatchesMW := m.mismatchesMW()
 	for t := range c.Misses {
 		if slices.ContainsFunc(mismatchesMW, func(row []float64) bool { return math.Abs(row[t]) > 2*firmMW }) {
@@ -126,7 +126,8 @@ func (c *closing) hasStalled(m *market, nextMW table.Table) bool {
 	if c.Stalls++; openMW(m) < fallingShare*c.LeastMW {
 		c.LeastMW, c.Stalls = openMW(m), 0
 	}
-	return c.Stalls >= mostStalls || c.Walls.areBrokenBy(m, nextMW)
+	movedMW := nextMW.Map(func(k, t int) float64 { return nextMW[k][t] - m.FlowsMW[k][t] }).Largest()
+	return c.Stalls >= mostStalls || c.EngineRounds > 1 && movedMW < leastMove*(mismatchesMW.Largest()-toleratedMW) || c.Walls.areBrokenBy(m, nextMW)
 }
 
 // startAfresh lets every engine that has to move choose another unit commitment. The walls of the old ones go.

@@ -40,7 +40,7 @@ func needsProbe(b *branch) bool {
 			gain += math.Abs(product) / 2
 		}
 	}
-	return gain > probeTolerance*m.valueTraded()
+	return gain > probeTolerance*(m.valueTraded()+m.valueOfSpikes())
 }
 
 func startProbing(b *branch) stage {

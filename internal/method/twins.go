@@ -92,15 +92,15 @@ func twinsHaveMisled(b *branch) bool {
 	for _, t := range r.Twins {
 		call = max(call, t.Call)
 	}
-	most := math.Inf(1)
+	most, spikes := math.Inf(1), 1+r.Equilibrium.Market.valueOfSpikes()/r.Equilibrium.ValueTraded
 	switch {
 	case slices.ContainsFunc(r.Twins, twin.approximate):
-		most = mostRegret
+		most = mostRegret * spikes
 	case r.Budget.userTimeEndsIn(callsWithoutTwins*call) || r.Budget.spare() < callsWithoutTwins*call:
 	case call < time.Second:
 		most = r.goodEnoughGap() / r.Equilibrium.ValueTraded
 	default:
-		most = mostFirmGap * (1 + b.Market.valueOfSpikes()/r.Equilibrium.ValueTraded)
+		most = mostFirmGap * spikes
 	}
 	if r.within(b.Market.gap(), most) {
 		return false

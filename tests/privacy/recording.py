@@ -48,6 +48,8 @@ def _wish(word: str) -> dict[str, Any]:
     }
 
 
+_STUCK_UNIT = unit_document(1, 311, 30, must_run=1, time_down_t0=1, time_down_minimum=9)
+
 # The north's private patches, by scenario.
 PATCHES = {
     "bad-patch": {"thermal_generators": {f"{NAME}-base": {"must_run": "perhaps"}}},
@@ -82,6 +84,9 @@ PATCHES = {
             }
         }
     },
+    # It lacks the north's standing cost, which must not show as a regret.
+    "twin": {"twin": {"thermal_generators": {f"{NAME}-base": unit_document(0, 311, 30)}}},
+    "failing-twin": {"twin": {"thermal_generators": {f"{NAME}-base": _STUCK_UNIT}}},
     "raising-solver": _wish("raise"),
     "lying-solver": _wish("lie"),
     "killed-worker": _wish("die"),
@@ -174,6 +179,8 @@ class _Script:
         asked = self.coordinator.tie_outages(with_next_grid=True, with_objections=True)
         assert not asked.silent_areas
         runs["dated"] = self._run(start=_DAWN)
+        for scenario in ("twin", "failing-twin"):
+            runs[scenario] = self._run(scenario=scenario, start=_DAWN)
         runs["rolled"] = self._run(start=_DAWN + timedelta(hours=1))
         runs["standing"] = self._vote_and_revoke()
         self.recording.failures = {name: self._failure(run) for name, run in runs.items()}

@@ -90,6 +90,8 @@ def test_the_recording_covers_every_kind_of_ending(recording: Recording) -> None
         "killed-worker": (Run.OUTCOME_COMMITTED, 0),
         TRANSIT: (Run.OUTCOME_EVALUATED, 0),
         "bids-only": (Run.OUTCOME_EVALUATED, 0),
+        "twin": (Run.OUTCOME_COMMITTED, 0),
+        "failing-twin": (Run.OUTCOME_COMMITTED, 0),
         "dated": (Run.OUTCOME_COMMITTED, 0),
         "rolled": (Run.OUTCOME_COMMITTED, 0),
         "standing": (Run.OUTCOME_COMMITTED, 0),

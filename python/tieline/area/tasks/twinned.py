@@ -105,6 +105,7 @@ class TwinnedTasks:
 
     def _probe(self, task: Task, memory: Memory) -> FinishJobRequest:
         reply = self._by_engine(task, memory)
+        reply.answer.relaxed_exports_mw[:] = reply.answer.exports_mw
         found = State.from_bytes(Memory.from_bytes(reply.state).engine)
         with self._corrected(memory) as twin:
             terms = twin.terms.for_task(task, found.bound_multipliers).quadratic(
