@@ -11,7 +11,7 @@ from tieline.solvers.columns.flows import MOST_ARCS
 from tieline.solvers.columns.reach import least_exports
 from tieline.solvers.columns.unit_dp import any_schedules
 from tieline.solvers.money import typical_price
-from tieline.solvers.problem import without_costs
+from tieline.solvers.problem import Component, Quantity, Rule, without_costs
 from tieline.solvers.relaxation import FREE, ImpossibleFixingsError, prices_only
 
 from tests.solvers.columns.cases import random_area, random_terms
@@ -118,3 +118,29 @@ def test_the_reach_of_exports_is_never_understated(seed):
     assert least - 0.01 * abs(least) - 1 <= least_exports(problem, direction, 100) <= least + 1e-3
     direction[:, 3:] = 0
     assert least_exports(problem, direction, 100) <= exact.bound(direction, 100) + 1e-3
+
+
+def with_store(problem):
+    none, mw = np.zeros(problem.periods), np.full(problem.periods, problem.demand_mw.mean() / 10)
+    quantities = {
+        "out": Quantity(none, mw, supply_mw=1),
+        "level": Quantity(none, mw * problem.periods / 4),
+        "in": Quantity(none, mw, supply_mw=-1),
+    }
+    rule = Rule({"level": 1, "out": 1, "in": -0.9}, {"level": -1}, 0, 0)
+    return replace(problem, components=(Component("store", quantities, (rule,)),))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_store_is_used_well_and_leaves_the_tangent_tight(seed):
+    problem, _, terms, free = case(seed)
+    problem = with_store(problem)
+    solver, exact = (
+        Equilibrium(problem, typical_price(problem.units) or 1),
+        ColumnRelaxation(problem),
+    )
+    found, expected = solver.solve(terms, free, strictness=100), exact.solve(terms, free)
+    assert found.objective == pytest.approx(expected.objective, abs=1e-3 * expected.cost)
+    multipliers, bound = solver.tangent()
+    least = exact.solve(prices_only(multipliers, terms.shortfall_price), free).objective
+    assert least - 2e-3 * expected.cost <= bound <= least + 1e-7 * abs(least)

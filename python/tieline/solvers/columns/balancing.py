@@ -21,6 +21,8 @@ from tieline.solvers.columns.sparse import Indices, Sparse
 _STEPS, _SWEEPS = 3, 2  # of the method of multipliers, and over all variables in each of those
 _GRAIN = 2.0**-30  # flows are multiples of this, so that their sums are exact
 _NONE = -1
+_NEWTON_STEPS = 4  # for a chain; each may put more of it on a bound, or release some
+_SLACK_STIFFNESS = 1e-4  # as a share: what a row that does not bind counts for in such a step
 
 
 class _Variables(NamedTuple):
@@ -59,6 +61,21 @@ class _Paths(NamedTuple):
     change_mw: Floats
 
 
+class _Chains(NamedTuple):
+    """Variables that share rows with those of the next period, such as a store's levels, and a
+    quadratic model of one chain. Its Hessian is tridiagonal."""
+
+    first: Ints  # [chain]; the others are [period]
+    gain: Floats
+    diagonal: Floats
+    above: Floats
+    low: Floats  # the limits of the step
+    high: Floats
+    step: Floats
+    pull: Floats  # the gain that the step leaves
+    factor: Floats
+
+
 def balance(
     coupling: Coupling,
     flows: Flows,
@@ -89,7 +106,9 @@ def balance(
     shape = 2, flows.counts.shape[1], MOST_ARCS
     tables = *np.empty(shape), *np.empty(shape, np.int64), np.empty(shape[1:], np.bool_)
     paths = _Paths._make([*tables, np.empty(size + 1, np.uint32), np.empty(size + 1)])
-    _descend(programme.matrix, coupling.feed, variables, rows, flows, bus, paths, _STEPS, _SWEEPS)
+    chains = _Chains(coupling.chains, *np.zeros((8, shape[1])))
+    matrices = programme.matrix, coupling.feed
+    _descend(*matrices, variables, rows, chains, flows, bus, paths, _STEPS, _SWEEPS)
     coupling.move_to(Vertex(values, vertex.basic, rows.dual))
     return values[levels] - rows.supply_mw, rows.turnover_mw
 
@@ -100,6 +119,7 @@ def _descend(
     feed: Sparse,
     variables: _Variables,
     rows: _Rows,
+    chains: _Chains,
     flows: Flows,
     bus: Ints,
     paths: _Paths,
@@ -116,6 +136,10 @@ def _descend(
             for j in range(len(variables.value)):
                 if not 0 <= j - rows.first_level < len(rows.dual):
                     _move_source(matrix, variables, rows, j)
+            for j in chains.first:
+                _model_chain(matrix, variables, rows, j, chains)
+                _solve_chain(chains)
+                _move_chain(matrix, variables, rows, j, chains.step, paths)
             for u in range(units):
                 arcs, count, place, t = flows.arcs[u], flows.counts[u], bus[u] * periods, 0
                 most = np.int8(0)
@@ -197,6 +221,84 @@ def _move_source(matrix: Sparse, variables: _Variables, rows: _Rows, j: int) -> 
     variables.value[j] = new
     for e in range(first, stop):
         _supply(variables, rows, matrix.row[e], (new - old) * matrix.value[e])
+
+
+@helper
+def _model_chain(
+    matrix: Sparse, variables: _Variables, rows: _Rows, first: int, chain: _Chains
+) -> None:
+    """One variable at a time would move a store's energy by only a period in each sweep."""
+    for t in range(len(chain.step)):
+        j, diagonal, above = first + t, 1e-30, 0.0
+        for e in range(matrix.start[j], matrix.start[j + 1]):
+            i = matrix.row[e]
+            pull = rows.stiffness[i] * matrix.value[e]
+            pull *= _SLACK_STIFFNESS if rows.room_mw[i] > 0 else 1.0
+            diagonal += pull * matrix.value[e]
+            for f in range(matrix.start[j + 1], matrix.start[j + 2]):
+                above += (matrix.row[f] == i) * pull * matrix.value[f]
+        at, value = variables.first[j], variables.value[j]
+        chain.gain[t] = chain.pull[t] = _price(matrix, rows, j) - variables.slope[at]
+        chain.diagonal[t], chain.above[t], chain.step[t] = diagonal, above, 0.0
+        chain.low[t], chain.high[t] = variables.start[at] - value, variables.end[at] - value
+    chain.above[-1] = 0.0
+
+
+@helper
+def _solve_chain(chain: _Chains) -> None:
+    """Minimise the model within its limits, by the primal-dual active set method."""
+    step, factor, above, periods = chain.step, chain.factor, chain.above, len(chain.step)
+    for _ in range(_NEWTON_STEPS):
+        for t in range(periods):  # Index -1 is harmless, since nothing is above the last period.
+            wanted = step[t] + chain.pull[t] / chain.diagonal[t]
+            if chain.low[t] < wanted < chain.high[t]:
+                scale = 1 / (chain.diagonal[t] * (1 + 1e-9) - above[t - 1] * factor[t - 1])
+                step[t] = (chain.gain[t] - above[t - 1] * step[t - 1]) * scale
+                factor[t] = above[t] * scale
+            else:
+                step[t], factor[t] = min(max(wanted, chain.low[t]), chain.high[t]), 0.0
+        for t in range(periods - 2, -1, -1):
+            step[t] -= factor[t] * step[t + 1]
+        for t in range(-1, periods - 1):
+            beside = above[t - 1] * step[t - 1] + above[t] * step[t + 1] if periods > 1 else 0.0
+            chain.pull[t] = chain.gain[t] - chain.diagonal[t] * step[t] - beside
+    for t in range(periods):
+        step[t] = min(max(step[t], chain.low[t]), chain.high[t])
+
+
+@helper
+def _move_chain(
+    matrix: Sparse, variables: _Variables, rows: _Rows, first: int, step: Floats, paths: _Paths
+) -> None:
+    """Take as much of each stretch of a step as pays, now that slack rows may come to bind."""
+    since, size, gain = 0, 0, 0.0
+    for t in range(len(step) + 1):
+        j = first + t
+        if t < len(step) and step[t] != 0:
+            gain += step[t] * (_price(matrix, rows, j) - variables.slope[variables.first[j]])
+            size = _merge_column(matrix, j, step[t], size, paths)
+            continue
+        if gain > 0:
+            row, change_mw = paths.row[:size], paths.change_mw[:size]
+            share = min(gain * _softness(rows, row, change_mw, 1.0), 1.0)
+            for e in range(size):
+                _supply(variables, rows, row[e], share * change_mw[e])
+            for each in range(since, t):
+                variables.value[first + each] += share * step[each]
+        since, size, gain = t + 1, 0, 0.0
+
+
+@helper
+def _merge_column(matrix: Sparse, j: int, step: float, size: int, paths: _Paths) -> int:
+    """Add to a move's column, which is empty or ends with the variable before. Return its size."""
+    recent = max(size - int(matrix.start[j]) + int(matrix.start[max(j - 1, 0)]), 0)
+    for e in range(matrix.start[j], matrix.start[j + 1]):
+        at, paths.row[size], paths.change_mw[size] = recent, matrix.row[e], 0.0
+        while paths.row[at] != matrix.row[e]:
+            at += 1
+        paths.change_mw[at] += step * matrix.value[e]
+        size += at == size
+    return size
 
 
 @helper

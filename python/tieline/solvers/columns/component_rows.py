@@ -14,6 +14,7 @@ class ComponentRows:
     """Variables are a flat [quantity, period].
 
     limits, row_limits  [(minimum, maximum), variable or row], all finite
+    chains              the first variable of each quantity that carries over to the next period
     """
 
     def __init__(self, components: Sequence[Component], periods: int) -> None:
@@ -26,3 +27,9 @@ class ComponentRows:
         entries = matrix.tocoo()
         self.rows = Block(entries.row.astype(np.int64), entries.col.astype(np.int64), entries.data)
         self.prices = builder.costs()
+        carries = [
+            any(name in rule.before for rule in each.rules)
+            for each in components
+            for name in each.quantities
+        ]
+        self.chains = periods * np.flatnonzero(carries)

@@ -38,7 +38,7 @@ class Coupling:
         """Start with every level basic, and `energy_prices` as the duals of the balances."""
         self.problem, self._periods = problem, problem.periods
         self._sources, self._lines = Sources(problem), WatchedLines.none_of(network)
-        flows = problem.market_flows
+        self.chains, flows = self._sources.chains, problem.market_flows
         self._market = flows and MarketFlowRows(flows, self._sources, self._periods)
         self._first_market = 2 * self._periods + self._sources.own_row_count
         self._first_line = self._first_market + len(self._market or ())
@@ -49,6 +49,7 @@ class Coupling:
         is_level = np.arange(len(self._sources) + self._first_line) >= len(self._sources)
         duals = np.pad(energy_prices, (0, self._first_line - self._periods))
         self.vertex = Vertex(np.zeros(len(is_level)), is_level, duals)
+        self._curves: Curves
         self._assemble_matrices()
         self.set_terms(terms)
 
@@ -75,6 +76,7 @@ class Coupling:
             terms, rest = terms.split(len(self.problem.ties))
             on_market.append(self._market.curves(rest, ample_mw))
         self._tie_terms = terms
+        self._cost_of_rules = 0.0  # what held components lack, at their duals
         self._curves_but_lines = Curves.stack(
             self._sources.curves(terms),
             Curves.table(demand_mw[:, None], [-price, price], -ample_mw, ample_mw, demand_mw),
@@ -83,6 +85,22 @@ class Coupling:
             *on_market,
         )
         self._assemble_curves()
+
+    def hold_components(self) -> None:
+        """Until new terms, keep their quantities and their rules' duals where they are. Little else
+        ties the periods together, so a simplex is then several times quicker."""
+        curves, values, own = self._curves, self.vertex.values, self._sources.quantity_places
+        rules = slice(self._first_market - self._sources.rule_count, self._first_market)
+        levels = slice(len(self._sources) + rules.start, len(self._sources) + rules.stop)
+        sums = self._matrix.times(values)[rules] + values[levels]
+        held = curves.with_lines(own, values[own], values[own], curves.slope[curves.first[own]])
+        held = held.with_lines(levels, sums - 1, sums + 1, -self.vertex.duals[rules])
+        constant = held.constant + float(self.vertex.duals[rules] @ values[levels])
+        self._cost_of_rules = float(self.vertex.duals[rules] @ (values[levels] - sums))
+        basic = self.vertex.basic.copy()
+        basic[own], basic[levels] = False, True
+        self._curves = replace(held, constant=constant)
+        self.vertex = replace(self.vertex, basic=basic)
 
     def programme(self, supply_mw: Floats) -> Separable:
         """Return the programme that is left when the units give this much."""
@@ -203,7 +221,7 @@ class Coupling:
 
     def own_cost(self) -> float:
         of_overloads = (self._lines.network.overload_price or 0) * float(self._overloads_mw().sum())
-        return self._sources.own_cost(self.vertex.values) + of_overloads
+        return self._sources.own_cost(self.vertex.values) + of_overloads + self._cost_of_rules
 
     def shortfall_mw(self) -> Floats:
         """Return imbalance, missing reserve and what overloads count as, [period]."""

@@ -1,6 +1,6 @@
 """Convex piecewise linear costs, one for each variable of a programme."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -81,6 +81,12 @@ class Curves:
         values = self.start[self.first]
         _fill_profitable(self.variable, self.end, self.slope, prices, values)
         return values
+
+    def with_lines(self, variables: slice, lower: Floats, upper: Floats, slope: Floats) -> "Curves":
+        """Replace the curves of variables that have a single segment."""
+        at, changed = self.first[variables], np.array([self.start, self.end, self.slope])
+        changed[:, at] = lower, upper, slope
+        return replace(self, start=changed[0], end=changed[1], slope=changed[2])
 
     def widened(self, variables: Ints, width: Floats, slope: Floats, below: Floats) -> "Curves":
         """Merge in segments, [variable, segment], of which a total width `below` lies under zero.

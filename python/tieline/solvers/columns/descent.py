@@ -29,11 +29,12 @@ _LENIENCY = 4
 # The gains that are worth working for, as shares of the error allowed.
 _LEAST_MOVE, _LEAST_OFFER = 1e-5, 5e-4
 _MOST_PASSES = 60
+# Nearly parallel rows make the last digit slow, so a strict solve then eases off with each pass.
+_STRICT_PASSES, _EASING = 8, 0.8
 _MOST_WORK = 1e7  # about a second; a bound may take twice that
 _WORK_A_PASS, _WORK_A_CLEARED_ROW = 10_000, 100
 _IDLE_PASSES = 2  # without flow, after which an arc is dropped
 _PASSES_A_SURVEY = 3  # in between, only the units that last gained are asked
-_PASSES_A_CLEARING = 4  # coordinate descent moves a store's energy by only a period in each sweep
 _LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieves the others
 # These are in typical prices.
 _UNSEEN_PRICE = 0.03  # the error counted for a MW on a line that had no row
@@ -71,16 +72,17 @@ class Descent:
             self._clear(self._coupling, 1 / self._stiffness.by_row(), _STEPS)
         allowed, leniency, most_work = 0.0, 1.0, _MOST_WORK * (1 if has_weights else 2)
         for passes in count(1):
-            if self._coupling.problem.components and passes % _PASSES_A_CLEARING == 0:
-                self._move_sources()
             objective, error = self._balance(masks, _LEAST_MOVE * allowed)
+            if passes > _STRICT_PASSES and strictness > 1:
+                strictness *= _EASING
             allowed = self._allowed(self._coupling) / strictness
             is_last = passes == _MOST_PASSES or self.work > most_work
             if self._gains.sum() / 2 + error > allowed and not is_last:  # a pass about halves them
                 asked = (self._gains > _LEAST_OFFER * allowed) | (passes % _PASSES_A_SURVEY == 1)
                 self._offer_schedules(self._coupling, masks, asked)
                 continue
-            cleared = self._cleared()
+            cleared = self.cleared(for_bound=not has_weights)
+            self._coupling.vertex = replace(self._coupling.vertex, basic=cleared.vertex.basic)
             bound = self._offer_schedules(cleared, masks, np.ones(len(self._gains), np.bool_))
             bound += cleared.least_value(cleared.vertex.duals)
             self.bound, leniency = max(self.bound, bound), leniency * _LENIENCY**has_weights
@@ -141,20 +143,15 @@ class Descent:
         self._gains = np.where(asked, known - values, 0)
         return float(values[asked].sum())
 
-    def _move_sources(self) -> None:
-        """Take one step of the descent in all the sources at once."""
-        coupling, rows = self._coupling, self._coupling.unit_rows()
-        duals = coupling.vertex.duals[rows]
-        self._clear(coupling, 1 / self._stiffness.by_row(), _COARSE_STEPS)
-        coupling.vertex.duals[rows] = duals
-
-    def _cleared(self) -> Coupling:
+    def cleared(self, *, for_bound: bool) -> Coupling:
         """Return a copy in which the sources obey their own rows, and the duals fit them exactly.
-        A bound would otherwise lose a tie's whole range times the error in its price."""
+        A bound would otherwise lose a tie's whole range times the error in its price. Without one
+        only the ties must be exact."""
         coupling = copy(self._coupling)
+        if not for_bound:
+            coupling.hold_components()
         programme = self._clear(coupling, self._stiffness.units_mw_per_price(), _STEPS)
         vertex, levels = coupling.vertex, programme.slacks[coupling.unit_rows()]
-        self._coupling.vertex = replace(self._coupling.vertex, basic=vertex.basic)
         # The virtual supply is no shortfall, so the levels go back to where their prices put them.
         prices, noise = coupling.variable_prices(vertex.duals), _ROUNDING * self._price
         low, high = (programme.curves.best_response(prices + off) for off in (-noise, noise))

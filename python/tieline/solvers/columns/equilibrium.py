@@ -34,6 +34,7 @@ class Equilibrium:
         self._coupling: Coupling  # where the descent goes on
         self._flows: Flows
         self._terms: Terms
+        self._descent: Descent  # the last
         self._shares_flows = False  # with a twin
 
     def twin(self) -> Self:
@@ -50,6 +51,7 @@ class Equilibrium:
         lack_mw = programme.rhs - programme.matrix.times(coupling.vertex.values)
         on, output_mw, reserve_mw, costs = self._flows.mixture
         cost = float(costs.sum() + lack_mw @ coupling.vertex.duals)
+        prices = coupling.prices(coupling.vertex.duals)
         return Solution(
             objective=cost + coupling.cost(),
             cost=cost + coupling.own_cost(),
@@ -63,6 +65,7 @@ class Equilibrium:
             relief_mw=coupling.relief_mw(),
             quantities=coupling.quantities(),
             burnt_mw=coupling.burnt_mw(),
+            unit_prices=(prices.energy[self._fleet.bus], prices.reserve),
             is_rough=True,
             work=descent.work,
             price_noise=_PRICE_NOISE * self._price,
@@ -80,7 +83,7 @@ class Equilibrium:
 
     def tangent(self) -> Tangent:
         """Return what the duals of the last solve prove."""
-        coupling = copy(self.last_coupling or self._coupling)
+        coupling = self._descent.cleared(for_bound=True)
         multipliers = -coupling.marginal_cost(coupling.vertex.duals)
         coupling.set_terms(prices_only(multipliers, self._terms.shortfall_price))
         duals = coupling.without_tie_duals(coupling.vertex.duals)
@@ -116,4 +119,5 @@ class Equilibrium:
         self._begin(terms, masks)
         descent = Descent(self._coupling, self._fleet, self._flows, terms, self._price)
         self.last_coupling = descent.run(masks, strictness, is_warm=bool(self.last_coupling))
+        self._descent = descent
         return self.last_coupling, descent

@@ -108,6 +108,7 @@ class ColumnRelaxation:
             relief_mw=coupling.relief_mw(),
             quantities=coupling.quantities(),
             burnt_mw=coupling.burnt_mw(),
+            unit_prices=(prices.energy[self._fleet.bus], prices.reserve),
             best_responses=partial(self._best_responses, on, prices, self._mixture_values(prices)),
         )
 

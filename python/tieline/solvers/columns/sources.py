@@ -58,6 +58,7 @@ class Sources:
         self._exports = len(self._tie) * periods
         self._first_site = self._exports + len(lossy) * periods
         self._first_quantity = self._first_site + len(sites) * periods
+        self.chains = self._first_quantity + self._components.chains
 
         # Relief of demand is spread like the load, so it enters no bus and loads no line.
         reliefs = problem.reliefs
@@ -83,6 +84,8 @@ class Sources:
         first_rule = self.tie_row_count + self._most_burnt_mw.size
         self.own_rows.append(self._components.rows.moved(first_rule, self._first_quantity))
         self.own_row_count = first_rule + self._components.row_limits.shape[1]
+        self.quantity_places = slice(self._first_quantity, len(self.place))
+        self.rule_count = self.own_row_count - first_rule
 
     def _loss_hulls(self) -> tuple[list[Block], Floats]:
         """Return the rows that keep all that a tie loses under the chord between its limits, and

@@ -6,7 +6,9 @@ from tieline.common.arrays import Floats
 from tieline.solvers.columns.coupling import Coupling
 
 _ELASTICITY = 0.4  # a balance that lacks this share of the area's size rises by a typical price
-_OF_SOURCES = 0.3  # their own rows are softer, or stores would hardly move
+_OF_SOURCES = 4  # their own rows are stiffer, since a source is far smaller than the area
+_OF_DUAL = 2  # a row begins at least so many times stiffer for each typical price in its dual
+_LEAST_OF_NET_EXPORT = 0.1
 _OF_NET_WEIGHT = 0.5
 _UNANSWERED_SHARE = 0.02  # of its price: the error of a MW that is lacking while nothing moves
 _LEAST_METRIC = 1e-4
@@ -44,11 +46,17 @@ class Stiffness:
             self._usual[np.delete(np.arange(len(metric)), self._coupling.unit_rows())] *= (
                 _OF_SOURCES
             )
-            feed, first = self._coupling.feed, np.ones(len(metric))
-            first[feed.row] = np.resize(self._first_factor, feed.width).repeat(np.diff(feed.start))
-            self._factor = np.append(self._factor, first[-new:])
+            self._factor = np.append(self._factor, self._first_factors()[-new:])
             self._lack_mw = np.append(self._lack_mw, np.zeros(new))
         return self._usual * self._factor
+
+    def _first_factors(self) -> Floats:
+        feed, metric, periods = self._coupling.feed, self._coupling.metric, len(self._net_weights)
+        first, net = np.ones(len(metric)), slice(2 * periods, 3 * periods)
+        first[feed.row] = np.resize(self._first_factor, feed.width).repeat(np.diff(feed.start))
+        first[net] = np.maximum(self._net_weights / self._usual[net], _LEAST_OF_NET_EXPORT)
+        prices = np.abs(self._coupling.vertex.duals) * np.sqrt(metric)
+        return np.asarray(np.maximum(first, _OF_DUAL * prices / self._price))
 
     def units_mw_per_price(self) -> Floats:
         """Estimate the slope of the units' supply to each row."""

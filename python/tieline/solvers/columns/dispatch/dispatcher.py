@@ -157,7 +157,7 @@ class Dispatcher:
 
     def _solution(self) -> Solution:
         coupling, moves, now = self._coupling, self._units.moves, self._units.schedules()
-        cost = float(now.cost.sum() + moves.weight @ moves.cost)
+        cost, prices = float(now.cost.sum() + moves.weight @ moves.cost), self._prices()
         return Solution(
             objective=cost + coupling.cost(),
             cost=cost + coupling.own_cost(),
@@ -171,9 +171,10 @@ class Dispatcher:
             relief_mw=coupling.relief_mw(),
             quantities=coupling.quantities(),
             burnt_mw=coupling.burnt_mw(),
+            unit_prices=(prices.energy[self._fleet.bus], prices.reserve),
             work=self._work,
             best_responses=partial(
-                _best_responses, self._fleet, self._own_masks, now, self._prices(), self._money
+                _best_responses, self._fleet, self._own_masks, now, prices, self._money
             ),
         )
 
