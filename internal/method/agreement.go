@@ -56,7 +56,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 			found.FlowsMW = slices.Concat(baseMW, found.FlowsMW[len(baseMW):])
 		}
 	}
-	if !b.deliverable(m, found.FlowsMW) || twinsHaveMisled(b) || refutesPrices(b) {
+	if !b.deliverable(m, found.FlowsMW) || twinsHaveMisled(b) {
 		return false
 	}
 	if !holding(b) {

@@ -121,7 +121,7 @@ func (*appraising) name() stageName { return appraiseStage }
 
 func (s *appraising) step(b *branch) event {
 	r := b.run
-	if b.StageRounds < mostAppraisals {
+	if b.StageRounds == 0 || b.StageRounds < mostAppraisals && !(r.Budget.anySlow() && r.Budget.roundTime() >= r.Settings.Time.DearRound) {
 		proposals := s.proposals(b)
 		b.ask(func(a *area) *pb.Task {
 			stated, proposed := r.Best.EndPrices[a.Index].Flatten(), proposals[a.Index].Flatten()

@@ -21,6 +21,8 @@ type attempt struct {
 	// Fixed has the areas as settling found them, and Settled as it left them.
 	Fixed, Settled []*area
 	SettledAgain   bool
+	// Relieved says that it has confirmed again for the sake of some areas: see relief.go.
+	Relieved bool
 	// Resumed counts the returns from confirming to settling, before any agreement.
 	Resumed int
 }

@@ -2,6 +2,7 @@ package method
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -24,8 +25,8 @@ type branch struct {
 	Tracing *pb.Progress_Sample
 
 	Attempt attempt
-	// Relieved says that it has confirmed an agreement again for an area's sake: see relief.go.
-	Relieved bool
+	// Certificate is set while the areas are answering for one.
+	Certificate *certificate
 	// With reactances: the areas' latest verdicts on their lines, by area, and the periods for which the
 	// latest confirmed plans broke the physical tolerances.
 	LineChecks    map[int]lineCheck
@@ -40,7 +41,7 @@ type call struct {
 	Left time.Duration
 	// Failures counts the times in a row that the area's solver has failed at this task.
 	Failures int
-	// Late says that it is a quote that the others have gone on without, and Awaited that they have come to rest.
+	// Late says that the others go on without it, and Awaited that they have come to rest.
 	Late, Awaited bool
 }
 
@@ -59,13 +60,14 @@ func (b *branch) fork() *branch {
 // advance steps through the stages until one of them has opened a round.
 func (b *branch) advance() {
 	b.withdrawOverdueCalls()
-	b.giveUpSparing()
 	for steps := 0; b.Stage != nil && !b.waiting(); steps++ {
 		if steps == mostIdleSteps {
 			b.endStandstill()
 			return
 		}
-		if e := b.Stage.step(b); e != pending {
+		if b.Certificate != nil {
+			b.concludeProof()
+		} else if e := b.Stage.step(b); e != pending {
 			b.follow(e)
 		}
 		b.answerForHeldAreas()
@@ -88,7 +90,9 @@ func (b *branch) endStandstill() {
 
 // follow takes the transition for an event.
 func (b *branch) follow(e event) {
-	b.endRound()
+	if b.endRound(); holding(b) {
+		clear(b.Calls) // A slow area's plan for the old flows is no longer wanted.
+	}
 	b.Stage, b.StageRounds = next(b, e), 0
 }
 
@@ -103,31 +107,27 @@ func (b *branch) stop() {
 	b.Stage = nil
 }
 
-// withdrawOverdueCalls stops waiting for an area that is plainly slow, in the stages that can go on
-// without it. It will be asked for a plan instead.
+// withdrawOverdueCalls stops waiting for an area that is plainly slow, wherever the run can go on without its answer.
 func (b *branch) withdrawOverdueCalls() {
 	r := b.run
 	for i, open := range b.Calls {
 		task, taken := open.Task.task, open.Left-r.Budget.Left
-		dispensable := task.GetQuote() != nil || task.GetPrice() != nil && b.Stage.name() == priceStage
-		if dispensable && open.Left != 0 && r.standInsAllowed() && r.Budget.overdue(i, taken) {
-			delete(b.Calls, i)
+		pricing := (task.GetQuote() != nil || task.GetPrice() != nil) && r.standInsAllowed()
+		switch {
+		case pricing && r.Budget.overdue(i, taken): // It will be asked for a plan instead.
 			r.Budget.record(i, task, 2*taken) // It would have taken longer still.
-		} else if task.GetTransit() != nil && open.Left != 0 && r.Budget.overdue(i, taken) { // Its plan serves as it is.
-			delete(b.Calls, i)
+		case task.GetTransit() != nil && r.Budget.overdue(i, taken): // Its plan serves as it is.
 			b.Market.Areas[i].stopTransits(func(int) bool { return true })
-		} else if tightens(task) && open.Left != 0 && taken > r.Settings.SlowAreas.OverdueCall {
-			delete(b.Calls, i)
-		} else if task.GetQuote() != nil && open.Left != 0 && r.standInsAllowed() && r.Budget.lagging(i, taken) {
-			// It is too soon to call the area slow, but not for the others to begin pricing.
-			open.Late = true
-		} else if o, ok := b.Stage.(*outbidding); ok && r.Budget.spare() < 0 { // A solver may hang at such a price.
-			delete(b.Calls, i)
-			o.Failed = true
-		} else if s, ok := b.Stage.(*appraising); ok && open.Left != 0 && r.Budget.appraisalIsOverdue(i, taken, r.Best.hasPrices(i)) {
-			delete(b.Calls, i)
-			s.settle(r, i)
+		case tightens(task) && taken > r.Settings.SlowAreas.OverdueCall:
+		case b.outbidding() && r.Budget.spare() < 0: // A solver may hang at such a price.
+			b.Certificate.Failed = true
+		case task.GetAppraise() != nil && open.Left != 0 && r.Budget.appraisalIsOverdue(i, taken, r.Best.hasPrices(i)):
+			b.Stage.(*appraising).settle(r, i)
+		default: // It may be too soon to call the area slow, but not for the others to begin pricing.
+			open.Late = open.Late || pricing && task.GetQuote() != nil && r.Budget.lagging(i, taken)
+			continue
 		}
+		delete(b.Calls, i)
 	}
 }
 
@@ -153,13 +153,7 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 	var last *pb.Task
 	for _, a := range b.Market.Areas {
 		if task := taskFor(a); task != nil {
-			task.FromState, task.TypicalPrice = a.State, cmp.Or(task.TypicalPrice, b.Market.TypicalPrice)
-			if searches(task) || a.IntegerOnly {
-				task.SearchSeconds = b.run.Budget.searchSeconds(a.Index)
-			}
-			b.run.addressTwin(a, task)
-			b.proposeInCall(a, task)
-			b.Calls[a.Index] = &call{Round: b.Round + 1, Task: storedTask{task}, Left: b.run.Budget.Left}
+			b.open(a, task, b.Round+1)
 			if last == nil || task.GetTransit() == nil { // A round is named for its solver calls.
 				last = task
 			}
@@ -168,6 +162,35 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 	if last != nil {
 		b.StageRounds++
 		b.beginRound(last)
+	}
+}
+
+func (b *branch) open(a *area, task *pb.Task, round uint32) {
+	task.FromState, task.TypicalPrice = a.State, cmp.Or(task.TypicalPrice, b.Market.TypicalPrice)
+	if searches(task) || a.IntegerOnly {
+		task.SearchSeconds = b.run.Budget.searchSeconds(a.Index)
+	}
+	b.run.addressTwin(a, task)
+	b.proposeInCall(a, task)
+	b.Calls[a.Index] = &call{Round: round, Task: storedTask{task}, Left: b.run.Budget.Left}
+}
+
+func (b *branch) askOnly(chosen func(*area) bool, taskFor func(*area) *pb.Task) {
+	b.ask(func(a *area) *pb.Task {
+		if !chosen(a) {
+			return nil
+		}
+		return taskFor(a)
+	})
+}
+
+// askMeanwhile adds the slow areas to the open round, which does not wait for them.
+func (b *branch) askMeanwhile(taskFor func(*area) *pb.Task) {
+	for _, a := range slices.DeleteFunc(slices.Clone(b.Market.Areas), called) {
+		if task := taskFor(a); task != nil {
+			b.open(a, task, b.Round)
+			b.Calls[a.Index].Late = true
+		}
 	}
 }
 

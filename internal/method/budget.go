@@ -17,10 +17,6 @@ type budget struct {
 	Paces      []pace
 	// FirstAgreement is how long it took to reach one, or zero.
 	FirstAgreement time.Duration
-	// Allowed is how long the run may take in all for an attempt that needs an engine's calls, or zero.
-	Allowed time.Duration
-	// ReliefEnds is how long it may take in all to relieve an area, or zero: see relief.go.
-	ReliefEnds time.Duration
 	// ManyTies says that the areas are cut from a real network. A supply curve is a poor stand-in for
 	// such an area, and its first call and its searches take far longer than its other calls. So it is
 	// slow only after two other calls in a row that were long.
@@ -35,7 +31,7 @@ func (b *budget) setClock(left time.Duration) { b.Left, b.Span = left, max(b.Spa
 func (b *budget) roundTime() time.Duration {
 	longest := time.Millisecond
 	for area, p := range b.Paces {
-		if !b.wasSlow(area) && !b.integerOnly(area) {
+		if !b.dearToCall(area) {
 			longest = max(longest, p.usual())
 		}
 	}
@@ -45,7 +41,7 @@ func (b *budget) roundTime() time.Duration {
 // lastRound is what the latest round took among those areas. Unlike roundTime it is known after one call.
 func (b *budget) lastRound() (longest time.Duration) {
 	for area, p := range b.Paces {
-		if !b.wasSlow(area) && !b.integerOnly(area) {
+		if !b.dearToCall(area) {
 			longest = max(longest, p.Last)
 		}
 	}
@@ -97,8 +93,13 @@ func (b *budget) affordsWaiting() bool {
 	return b.spare() >= time.Duration(b.settings.SlowAreas.WaitingRounds)*b.slowestCall()
 }
 
-func (b *budget) slowestCall() time.Duration {
-	return slices.MaxFunc(b.Paces, func(p, q pace) int { return cmp.Compare(p.usual(), q.usual()) }).usual()
+func (b *budget) slowestCall() (longest time.Duration) {
+	for area, p := range b.Paces {
+		if longest = max(longest, p.usual()); b.dearToCall(area) {
+			longest = max(longest, p.Last)
+		}
+	}
+	return longest
 }
 
 // late reports whether the run must now do without what it can, because much of its time has gone.
@@ -135,40 +136,19 @@ func (b *budget) improvingEnds() time.Duration {
 		s.UsualTime = max(loops.ImprovingTime, time.Duration(loops.ImprovingFactor*float64(b.FirstAgreement)))
 	}
 	usual := max(min(s.UsualTime, b.part(s.UsualShare)), cmp.Or(b.FirstAgreement, b.elapsed())+time.Duration(s.UsualRounds)*b.roundTime())
-	return max(min(usual, b.part(s.MostShare)), b.Allowed)
+	return min(usual, b.part(s.MostShare))
 }
 
-// allowCalls gives the search for a better agreement the time for so many more calls to an area.
-func (b *budget) allowCalls(area, calls int) {
-	b.Allowed = max(b.Allowed, b.elapsed()+time.Duration(calls)*b.Paces[area].Last)
-}
-
-// allowRelief gives the run, once, the time for two calls to its slowest area and for the others' rounds between them.
-func (b *budget) allowRelief() { b.ReliefEnds = cmp.Or(b.ReliefEnds, b.elapsed()+b.reliefTime()) }
-
-func (b *budget) reliefTime() time.Duration {
-	s := b.settings.SlowAreas
-	call := s.BriefCall
-	for _, p := range b.Paces {
-		call = max(call, p.Last, p.Counted[1]) // A failover makes a call look short.
-	}
-	return 2*call + min(time.Duration(s.HeldRounds)*b.lastRound(), call)
+// affordsRelief allows it the time of a few calls to the slowest area, and of the others' rounds between them.
+func (b *budget) affordsRelief() bool {
+	calls := time.Duration(b.settings.Time.LaterCalls)
+	return b.spare() > 0 && b.elapsed() < b.FirstAgreement+calls*max(b.slowestCall(), b.settings.SlowAreas.OverdueCall)
 }
 
 // userTimeEndsIn reports whether a time for improving that the user has set would be over by then.
 func (b *budget) userTimeEndsIn(wait time.Duration) bool {
 	most := b.settings.Improve.MostTime
 	return most >= 0 && b.elapsed()+wait >= most
-}
-
-// affordsRelief reports whether the run could go on for that long if it had an agreement now.
-func (b *budget) affordsRelief() bool {
-	return !b.userTimeEndsIn(b.reliefTime()) && b.spare()-b.reliefTime() > b.reserve()
-}
-
-// affordsALastCall reports whether a slow call, and the rounds around it, would end before the deadline.
-func (b *budget) affordsALastCall() bool {
-	return b.Left > b.slowestCall()+time.Duration(b.settings.SlowAreas.HeldRounds)*b.lastRound()
 }
 
 // slowToAppraise reports whether a call to an area is too long to be spent on better prices alone.
@@ -193,18 +173,10 @@ func (b *budget) mayImprove() bool {
 	return !b.improvedLongEnough() && b.affords(b.settings.Time.LaterRounds)
 }
 
-// mayPlanAgain reports whether it may spend a slow call on a narrower gap before it has any agreement.
-func (b *budget) mayPlanAgain() bool {
-	return b.elapsed() < b.part(b.settings.Improve.UsualShare) && !b.improvedLongEnough()
-}
-
 func (b *budget) improvedLongEnough() bool { return b.elapsed() >= b.improvingEnds() }
 
 // mustPublish reports whether it must stop looking.
 func (b *budget) mustPublish() bool { return b.spare() < b.reserve() }
-
-// affordsASlowCall reports whether one more call to any area would end before that.
-func (b *budget) affordsASlowCall() bool { return b.spare()-b.slowestCall() > b.reserve() }
 
 // median returns the lower middle value, or zero if there is none.
 func median[T ~float64 | ~int64](values []T) T {

@@ -91,7 +91,7 @@ func TestSearchesAreCutShortOnlyNearTheDeadline(t *testing.T) {
 }
 
 func TestWithManyTiesAnAreaIsSlowOnlyAfterTwoLongPricingCalls(t *testing.T) {
-	b := &budget{settings: testSettings(), Paces: []pace{{Last: time.Second}, {Last: time.Second}, {}}, ManyTies: true}
+	b := &budget{settings: DefaultSettings(), Paces: []pace{{Last: time.Second}, {Last: time.Second}, {}}, ManyTies: true}
 	quote, price := &pb.Task{Kind: &pb.Task_Quote{Quote: &pb.QuoteTask{}}}, &pb.Task{Kind: &pb.Task_Price{Price: &pb.PriceTask{}}}
 	confirm := &pb.Task{Kind: &pb.Task_Confirm{Confirm: &pb.ConfirmTask{}}}
 	for call, c := range []struct {
@@ -116,7 +116,7 @@ func TestAnAreaWithManyTiesIsNotAskedForPlansAfterOneLongCall(t *testing.T) {
 		parallel.Name += fmt.Sprint(n)
 		m.grid.Ties = append(m.grid.Ties, parallel)
 	}
-	m.run = New(Problem{Grid: m.grid, Settings: testSettings()})
+	m.run = New(Problem{Grid: m.grid})
 	m.traders["hub"].takes = func(task *pb.Task) time.Duration {
 		return cmp.Or(map[string]time.Duration{"quote": 30 * time.Second, "plan": 200 * time.Second}[KindOf(task)], 2*time.Second)
 	}

@@ -62,63 +62,53 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
 		}
 	}
-	if b.Stage.name() == appraiseStage { // The run has its agreement, which no answer can take away.
-		b.Stage.learn(b, a, open.Task.task, answer)
-		r.advance()
-		return nil
-	}
-	if task := open.Task.task; tightens(task) { // The run can do without it, so no failure counts.
-		if answer.GetStatus() == pb.Answer_STATUS_SOLVED && !answer.GetPlansOnly() {
-			r.noteUnavoidable(a.Index, min(answer.GetResidual(), task.GetBound().GetAttainedResidual()))
-		}
-		r.advance()
-		return nil
-	}
-	if answer.GetStatus() == pb.Answer_STATUS_SOLVED && len(answer.GetEndPrices()) > 0 {
-		a.Stated = statement{answer.GetState(), b.Market.readEndPrices(a, answer)}
-	}
-	if transit := open.Task.task.GetTransit(); transit != nil && answer.GetStatus() != pb.Answer_STATUS_STATE_LOST {
-		b.Market.learnTransit(a, transit, answer) // The run can do without it, so no failure counts.
-		r.advance()
-		return nil
-	}
-	if o, ok := b.Stage.(*outbidding); ok && answer.GetStatus() != pb.Answer_STATUS_SOLVED && answer.GetStatus() != pb.Answer_STATUS_STATE_LOST {
-		o.Failed = true // No solver is to blame for failing at such a price.
-		r.advance()
-		return nil
-	}
-	switch answer.GetStatus() {
-	case pb.Answer_STATUS_SOLVED, pb.Answer_STATUS_NOT_CONFIRMED:
-		if open.Task.task.GetCheck() != nil {
-			b.learnLineCheck(a, answer)
-			break
-		}
-		if c, ok := b.Stage.(*confirming); ok && open.Task.task.GetCertify() != nil { // The area's plan stays as it is.
-			c.Certificate.learn(a, answer)
-			break
-		}
-		a.State = answer.GetState()
-		r.noteRise(a, open.Task.task, answer)
-		a.noteResidual(open.Task.task, answer)
-		b.noteKind(a, open.Task.task, answer)
-		b.Stage.learn(b, a, open.Task.task, answer)
-	case pb.Answer_STATUS_PLANS_ONLY:
-		r.noteRise(a, open.Task.task, &pb.Answer{TypicalPrice: answer.GetTypicalPrice()}) // Nothing else in it has been checked.
-		if b.noteKind(a, open.Task.task, answer) {
-			r.startOver()
-		}
-	case pb.Answer_STATUS_STATE_LOST:
-		r.startOver()
-	case pb.Answer_STATUS_BAD_INPUT:
-		r.Failure = &Failure{pb.Run_REFUSAL_BAD_INPUT, "the files of " + name.Area + " are unusable", []string{name.Area}}
-	case pb.Answer_STATUS_INFEASIBLE:
-		reason := "no agreement exists: " + name.Area + " has no schedule at any flows"
-		r.Failure = r.blame(a, open.Task.task, &Failure{pb.Run_REFUSAL_NO_AGREEMENT, reason, []string{name.Area}})
-	default:
-		b.retry(a, open)
-	}
+	b.receive(a, open, answer)
 	r.advance()
 	return nil
+}
+
+// receive hands an answer to whatever asked for it. The first few tasks are those that the run can do without, so no failure counts.
+func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
+	r, task, status, name := b.run, open.Task.task, answer.GetStatus(), b.run.Names[a.Index]
+	solved := status == pb.Answer_STATUS_SOLVED
+	if solved && len(answer.GetEndPrices()) > 0 {
+		a.Stated = statement{answer.GetState(), b.Market.readEndPrices(a, answer)}
+	}
+	switch {
+	case task.GetAppraise() != nil:
+		b.Stage.learn(b, a, task, answer)
+	case tightens(task):
+		if solved && !answer.GetPlansOnly() {
+			r.noteUnavoidable(a.Index, min(answer.GetResidual(), task.GetBound().GetAttainedResidual()))
+		}
+	case status == pb.Answer_STATUS_STATE_LOST:
+		r.startOver()
+	case task.GetTransit() != nil:
+		b.Market.learnTransit(a, task.GetTransit(), answer)
+	case b.outbidding() && !solved:
+		b.Certificate.Failed = true
+	case status == pb.Answer_STATUS_PLANS_ONLY:
+		r.noteRise(a, task, &pb.Answer{TypicalPrice: answer.GetTypicalPrice()}) // Nothing else in it has been checked.
+		if b.noteKind(a, task, answer) {
+			r.startOver()
+		}
+	case status == pb.Answer_STATUS_BAD_INPUT:
+		r.Failure = &Failure{pb.Run_REFUSAL_BAD_INPUT, "the files of " + name + " are unusable", []string{name}}
+	case status == pb.Answer_STATUS_INFEASIBLE:
+		r.Failure = r.blame(a, task, &Failure{pb.Run_REFUSAL_NO_AGREEMENT, "no agreement exists: " + name + " has no schedule at any flows", []string{name}})
+	case !solved && status != pb.Answer_STATUS_NOT_CONFIRMED:
+		b.retry(a, open)
+	case task.GetCheck() != nil:
+		b.learnLineCheck(a, answer)
+	case task.GetCertify() != nil: // The area's plan stays as it is.
+		b.Certificate.learn(a, answer)
+	default:
+		a.State = answer.GetState()
+		r.noteRise(a, task, answer)
+		a.noteResidual(task, answer)
+		b.noteKind(a, task, answer)
+		b.Stage.learn(b, a, task, answer)
+	}
 }
 
 // find returns the branch and the area that have the call open, or nil.

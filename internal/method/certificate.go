@@ -1,11 +1,8 @@
 package method
 
 import (
-	"cmp"
-	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
@@ -26,21 +23,66 @@ type certificate struct {
 	// PricedMW is their part of the sum.
 	Priced   map[int]bool
 	PricedMW float64
+	// TypicalPrice is the one that those areas were last told. Failed says that a solver could not cope with it.
+	TypicalPrice float64
+	Failed       bool
 }
 
+// A solver that cannot ignore its costs gives its part at up to certifyingPrices typical ones, and may have a plant that is
+// dearer still. So it is outbid by a factor, up to the largest number that can cross the border.
+const certifyingPrices, outbiddingFactor = 3e6, 1e3
+
 func (c *certificate) learn(a *area, answer *pb.Answer) {
-	if answer.GetUnproven() || c.Priced[a.Index] {
-		if c.Priced == nil {
-			c.Priced = map[int]bool{}
-		}
-		c.Priced[a.Index] = true
-		c.PricedMW += answer.GetExcessMw()
+	if c.ExcessMW += answer.GetExcessMw(); answer.GetUnproven() || c.Priced[a.Index] {
+		c.Priced[a.Index], c.PricedMW = true, c.PricedMW+answer.GetExcessMw()
 	}
-	if c.ExcessMW += answer.GetExcessMw(); slices.Contains(answer.GetShortfall(), true) {
-		if c.Short == nil {
-			c.Short = map[int][]bool{}
-		}
+	if slices.Contains(answer.GetShortfall(), true) {
 		c.Short[a.Index] = answer.GetShortfall()
+	}
+}
+
+// askAlong opens a certificate, beside the branch's stage. Any direction gives a true proof or none.
+func askAlong(b *branch, direction table.Table) {
+	m := b.Market
+	b.Certificate = &certificate{
+		Direction: direction, ExcessMW: m.coupling.LimitPrices(direction).Dot(m.coupling.ExcessesMW(m.FlowsMW)),
+		Short: map[int][]bool{}, Priced: map[int]bool{}, TypicalPrice: m.TypicalPrice,
+	}
+	b.askToCertify()
+}
+
+// outbidding reports whether the open round only asks the priced areas again.
+func (b *branch) outbidding() bool {
+	return b.Certificate != nil && b.Certificate.TypicalPrice > b.Market.TypicalPrice
+}
+
+func (b *branch) askToCertify() {
+	c := b.Certificate
+	b.askAside(func(a *area) *pb.Task {
+		if b.outbidding() && !c.Priced[a.Index] {
+			return nil
+		}
+		task := &pb.CertifyTask{Direction: b.run.Coupling.Rows(a.Index, c.Direction).Flatten(), TargetsMw: a.Terms.ExportsMW.Flatten()}
+		return &pb.Task{TypicalPrice: c.TypicalPrice, Kind: &pb.Task_Certify{Certify: task}}
+	})
+}
+
+// concludeProof is for when every area has answered. Unless the certificate holds, the branch's stage goes on.
+func (b *branch) concludeProof() {
+	r, m, c := b.run, b.Market, b.Certificate
+	switch holds := c.ExcessMW > provenExcessMW || c.Failed; {
+	case holds && !c.Failed && len(c.Short) == 0 && len(c.Priced) > 0 && certifyingPrices*c.TypicalPrice < largestNumber && r.Budget.spare() > 0:
+		c.TypicalPrice, c.ExcessMW, c.PricedMW = outbiddingFactor*c.TypicalPrice, c.ExcessMW-c.PricedMW, 0
+		b.askToCertify()
+	case holds:
+		r.Failure = &Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: c.describe(r, m)}
+		endRun(b)
+	case b.outbidding(): // A plant has delivered. This scale leaves its price to be a scarce hour's.
+		r.startOverAt(m, c.TypicalPrice*certifyingPrices/reachablePrices)
+	case len(c.Priced) > 0 && m.pricesExceed(reachablePrices) && crossesTheBorder(outbiddingFactor*m.TypicalPrice):
+		r.startOverAt(m, outbiddingFactor*m.TypicalPrice) // A plant may be within a certificate's reach, but not within that of the weights.
+	default:
+		b.Certificate = nil
 	}
 }
 
@@ -54,15 +96,10 @@ func (r *Run) hopelessPrices() float64 {
 	return r.Settings.Price.HopelessPrices * math.Pow(10, float64(r.SlowCalls.Proofs))
 }
 
-// pricesExceed reports whether some multiplier has reached so many typical prices.
-func (m *market) pricesExceed(typicalPrices float64) bool {
-	return !m.every(func(a *area) bool { return a.Terms.Multipliers.Largest() < typicalPrices*m.TypicalPrice })
-}
-
 // askForCertificate takes the runaway multipliers as the direction. When no agreement exists they
 // grow along one that separates the areas' feasible sets (Banjac et al. 2019). The ordinary prices
 // beside them would only blur it.
-func askForCertificate(b *branch) *certificate {
+func askForCertificate(b *branch) {
 	m, s := b.Market, b.run.Settings.Price
 	prices := m.prices()
 	ties, tolls := len(m.coupling.Ties), m.coupling.Tolls(m.coupling.LimitPrices(prices))
@@ -73,181 +110,10 @@ func askForCertificate(b *branch) *certificate {
 	for t := range tolled {
 		tolled[t] = slices.ContainsFunc(tolls, func(row []float64) bool { return math.Abs(row[t]) > ordinary })
 	}
-	return askAlong(b, prices.Map(func(k, t int) float64 {
+	askAlong(b, prices.Map(func(k, t int) float64 {
 		if tolled[t] || k < ties && math.Abs(prices[k][t]) > ordinary {
 			return prices[k][t] / size
 		}
 		return 0
 	}))
-}
-
-// askAlong opens a certificate. Any direction gives a true proof or none.
-func askAlong(b *branch, direction table.Table) *certificate {
-	m, c := b.Market, &certificate{Direction: direction}
-	c.ExcessMW = m.coupling.LimitPrices(direction).Dot(m.coupling.ExcessesMW(m.FlowsMW))
-	b.ask(func(a *area) *pb.Task { return c.task(m, a) })
-	return c
-}
-
-func (c *certificate) task(m *market, a *area) *pb.Task {
-	return &pb.Task{Kind: &pb.Task_Certify{Certify: &pb.CertifyTask{
-		Direction: m.coupling.Rows(a.Index, c.Direction).Flatten(), TargetsMw: a.Terms.ExportsMW.Flatten(),
-	}}}
-}
-
-// proves reports whether there is a certificate and it holds, and then fails the run, unless it rests on a price
-// that can be outbid. Every area must have answered.
-func (c *certificate) proves(b *branch) bool {
-	if c == nil || c.ExcessMW <= provenExcessMW {
-		return false
-	}
-	if len(c.Short) == 0 && len(c.Priced) > 0 {
-		b.run.Doubted = c
-	} else {
-		c.refuse(b)
-	}
-	return true
-}
-
-func (c *certificate) refuse(b *branch) {
-	b.run.Failure = &Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: c.describe(b.run, b.Market)}
-}
-
-// describe names the areas that are short, and the ties that the proof rests on or that cannot save
-// those areas. The coordinator withholds it from the areas' operators.
-func (c *certificate) describe(r *Run, m *market) string {
-	if len(c.Short) > 0 { // That is the whole proof, and other periods' prices may merely have been high.
-		m, c = m.copy(), &certificate{Direction: table.Zeros(len(c.Direction), m.coupling.Periods), Short: c.Short}
-		for _, a := range m.Areas {
-			a.Shortfall = c.Short[a.Index]
-		}
-	}
-	blamed := m.sumByTie(func(a *area, i, t int) float64 {
-		if a.shortIn(t) {
-			return 1
-		}
-		return math.Abs(c.Direction[a.Ends[i].Tie][t])
-	})
-	var ties, short []string
-	for k, tie := range r.Coupling.RealTies() {
-		if slices.Max(blamed[k]) > 0 {
-			ties = append(ties, tie.Name)
-		}
-	}
-	for _, a := range m.Areas {
-		if slices.Contains(a.Shortfall, true) {
-			short = append(short, r.Names[a.Index])
-		}
-	}
-	var findings []string
-	add := func(names []string, one, several, many string, chosen func(t int) bool) {
-		if len(names) > 0 {
-			findings = append(findings, describeNames(names, one, several, many)+" in "+describePeriods(r.FromPeriod, r.Coupling.Periods, chosen))
-		}
-	}
-	add(short, "%s is short", "%s are short", "%d areas are short", func(t int) bool {
-		return slices.ContainsFunc(m.Areas, func(a *area) bool { return a.shortIn(t) })
-	})
-	if len(short) > 0 { // An area says that it cannot balance, and not which way.
-		findings[0] += ", or in surplus"
-	}
-	add(ties, "tie %s", "ties %s", "supply and demand cannot be balanced across %d ties", func(t int) bool {
-		return slices.ContainsFunc(blamed, func(row []float64) bool { return row[t] > 0 })
-	})
-	if limits := r.describeLimits(r.Coupling.LimitPrices(c.Direction)); limits != "" {
-		findings = append(findings, limits)
-	}
-	return c.claim(r) + ": " + strings.Join(findings, "; ")
-}
-
-// describeLimits names the limits and periods for which a table is positive, the highest first.
-func (r *Run) describeLimits(atFault table.Table) string {
-	var names []string
-	highest := map[string]float64{}
-	for l, row := range atFault {
-		if name := r.Coupling.Limits[l].Name; slices.Max(row) > 0 {
-			names, highest[name] = append(names, name), slices.Max(row)
-		}
-	}
-	if len(names) == 0 {
-		return ""
-	}
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(highest[b], highest[a]) })
-	if len(names) > mostListed {
-		names = append(names[:mostListed-1], fmt.Sprint(len(names)-mostListed+1, " more"))
-	}
-	return describeNames(names, "limit %s", "limits %s", "") + " in " + describePeriods(r.FromPeriod, r.Coupling.Periods, func(t int) bool {
-		return slices.ContainsFunc(atFault, func(row []float64) bool { return row[t] > 0 })
-	})
-}
-
-// contradiction is the failure of a run whose public limits allow no flows, or nil.
-func (r *Run) contradiction() *Failure {
-	atFault := r.Coupling.Reconcile()
-	if atFault == nil {
-		return nil
-	}
-	return &Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: "no agreement exists: no flows that the ties allow can keep " + r.describeLimits(atFault)}
-}
-
-// claim is as much as the certificate shows. One that rests on a price still ends the run: pricing would only go on
-// until the multipliers made a healthy solver fail.
-func (c *certificate) claim(r *Run) string {
-	var priced []string
-	for i, name := range r.Names {
-		if c.Priced[i] {
-			priced = append(priced, name)
-		}
-	}
-	if len(priced) == 0 {
-		return "no agreement exists, even with fractional commitments"
-	}
-	solvers := describeNames(priced, "the solver of %s", "the solvers of %s", "the solvers of %d areas")
-	return "no agreement exists at the prices that were tried, but a dearer one is not ruled out, since " + solvers + " cannot ignore costs"
-}
-
-// mostListed is how many names, or ranges of periods, a reason lists. It counts any more.
-const mostListed = 3
-
-// describeNames fills in the format for one name, for a list of several, or for a count of many.
-func describeNames(names []string, one, several, many string) string {
-	switch last := len(names) - 1; {
-	case last == 0:
-		return fmt.Sprintf(one, names[0])
-	case last < mostListed:
-		return fmt.Sprintf(several, strings.Join(names[:last], ", ")+" and "+names[last])
-	default:
-		return fmt.Sprintf(many, len(names))
-	}
-}
-
-// describePeriods writes the chosen ones of so many open periods as ranges, numbered as in the study.
-func describePeriods(fromPeriod, periods int, chosen func(t int) bool) string {
-	var ranges []string
-	count := 0
-	for t := 0; t < periods; t++ {
-		if !chosen(t) {
-			continue
-		}
-		first := t
-		for t+1 < periods && chosen(t+1) {
-			t++
-		}
-		count += t - first + 1
-		if first == t {
-			ranges = append(ranges, fmt.Sprint(fromPeriod+t))
-		} else {
-			ranges = append(ranges, fmt.Sprintf("%d-%d", fromPeriod+first, fromPeriod+t))
-		}
-	}
-	switch {
-	case len(ranges) > mostListed:
-		return fmt.Sprintf("%d periods, beginning with %s", count, strings.Join(ranges[:mostListed], ", "))
-	case count == 0:
-		return ""
-	case count == 1:
-		return "period " + ranges[0]
-	default:
-		return "periods " + strings.Join(ranges, ", ")
-	}
 }

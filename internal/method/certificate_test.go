@@ -25,7 +25,7 @@ func TestAReasonListsOnlyTheFirstFewRangesOfPeriods(t *testing.T) {
 
 func TestAReasonClaimsNoProofThatRestsOnAPrice(t *testing.T) {
 	for _, unproven := range []bool{false, true} {
-		m, c := newTrial(t, 1), &certificate{}
+		m, c := newTrial(t, 1), &certificate{Priced: map[int]bool{}}
 		c.learn(&area{Index: 1}, &pb.Answer{ExcessMw: 1, Unproven: unproven})
 		if reason := c.claim(m.run); strings.Contains(reason, "not ruled out, since the solver of "+m.run.Names[1]) != unproven {
 			t.Errorf("with unproven %v, the reason is %q", unproven, reason)

@@ -31,76 +31,57 @@ type confirming struct {
 	// MissedMW is the mismatch that the last round of such calls left.
 	MissedMW    float64
 	PinnedRound int
-	// Dear says that the open round has a dear call. Stalls counts such rounds in a row, or any if no area has a stand-in,
-	// that left no less than the one before, which left StalledMW. Certificate is set while a proof is tried for that reason.
-	Dear        bool
+	// Stalls counts such rounds in a row that have closed nothing: see feasibility.go.
 	Stalls      int
-	StalledMW   float64
-	Certificate *certificate
-	// Relieving says that the run has an agreement already, and tries to spare some areas its cost: see relief.go.
-	Relieving bool
-	// Sparing says that Ceiling, in money for a MW, limits the premiums until a pinned area has been called: see sparing.go.
-	Sparing bool
-	Ceiling float64
+	TriedAProof bool
+	// Strains has, by area, what its dearest MW cost the first time that these flows were confirmed: see relief.go.
+	Strains []float64
 }
 
 func startConfirming(b *branch) stage {
 	if closesByWalls(b) {
 		return startClosing(b)
 	}
-	b.Market.presumeSlowAreas()
-	sparing := mustSpare(b)
-	c := &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas)), Sparing: sparing}
-	if c.Sparing {
-		c.Pump.Sharing = nil // It moves the flows a little past an area's answer, which is onto the next step.
-	}
-	return c
+	presumeSlowAreas(b)
+	return &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas))}
 }
 
 func (*confirming) name() stageName { return confirmStage }
 
 func (c *confirming) step(b *branch) event {
-	m, certificate := b.Market, c.Certificate
-	if c.Certificate = nil; certificate.proves(b) {
-		return infeasible
-	}
-	if b.StageRounds > 0 {
-		if m.every(confirmed) && m.mismatchMW() <= toleratedMW && b.run.consider(b, m) && (closeEnough(b) || mustRelieveNow(b)) {
+	m := b.Market
+	if c.MismatchMW = m.totalMismatchMW(); b.StageRounds > 0 {
+		closed := m.every(confirmed) && m.mismatchMW() <= toleratedMW
+		switch {
+		case closed && needsRelief(b) && b.run.consider(b, m):
+			return strained
+		case closed && b.Stage != nil && b.run.consider(b, m) && closeEnough(b):
 			return b.agreed(m)
-		}
-		if len(b.Calls) > 0 || b.Stage == nil { // The areas are checking their lines, or the run has started over.
+		case b.waiting() || b.Stage == nil: // The areas are checking their lines, or the run has started over.
 			return pending
-		}
-		if worthResuming(b) {
+		case worthResuming(b):
 			return unsettled
-		}
-		if c.Pump.inVain(b) && !c.nearlyClosedRoundSlowArea(b) {
-			b.run.Stuck = b.run.Stuck || !holding(b)
-			return stuck
 		}
 		if c.noteMiss(b); c.triesAProof(b) {
 			return pending
 		}
-		returnsMW := c.returnsMW(b)
-		if c.Pump.stroke(b); returnsMW.Largest() > 0 {
-			c.Pump.moveFlows(b, func(k, t int) float64 { return returnsMW[k][t] })
+		if c.Pump.inVain(b) && !c.nearlyClosedRoundSlowArea(b) {
+			return stuck
 		}
+		c.Pump.stroke(b)
 	}
-	c.MismatchMW = m.totalMismatchMW()
-	c.noteCeiling(b)
 	// A pinned area's calls are dear, so it waits until the others have confirmed.
 	taskFor := func(a *area) *pb.Task { return c.task(b, a) }
 	if !c.nearlyClosedRoundSlowArea(b) || b.StageRounds < c.PinnedRound+b.run.Settings.Confirm.ExactRounds {
-		b.ask(ofCalled(taskFor))
+		b.askOnly(func(a *area) bool { return !a.Pinned }, taskFor)
 	}
-	if len(b.Calls) == 0 {
-		pinEngines(b)
+	if holding(b) && b.StageRounds <= 1 && b.waiting() { // Its flows are known, so it need not wait for the others.
+		b.askMeanwhile(taskFor)
+	}
+	if !b.waiting() && !b.awaitLateCalls() {
 		b.ask(taskFor)
 		c.PinnedRound = b.StageRounds
 	}
-	c.Dear = slices.ContainsFunc(m.Areas, func(a *area) bool {
-		return b.Calls[a.Index] != nil && (b.run.Budget.dearToCall(a.Index) || b.run.Budget.roundsAreLong())
-	})
 	if len(b.Calls) == 0 { // Every plan is at its targets.
 		if b.run.consider(b, m) {
 			return b.agreed(m)
@@ -131,18 +112,19 @@ func closeEnough(b *branch) bool {
 
 // task returns nil if the area's plan is already at its targets.
 func (c *confirming) task(b *branch, a *area) *pb.Task {
-	if a.Confirmed && (a.within(exactMW/2) || a.StandIn && a.within(toleratedMW/2)) {
+	if a.Confirmed && (a.within(exactMW/2) || a.Pinned && a.within(toleratedMW/2)) {
 		return nil
 	}
 	s := b.run.Settings.Confirm
 	multipliers, premiums := c.offer(b, a)
-	if a.StandIn {
+	if a.Pinned {
 		c.PinnedCalls[a.Index]++
-	}
-	if a.Pinned { // A quick engine is one of the others, whose time to follow a pinned area must run out.
 		c.Pump.HeldUntil = b.StageRounds + b.run.Settings.SlowAreas.HeldRounds
 	}
 	try := b.StageRounds / s.RoundsPerTry
+	if b.run.Budget.anySlow() { // A first try spares the solvers, at the cost of rounds.
+		try++
+	}
 	task := &pb.ConfirmTask{
 		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten(), Premiums: premiums.Flatten(),
 		MarginPeriods: s.MarginPeriods[try%len(s.MarginPeriods)], Seed: uint32(try), Thorough: b.StageRounds >= s.StrictRounds,
@@ -163,7 +145,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	r, s := b.run, b.run.Settings.Confirm
 	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, b.tempered(a)
 	least := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index]))
-	if !c.Relieving || b.StageRounds > 0 { // Otherwise there is no mismatch yet, and the area is meant to make one.
+	if c.MismatchMW > exactMW || !slices.ContainsFunc(b.Market.Areas, integerOnly) && !b.Attempt.Relieved { // Otherwise there is no mismatch yet, and the area is meant to make one.
 		least = max(least, s.NegligibleShare*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
 	}
 	most := mostPremium
@@ -182,13 +164,12 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 				premium = 1
 			}
 		}
-		if a.IntegerOnly {
+		if a.IntegerOnly && a.Pinned {
 			premium = c.enginePremium(b, a)
 		}
 		usual := b.Market.TypicalPrice + s.OwnPriceShare*math.Abs(converged[i][t])
-		return min(c.underCeiling(b, a, premium, usual)*usual, most*b.Market.TypicalPrice)
+		return min(c.inRelief(a, t, premium*usual), most*b.Market.TypicalPrice)
 	}
-	latest = c.withoutStrain(b, a, converged, latest)
 	multipliers = latest.Map(func(i, t int) float64 {
 		pushes := c.Pump.Pushes[a.Ends[i].Tie][t]
 		return (converged[i][t]+latest[i][t])/2 + beyond(i, t)*pushes/(math.Abs(pushes)+1)*s.Tilt

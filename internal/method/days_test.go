@@ -39,6 +39,42 @@ type day struct {
 	moves int
 }
 
+const brisk, dearCall = time.Second / 4, 2 * time.Second
+
+var (
+	// Few units, whose prices lie far apart: a wrong rounding is dear.
+	lumpyDay = day{areas: 3, units: 5, periods: 3, largestMW: 400, limitMW: 400, spread: 1.5, load: 0.8, call: brisk}
+	// Such areas make offers, and the search for a cheaper agreement is short.
+	tradingDay = day{areas: 3, units: 5, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: brisk, offers: true, moves: 6}
+	// Large units of nearly the same price compete across the borders.
+	rivalsDay = day{areas: 6, units: 10, periods: 1, largestMW: 1200, limitMW: 400, spread: 0.05, load: 0.6, call: brisk}
+	// Small units can make up for the rounding of large ones.
+	ordinaryDay = day{areas: 4, units: 20, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.6, call: brisk}
+	scarceDay   = day{areas: 3, units: 5, periods: 3, largestMW: 1200, limitMW: 1500, spread: 0.05, load: 0.97, call: dearCall}
+	// The areas' solvers misstate their prices a little, and the ties are far from full.
+	inexactDay = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 1500, spread: 0.4, load: 0.8, call: brisk, quoteError: 0.002}
+	// The base version had a scarce period, which has since become an ordinary one.
+	reliefDay = day{areas: 4, units: 10, periods: 3, largestMW: 150, limitMW: 1500, spread: 0.05, load: 0.97, call: brisk, update: -0.3}
+
+	// After some roundings an area quotes the price of a shortfall.
+	spikyDay = day{areas: 3, units: 10, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: brisk, spikes: true}
+
+	slowDay       = day{areas: 2, units: 10, periods: 3, largestMW: 150, limitMW: 400, spread: 0.05, load: 0.8, call: dearCall, slowCall: slowCall}
+	slowLumpyDay  = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 1500, spread: 0.4, load: 0.97, call: dearCall, slowCall: slowCall}
+	transitDay    = day{areas: 4, units: 10, periods: 2, largestMW: 600, limitMW: 400, spread: 0.4, load: 0.7, call: dearCall, slowCall: slowCall}
+	slowScarceDay = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 1500, spread: 0.05, load: 0.97, call: dearCall, slowCall: slowCall}
+
+	twoEnginesDay    = day{areas: 2, units: 10, periods: 3, largestMW: 1200, limitMW: 100, spread: 1.5, load: 0.5, call: dearCall, engines: 2}
+	fourEnginesDay   = day{areas: 4, units: 10, periods: 3, largestMW: 1200, limitMW: 400, spread: 0.4, load: 0.5, call: brisk, engines: 4}
+	scarceEnginesDay = day{areas: 4, units: 10, periods: 1, largestMW: 150, limitMW: 400, spread: 0.4, load: 0.995, call: dearCall, slowCall: slowCall, engines: 4}
+	tightEnginesDay  = day{areas: 8, units: 10, periods: 2, largestMW: 150, limitMW: 400, spread: 0.4, load: 0.995, call: slowCall, engines: 8}
+	restingDay       = day{areas: 3, units: 10, periods: 2, largestMW: 400, limitMW: 400, spread: 1.5, load: 0.6, call: brisk, slowCall: slowCall, engines: 1}
+	spikyEngineDay   = day{areas: 2, units: 10, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: brisk, engines: 1, spikes: true}
+
+	congestedDay = day{areas: 3, units: 6, periods: 1, largestMW: 1200, limitMW: 1500, spread: 0.4, load: 0.7, call: dearCall, lineMW: 50}
+	slowLoopDay  = day{areas: 3, units: 10, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: dearCall, slowCall: slowCall, lineMW: 400}
+)
+
 func (d day) fleet(random *rand.Rand) *fleet {
 	f := &fleet{limitsMW: []float64{d.limitMW, d.limitMW}, quoteError: d.quoteError, spikes: d.spikes, offers: d.offers, states: make([]fleetState, 1)}
 	level, capacityMW := 20+25*random.Float64(), 0.0

@@ -24,7 +24,7 @@ type essentials struct {
 func (r *Run) essentials() essentials {
 	e := essentials{Run: r.shared, Over: len(r.Branches) == 0}
 	run := &e.Run
-	run.Branches, run.Doubted = nil, nil
+	run.Branches = nil
 	if r.Equilibrium != nil {
 		run.Equilibrium = new(*r.Equilibrium)
 		run.Equilibrium.Market = r.Equilibrium.Market.thinned(false)
@@ -77,7 +77,7 @@ type resumable interface{ withoutOpenRound() stage }
 
 func (p *pricing) withoutOpenRound() stage {
 	p = new(*p)
-	p.Heard, p.Test, p.Certificate = nil, nil, nil
+	p.Heard, p.Test = nil, nil
 	return p
 }
 
@@ -91,11 +91,7 @@ func (f *fixing) withoutOpenRound() stage {
 	return f
 }
 
-func (c *confirming) withoutOpenRound() stage {
-	c = new(*c)
-	c.Certificate = nil
-	return c
-}
+func (c *confirming) withoutOpenRound() stage { return c }
 
 func (p *planning) withoutOpenRound() stage { return p }
 
@@ -116,7 +112,7 @@ func (m *market) thinned(withPlans bool) *market {
 			a.Latest, a.Stated, a.BoundMultipliers = point{}, statement{}, nil
 		}
 		a.Curve = point{rounded(a.Curve.ExportsMW), rounded(a.Curve.Multipliers)}
-		a.Terms, a.Firmness, a.MarginalCosts, a.AskedBefore, a.PlannedBeforeMW = point{}, rounded(a.Firmness), nil, nil, nil
+		a.Terms, a.Firmness, a.MarginalCosts = point{}, rounded(a.Firmness), nil
 		if a.Penalty.Net != nil {
 			weights := rounded(table.Table{a.Penalty.Net, a.Penalty.Split})
 			a.Penalty = penalty{weights[0], weights[1]}
@@ -153,7 +149,7 @@ func (r *Run) refill(m *market, withPlans bool) {
 
 func (e essentials) resume() *Run {
 	r := &Run{shared: e.Run}
-	if r.Budget.ReliefEnds = 0; e.Over {
+	if e.Over {
 		if r.link(); r.Equilibrium != nil {
 			r.refill(r.Equilibrium.Market, false)
 		}

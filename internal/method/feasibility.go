@@ -4,66 +4,33 @@ import (
 	"math"
 	"slices"
 
-	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
-// A feasibilityCheck brings the relaxations together under growing weights, until they agree exactly
-// or their prices run away. Pricing stops on money, so a lack of a few MW in a large system can pass
-// unseen. That is worth finding out once the first attempt has come to nothing, and not before.
-type feasibilityCheck struct {
-	Rounds, RoundsSinceTry int
-	Certificate            *certificate
-	// Guess is set if some area has a stand-in, and so cannot take those rounds. It is the one direction that is tried.
-	Guess table.Table
-}
+// Pricing stops on money, so a lack of a few MW in a large system can pass unseen. It shows when the pump cannot close it.
 
-// feasibilityInDoubt waits for a second failure in a real network, whose relaxations take minutes to agree exactly.
-// Beside a stand-in the check is one call, so there is nothing to wait for, and even a hurried run makes one such call.
-func feasibilityInDoubt(b *branch) bool {
-	r := b.run
-	waits := r.Budget.ManyTies && r.Budget.dear() && b.Attempt.Number == 0 && b.Market.every(called)
-	inTime := !r.Budget.hurried() || !b.Market.every(called) && !r.Guessed
-	return r.Best == nil && !r.FeasibilityChecked && inTime && !waits && r.Settings.Price.FeasibilityRounds > 0
-}
-
-func startFeasibilityCheck(b *branch) stage {
-	b.run.FeasibilityChecked = true
-	f := &feasibilityCheck{}
-	if !b.Market.every(called) {
-		f.Guess = b.Stage.(*confirming).Pump.unbalancedZones(b)
-	}
-	b.returnToEquilibrium()
-	return f
-}
-
+// noteMiss counts the rounds in a row in which every area has had its say, and that have closed nothing.
 func (c *confirming) noteMiss(b *branch) {
-	mw := b.Market.totalMismatchMW()
-	if c.PinnedRound == b.StageRounds {
-		c.MissedMW = mw
-	}
-	if c.Dear || b.Market.every(called) {
-		if c.Stalls++; c.StalledMW == 0 || mw < c.StalledMW-toleratedMW/2 {
+	if mw := b.Market.totalMismatchMW(); c.PinnedRound == b.StageRounds || b.Market.every(called) {
+		if c.Stalls++; c.MissedMW == 0 || mw < c.MissedMW-toleratedMW/2 {
 			c.Stalls = 0
 		}
-		c.StalledMW, c.Dear = mw, false
+		c.MissedMW = mw
 	}
 }
 
-// triesAProof asks for the same guess in the middle of an attempt, once in a run, if two dear calls or a few cheap ones in a
-// row have closed nothing. To wait for the attempt's end would take most of the time, and in a large system the
-// feasibility stage may not find the direction in its rounds.
+// triesAProof opens a certificate, once in each attempt of a run that has no agreement, when the pump stalls or is given up.
 func (c *confirming) triesAProof(b *branch) bool {
-	r, enough := b.run, 2
-	if !r.Budget.anySlow() && !r.Budget.roundsAreLong() {
-		enough = r.Settings.Confirm.ExactRounds
+	r, enough := b.run, b.run.Settings.Confirm.ExactRounds
+	if r.Budget.anySlow() || r.Budget.roundsAreLong() {
+		enough = 2
 	}
-	if c.Stalls < enough || r.Best != nil || r.Guessed || !b.isMain() || holding(b) {
+	if c.Stalls < enough && !c.Pump.inVain(b) || c.TriedAProof || r.Best != nil || holding(b) {
 		return false
 	}
-	r.Guessed, c.Certificate = true, askAlong(b, c.Pump.unbalancedZones(b))
-	b.StageRounds-- // It is no round of the pump.
+	c.TriedAProof = true
+	askAlong(b, c.Pump.unbalancedZones(b))
 	return true
 }
 
@@ -96,7 +63,7 @@ func (p *pump) unbalancedZones(b *branch) table.Table {
 				direction[k][t] = sign
 			}
 		}
-		for n := 0; n < len(zone); n++ {
+		for n := 0; n < len(zone) && b.Attempt.Number%2 == 0; n++ { // Every other attempt allows for networks that cannot pass it.
 			for i, end := range zone[n].Ends[:zone[n].Ties] {
 				direction[end.Tie][t] = sign
 				if m.isFree(end.Tie, t) {
@@ -110,47 +77,4 @@ func (p *pump) unbalancedZones(b *branch) table.Table {
 	}
 	middles := direction.Map(func(k, t int) float64 { return direction[k][t] * (1 - math.Abs(tolls[k][t])/2) })
 	return append(middles, m.coupling.ShadowPrices(m.FlowsMW, tolls)...)
-}
-
-func (*feasibilityCheck) name() stageName { return feasibilityStage }
-
-func (f *feasibilityCheck) step(b *branch) event {
-	if f.Certificate.proves(b) {
-		return infeasible
-	}
-	if f.Guess != nil {
-		if f.Certificate != nil {
-			return finished
-		}
-		f.Certificate = askAlong(b, f.Guess)
-		return pending
-	}
-	f.Certificate = nil
-	m, s := b.Market, b.run.Settings
-	m.clear()
-	switch agreed := m.mismatchMW() <= toleratedMW && !m.anywhere((*area).shortIn); {
-	case f.Rounds > 0 && agreed, f.Rounds >= s.Price.FeasibilityRounds:
-		return finished
-	case f.RoundsSinceTry >= s.Confirm.RoundsPerTry && m.mayBeInfeasible():
-		f.Certificate, f.RoundsSinceTry = askForCertificate(b), 0
-	default:
-		f.Rounds, f.RoundsSinceTry = f.Rounds+1, f.RoundsSinceTry+1
-		b.ask(priceTask)
-	}
-	return pending
-}
-
-func (f *feasibilityCheck) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
-	if task.GetCertify() != nil {
-		f.Certificate.learn(a, answer)
-		return
-	}
-	b.Market.tighten(a, task.GetPrice().GetTerms(), answer)
-	// The weights double wherever the area is still off its targets (Tosserams et al. 2006).
-	b.Market.rescale(a, func(t int) float64 {
-		if slices.ContainsFunc(a.OffMW, func(row []float64) bool { return math.Abs(row[t]) > toleratedMW/2 }) {
-			return 2
-		}
-		return 1
-	})
 }

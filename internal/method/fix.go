@@ -23,8 +23,6 @@ type fixing struct {
 	Below     []*area
 	RungBelow int
 	Turns     turns
-	// Replanned says that a slow area has been asked for a plan that suits the others better.
-	Replanned bool
 }
 
 func startFixing(*branch) stage { return &fixing{Stride: 1} }
@@ -41,16 +39,12 @@ func (f *fixing) step(b *branch) event {
 	unitsAreFree, again := f.Rung <= len(s.RungsMW), f.worthRepricing(b, unrest)
 	switch {
 	case b.StageRounds == 0 && b.Attempt.Move != nil: // The first round only makes that move.
-	case b.StageRounds == 0 && again && slices.ContainsFunc(b.Market.Areas, pinned) && unrest > r.Settings.SlowAreas.PinningTolerance:
-		f.Repriced++ // A slow area's plan is a rounding too, and the others make up for it first.
 	case b.StageRounds == 0:
 		f.climb(b)
 	case (!again || f.Repriced > 1 && !b.Market.anywhere((*area).shortIn)) && outdone(b):
 		return stuck
 	case again:
 		f.Repriced++
-	case f.Rung == 0 && unrest > r.Settings.SlowAreas.RestTolerance && f.askForBetterPlan(b):
-		return pending
 	case f.Turns.Taken > 0 && f.Turns.Taken < len(r.Names):
 		f.Turns.Taken, f.Repriced = f.Turns.Taken+1, 0
 	case f.Turns.Taken > 0 && unrest > f.Turns.ClashUnrest:
@@ -98,23 +92,6 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 func hasRoom(b *branch) bool {
 	r := b.run
 	return b.Attempt.Number == 0 && b.Market.every(called) && !r.Coupling.Meshed() && r.within(max(b.Market.optimalityResidual(), b.Market.gap()), min(r.Settings.Improve.NarrowGap*r.Budget.haste(), r.Settings.Improve.WideGap))
-}
-
-// askForBetterPlan is for when a slow area's plan strains the others although they have fixed no unit. Their prices
-// now show where, which those of the equilibrium did not. The side attempts meanwhile make do with the old plan.
-func (f *fixing) askForBetterPlan(b *branch) bool {
-	if f.Replanned || b.Attempt.Move != nil || b.run.Budget.late() {
-		return false
-	}
-	tasks := slowAreasTasks(b)
-	if len(tasks) == 0 {
-		return false
-	}
-	startSideAttempts(b)
-	f.Replanned, f.Repriced, b.Market = true, 1, b.Market.withCurvesOf(b.run.Equilibrium.Market.Areas)
-	b.Market.stiffen(b.run.Settings.Fix.Stiffness)
-	b.ask(func(a *area) *pb.Task { return tasks[a.Index].task })
-	return true
 }
 
 // climb goes on to a further rung. When time is short it goes as far as the remaining rounds demand.

@@ -1,9 +1,6 @@
 package method
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // A run whose gap is wide keeps its best agreement and goes on making attempts. This file says for how long.
 // journal/improving.md has the measurements.
@@ -30,14 +27,11 @@ func worthAnotherAttempt(b *branch) bool {
 	if !b.isMain() {
 		return b.Attempt.Called
 	}
-	if r.Best == nil || r.relieving() && !b.Relieved { // A side branch is at it, and would end with this one.
+	if r.Best == nil {
 		return true
 	}
 	if r.Best.Held && r.Attempts == 1 && !r.Budget.dear() && !r.Budget.late() {
 		return true // One unlucky attempt is too little evidence that flows with a wide gap should stay.
-	}
-	if r.Attempts == 1 && worthReplanning(b) {
-		return true
 	}
 	patience := min(s.Patience*r.Best.provenGap()/r.goodEnoughGap(), float64(s.MostFailures))
 	// Few areas have few schedules to try, and trading finds the good ones sooner than moves do.
@@ -50,15 +44,6 @@ func worthAnotherAttempt(b *branch) bool {
 		patience = math.Floor(patience / (crowd * crowd * crowd))
 	}
 	return float64(r.Attempts-r.LastGainAt) < patience && r.Budget.mayImprove()
-}
-
-// worthAnotherPlan reports whether the slow areas' plans leave a gap that only they can narrow. It is asked
-// before the first attempt, since new plans bring new bounds, and gaps against two bounds cannot be compared.
-func worthAnotherPlan(b *branch, e *equilibrium) bool {
-	r, s := b.run, b.run.Settings.SlowAreas
-	narrowing := r.SlowCalls.LastGap == 0 || e.SlowGap < s.WorthwhileShare*r.SlowCalls.LastGap
-	return slices.ContainsFunc(e.Market.Areas, hasTangent) && narrowing && r.Budget.mayPlanAgain() &&
-		e.SlowGap > max(r.Settings.Improve.GoodEnoughMoney, max(s.WideGap, r.Settings.Improve.WideGap)*e.ValueTraded)
 }
 
 // startMoreAttempts has the main branch's next attempt made beside some others, on the areas' spare workers.

@@ -59,21 +59,17 @@ func (m *market) temper(a *area, asked point) {
 // learnByRounds takes in a plan as pricing takes in a relaxed answer. The weights also grow a little with
 // each call, as in target cascading, because whole plans have no prices at which they agree exactly.
 func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
-	s := m.settings.IntegerOnly
-	growth := 1 + s.Growth*max(1, float64(calls)/s.PatientCalls)
-	a.Curve = asked.toward(a.Latest, m.settings.Price.Step)
-	// Over-relaxation goes round in circles where a supply curve has a step, and bids that are coarse add to that.
-	if calls > s.OverRelaxedCalls || m.LeastWeights != nil {
-		plain, turned := asked.toward(a.Latest, admmStep), func(t int) bool { return !a.priceIsDrifting(t) }
-		a.Curve = point{splice(turned, plain.ExportsMW, a.Curve.ExportsMW), splice(turned, plain.Multipliers, a.Curve.Multipliers)}
+	s, step := m.settings.IntegerOnly, m.settings.Price.Step
+	if float64(calls) > s.StrictCalls+1 { // Over-relaxation goes round in circles where a supply curve has a step.
+		step = admmStep
 	}
-	balanced := s.BalanceTolerance * m.valueTraded()
+	a.Curve = asked.toward(a.Latest, step)
 	m.followSecants(a, earlier, uint32(calls))
 	m.stiffenWhereStuck(a, earlier, asked)
 	m.setPenalty(a, func(t int) (net, split float64) {
-		net, split = growth*a.Penalty.Net[t], growth*a.Penalty.Split[t]
+		net, split = (1+s.Growth)*a.Penalty.Net[t], (1+s.Growth)*a.Penalty.Split[t]
 		// Its bids hold the split between its ties stiffly. If that has a price, a softer curve would overshoot.
-		if m.splitHasAPrice(a, t) {
+		if prices := a.Latest.Multipliers[:a.Ties]; slices.ContainsFunc(prices, func(row []float64) bool { return !m.alike(row[t], prices[0][t], m.settings.Price.ZoneSpreads[0]) }) {
 			split = max(split, net)
 		}
 		if !a.IntegerOnly {
@@ -81,20 +77,7 @@ func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 		}
 		// Under any steeper weights the stopping test could pass at prices that are far apart.
 		steepest := m.steepest(a, a.Curve.Multipliers, t)
-		// But a lack that keeps the test from passing must be able to double the price in a call, however small it is.
-		price, lackMW := m.usualPrice(a, a.Curve.Multipliers, t), max(math.Abs(m.lackingMW(t)), m.noiseMW(a))
-		if len(a.AskedBefore) > 1 && m.priceHasFarToGo(a, t) && (lackMW-m.noiseMW(a))*price > balanced {
-			steepest = max(steepest, price/lackMW)
-		}
 		return min(net, steepest), min(split, steepest)
-	})
-}
-
-// splitHasAPrice reports whether the area's latest prices differ between its ties.
-func (m *market) splitHasAPrice(a *area, t int) bool {
-	prices := a.Latest.Multipliers[:a.Ties]
-	return slices.ContainsFunc(prices, func(row []float64) bool {
-		return math.Abs(row[t]-prices[0][t]) > slices.Max(m.settings.Price.ZoneSpreads)*m.TypicalPrice
 	})
 }
 
@@ -114,43 +97,22 @@ func (c *confirming) enginePremium(b *branch, a *area) float64 {
 func (r *Run) replans(a *area) bool { return a.IntegerOnly && a.StandIn && !r.isHeld(a.Index) }
 
 // plansAgain reports whether an attempt is to begin with new plans, because the same targets would only lead
-// an engine to the same plan. Where other areas can search without them, dear calls are spent on it only once.
+// an engine to the same plan. Where other areas can search without them, only quick calls are spent on it.
 func plansAgain(b *branch) bool {
 	r, n := b.run, b.Attempt.Number
-	return n > 0 && slices.ContainsFunc(b.Market.Areas, r.replans) && (r.Best == nil || nobodyFixes(b) ||
-		n == 1 && worthReplanning(b) || !r.Budget.anySlow() && n%r.Settings.IntegerOnly.ReplanEvery == 1)
-}
-
-// worthReplanning reports whether money was lost in confirming, and there is time to win it back. If every area
-// is integer-only, a wide gap shows that, since it holds no slack of a relaxation.
-func worthReplanning(b *branch) bool {
-	r := b.run
-	lost := b.Market.every(integerOnly) || slices.ContainsFunc(b.Market.Areas, integerOnly) && !r.within(r.Best.GapBound, r.Settings.IntegerOnly.LostGap)
-	return lost && r.Settings.Improve.MostTime < 0 && !r.Budget.hurried()
+	return n > 0 && slices.ContainsFunc(b.Market.Areas, r.replans) && (r.Best == nil || nobodyFixes(b) || !r.Budget.anySlow() && n%r.Settings.IntegerOnly.ReplanEvery == 1)
 }
 
 // startReplanning has the integer-only areas take some more rounds, under other weights in each attempt.
 func startReplanning(b *branch) stage {
-	r, stiffness := b.run, b.run.Settings.IntegerOnly.Stiffness
+	stiffness := b.run.Settings.IntegerOnly.Stiffness
 	for _, a := range b.Market.Areas {
-		if !a.IntegerOnly {
-			continue
-		}
-		a.ByRounds, b.Attempt.Replanned = true, true
-		b.Market.stiffenArea(a, stiffness[b.Attempt.Number%len(stiffness)])
-		if b.Attempt.Number == 1 {
-			r.Budget.allowCalls(a.Index, r.Settings.Time.LaterCalls)
+		if a.IntegerOnly {
+			a.ByRounds, b.Attempt.Replanned = true, true
+			b.Market.stiffenArea(a, stiffness[b.Attempt.Number%len(stiffness)])
 		}
 	}
 	return &planning{Again: true}
-}
-
-// rescaleMoney sets the money scale from the first plans, where no area could quote.
-func (m *market) rescaleMoney() {
-	if price := m.quotedPrice(); price > 0 {
-		m.TypicalPrice, m.Unquoted = price, false
-	}
-	m.openPenalties()
 }
 
 // noGapBound says why the best agreement's gap is only an estimate, or returns "" if it is proven.

@@ -32,7 +32,7 @@ func (d day) withDomain(seed uint64) (*pb.Grid, map[string]*fleet) {
 
 func (m *trial) limitImports(weight, mw float64) {
 	m.grid.Limits = []*pb.Limit{{Name: "imports", NetExports: []*pb.Limit_Weight{{Name: "hub", Series: []float64{-weight}}}, LimitMw: []float64{mw}}}
-	m.run = New(Problem{Grid: m.grid, Settings: testSettings()})
+	m.run = New(Problem{Grid: m.grid})
 }
 
 // The hub would import 300 MW. At a toll of 7.2 it takes 36 MW less from the east, and 30 MW less from the west.

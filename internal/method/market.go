@@ -18,19 +18,16 @@ type market struct {
 
 	// TypicalPrice sets the money scale. It is zero until the first answers are in.
 	TypicalPrice float64
-	// Unquoted says that it only holds the place of one, because no area quoted any price.
-	Unquoted bool
-	FlowsMW  table.Table
+	FlowsMW      table.Table
 	// RampRents are those of the latest clearing, with the limits' prices.
 	RampRents table.Table
 	// BoundLimitPrices are the limits' prices in the areas' BoundMultipliers.
 	BoundLimitPrices table.Table
-	// LeastWeights, unless it is nil, has a floor for each period's weights on net export, and StrainedMW the move that it
-	// is for: see refute.go.
-	LeastWeights, StrainedMW []float64
-	// MostWeights, unless it is nil, has a ceiling or zero for each period's weights while pricing: see swings.go.
-	MostWeights []float64
-	Areas       []*area
+	// Streaks counts, for each period, the slow calls in a row before which power was lacking, or if negative in surplus.
+	// LackedMW is what was lacking before the last.
+	Streaks  []float64
+	LackedMW []float64
+	Areas    []*area
 }
 
 // An area is all that a market knows of one. Its tables are signed as its exports.
@@ -71,7 +68,7 @@ type area struct {
 	Stated statement
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
-	// MarginalCosts are the multipliers of the last plan that it was asked to confirm: see refute.go.
+	// MarginalCosts are the multipliers of the last plan that it was asked to confirm: see relief.go.
 	MarginalCosts table.Table
 
 	// Known says that its curve comes from an answer of its own, in this run or an earlier one.
@@ -83,9 +80,6 @@ type area struct {
 	// IntegerOnly says that it has no relaxation. ByRounds says that its plans are rounds of ADMM, and
 	// Unproven that its residual is measured against an earlier plan, for want of a bound.
 	IntegerOnly, ByRounds, Unproven bool
-	// AskedBefore has the multipliers of its last few plans, oldest first: see integerstop.go. PlannedBeforeMW has the
-	// exports of as many before the latest: see swings.go.
-	AskedBefore, PlannedBeforeMW []table.Table
 }
 
 // A point pairs an area's exports with the multipliers that call for them.
@@ -264,4 +258,9 @@ func (a *area) share(i int) float64 {
 		return 0.5
 	}
 	return 1
+}
+
+// chosen lists the areas for which something holds.
+func (m *market) chosen(holds func(*area) bool) []*area {
+	return slices.DeleteFunc(slices.Clone(m.Areas), func(a *area) bool { return !holds(a) })
 }

@@ -57,14 +57,6 @@ func (m *market) joinsNetworks(tie coupling.Tie) bool {
 	return m.steers(m.Areas[tie.Sides[0].Area]) && m.steers(m.Areas[tie.Sides[1].Area])
 }
 
-// onTies leaves out the market flows.
-func (a *area) onTies(p point) point {
-	if p.ExportsMW == nil {
-		return p
-	}
-	return point{p.ExportsMW[:a.Ties], p.Multipliers[:a.Ties]}
-}
-
 // lawfulPrices are the proving prices in a grid with loops, where the prices on an area's ties may truly
 // differ. An area's split between its ties costs nothing until a line is full, so any error in those
 // differences would lower its bound by much. So the market is cleared with nearly flat curves for the split.

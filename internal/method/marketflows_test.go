@@ -20,7 +20,7 @@ func twoNetworks(t *testing.T) (*branch, *area) {
 			Name: name, FromArea: "a", ToArea: "b", LimitMw: []float64{100}, ReverseLimitMw: []float64{100}, Reactance: proto.Float64(0.1),
 		})
 	}
-	b := New(Problem{Grid: grid, Settings: testSettings()}).Branches[0]
+	b := New(Problem{Grid: grid}).Branches[0]
 	m := b.Market
 	m.TypicalPrice = 10
 	for _, a := range m.Areas {

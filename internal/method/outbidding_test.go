@@ -12,7 +12,7 @@ func TestACertificateThatRestsOnAPriceIsOutbidAsFarAsTheSolverCopes(t *testing.T
 		hub.relaxedMW, hub.committedMW, east.relaxedMW, east.committedMW = -200, -200, 150, 150
 		east.cannotIgnoreCosts, east.failsAbove = true, failsAbove
 		m.watch = func() {
-			if m.in(outbiddingStage) {
+			if m.main().outbidding() {
 				var err error
 				if m.run, err = Restore(m.run.Checkpoint()); err != nil {
 					t.Fatal(err)
@@ -38,18 +38,8 @@ func TestACertificateStillRefusesTheRunIfASolverHangsAtAHigherPrice(t *testing.T
 	hub, east := m.traders["hub"], m.traders["east"]
 	hub.relaxedMW, hub.committedMW, east.relaxedMW, east.committedMW = -200, -200, 150, 150
 	east.cannotIgnoreCosts = true
-	m.answers = func(Call) bool { return !m.in(outbiddingStage) }
+	m.answers = func(Call) bool { return !m.main().outbidding() }
 	if _, failure := m.playUntilDeadline(); failure == nil || !strings.Contains(failure.Reason, "not ruled out") {
 		t.Errorf("after %v the failure is %v", m.now, failure)
-	}
-}
-
-func TestTheMoneyScaleIsNotRaisedUntilPricesCannotCrossTheBorder(t *testing.T) {
-	for typical, raised := range map[float64]bool{50: true, 5e4: true, 5e7: false} {
-		m, c := newTrial(t, 1).main().Market, &certificate{Priced: map[int]bool{0: true}}
-		m.TypicalPrice, m.Areas[0].Terms.Multipliers = typical, rows(2*rescaledPrices*typical)
-		if c.outgrowsTheScale(m) != raised {
-			t.Errorf("a typical price of %g is raised: %v", typical, !raised)
-		}
 	}
 }

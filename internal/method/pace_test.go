@@ -12,7 +12,7 @@ import (
 // slowAmongSixty plays 30 rounds of calls that take 0.2 to 5 s by the area's size, give or take a third, and now and then twice
 // that. The first few areas take 40 s. It returns how often each area was found slow or overdue.
 func slowAmongSixty(seed uint64, stragglers int, load float64) []int {
-	b, random := &budget{settings: testSettings(), Paces: make([]pace, 60), Span: 6 * time.Minute}, rand.New(rand.NewPCG(seed, 0))
+	b, random := &budget{settings: DefaultSettings(), Paces: make([]pace, 60), Span: 6 * time.Minute}, rand.New(rand.NewPCG(seed, 0))
 	found := make([]int, len(b.Paces))
 	for range 30 {
 		for area := range b.Paces {

@@ -25,8 +25,7 @@ func (m *market) setPenalty(a *area, weights func(t int) (net, split float64)) {
 	p := penalty{make([]float64, m.coupling.Periods), make([]float64, m.coupling.Periods)}
 	for t := range p.Net {
 		net, split := weights(t)
-		net, split = min(net, m.mostWeight(t)), min(split, m.mostWeight(t))
-		p.Net[t] = table.Clamp(max(net, m.leastWeight(t)), s.Softest*opening, s.Stiffest*opening)
+		p.Net[t] = table.Clamp(net, s.Softest*opening, s.Stiffest*opening)
 		if a.Ties == 1 { // It has no split, so no secant would ever bring this weight down again.
 			split = s.OpeningSplitShare * p.Net[t]
 		}

@@ -17,11 +17,11 @@ func TestSecantFactors(t *testing.T) {
 	}{
 		{"net export answers a common price", table.Table{{500}, {500}}, table.Table{{-200}, {-200}}, 2, 1},
 		{"the split answers a difference", table.Table{{1000}, {-1000}}, table.Table{{-50}, {50}}, 1, 0.5},
-		{"a vertical curve counts for no more than the cap", table.Table{{0}, {0}}, table.Table{{-900}, {-900}}, testSettings().Penalty.StuckGrowth, 1},
+		{"a vertical curve counts for no more than the cap", table.Table{{0}, {0}}, table.Table{{-900}, {-900}}, DefaultSettings().Penalty.StuckGrowth, 1},
 		{"a move within the noise teaches nothing", table.Table{{0}, {0}}, table.Table{{-0.001}, {-0.001}}, 1, 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			m := &market{coupling: &coupling.Coupling{Periods: 1}, settings: testSettings(), TypicalPrice: 200}
+			m := &market{coupling: &coupling.Coupling{Periods: 1}, settings: DefaultSettings(), TypicalPrice: 200}
 			m.settings.Penalty.Trust = 1
 			a := &area{Ends: make([]coupling.End, 2), Ties: 2, CapacityMW: 1000, Latest: point{c.exportsMW, c.prices}}
 			a.Penalty = penalty{Net: []float64{0.1}, Split: []float64{0.1}}

@@ -40,8 +40,6 @@ type slowCalls struct {
 	LeastDistance float64
 	// Proofs counts the certificates that were asked for at hopeless prices.
 	Proofs int
-	// LastGap is the slow areas' part of the gap for which they were last called again.
-	LastGap float64
 	// InterruptedAt is the pace of the area for which an attempt was last given up.
 	InterruptedAt time.Duration
 }
@@ -54,9 +52,7 @@ func startPlanning(b *branch) stage {
 	if most := b.run.Settings.SlowAreas.MostSetbacks; calls.Setbacks == most && !b.run.Budget.affordsWaiting() {
 		calls.Setbacks = most - 1 // The stand-ins are then the only way to be in time.
 	}
-	if calls.Count > b.run.Settings.IntegerOnly.SwingingCalls && !plansHaveSettled(b) {
-		b.Market.dampSwings()
-	}
+	b.Market.noteStreaks()
 	calls.Count++
 	return &planning{Blind: b.Market.every(func(a *area) bool { return !a.Known || len(a.Ends) == 0 })}
 }
@@ -72,8 +68,9 @@ func (p *planning) step(b *branch) event {
 		}
 	case b.StageRounds > 0:
 		if p.Blind {
-			m.rescaleMoney()
+			b.run.rescale(m, m.quotedPrice())
 		}
+		m.followLack(p.Blind)
 		return finished
 	case p.Blind:
 		m.stiffen(m.settings.IntegerOnly.BlindStiffness)
@@ -83,26 +80,30 @@ func (p *planning) step(b *branch) event {
 		if called(a) || p.Again && !a.IntegerOnly {
 			return nil
 		}
-		// Two slow neighbours plan at the same moment, so neither can follow the other.
-		premiums := a.Terms.ExportsMW.Map(func(i, _ int) float64 {
-			if other, _ := m.neighbour(a, i); other != a && other.StandIn && a.Known && other.Known && !a.ByRounds && !other.ByRounds {
-				return m.settings.SlowAreas.Premium * m.TypicalPrice
-			}
-			return 0
-		})
-		terms := a.terms()
-		if !a.ByRounds {
-			terms = m.planTerms(a)
-		}
-		if a.IntegerOnly {
-			m.foldNetWeights(a, terms)
-		}
-		return &pb.Task{Kind: &pb.Task_Plan{Plan: &pb.PlanTask{Terms: terms, Exploring: a.ByRounds, Premiums: premiums.Flatten()}}}
+		return m.planTask(a)
 	})
 	if p.Again && len(b.Calls) == 0 { // The engines have since said that they are none.
 		return replanned
 	}
 	return pending
+}
+
+func (m *market) planTask(a *area) *pb.Task {
+	// Two slow neighbours plan at the same moment, so neither can follow the other.
+	premiums := a.Terms.ExportsMW.Map(func(i, _ int) float64 {
+		if other, _ := m.neighbour(a, i); other != a && other.StandIn && a.Known && other.Known && !a.ByRounds && !other.ByRounds {
+			return m.settings.SlowAreas.Premium * m.TypicalPrice
+		}
+		return 0
+	})
+	terms := a.terms()
+	if !a.ByRounds {
+		terms = m.planTerms(a)
+	}
+	if a.IntegerOnly {
+		m.foldNetWeights(a, terms)
+	}
+	return &pb.Task{Kind: &pb.Task_Plan{Plan: &pb.PlanTask{Terms: terms, Exploring: a.ByRounds, Premiums: premiums.Flatten()}}}
 }
 
 func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
@@ -117,11 +118,8 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if a.IntegerOnly {
 		m.temper(a, asked)
 	}
-	if b.run.SlowCalls.Count > m.settings.IntegerOnly.GuessingCalls {
-		m.noteHistory(a, earlier, asked)
-	}
 	if a.ByRounds && a.Known {
-		m.learnByRounds(a, earlier, asked, b.run.SlowCalls.Count)
+		m.learnByRounds(a, earlier, asked, int(b.run.Solves[a.Index]))
 	} else {
 		a.Curve, a.OffMW = a.Latest, nil
 	}

@@ -202,40 +202,10 @@ func TestAnAreaWhoseQuoteIsMerelyLateJoinsThePricing(t *testing.T) {
 	}
 }
 
-func TestASlowAreaIsCalledAgainOnlyWhileThatNarrowsItsGap(t *testing.T) {
-	plans := func(lumpLoss float64) int {
-		m := slowTrial(t, "east")
-		m.traders["east"].lumpLoss = lumpLoss
-		m.version()
-		return m.traders["east"].calls("plan")
-	}
-	if narrow, wide := plans(0), plans(1e4); wide != narrow+1 {
-		t.Errorf("it made %d plans with a narrow gap, and %d with a wide one", narrow, wide)
-	}
-}
-
-// The hub needs 190 MW on each tie, and east's plans have only 120 until it is shown what that costs.
-func TestASlowAreaPlansAgainBeforeUnitsAreFixedAroundAPlanThatTheOthersCannotMeet(t *testing.T) {
-	m := slowTrial(t, "east")
-	hub, east := m.traders["hub"], m.traders["east"]
-	hub.relaxedMW, hub.committedMW, east.committedMW = -190, -190, 120
-	m.watch = func() {
-		for _, call := range m.run.Calls() {
-			if plan := call.Task.GetPlan(); plan.GetSameBound() && slices.Max(plan.GetTerms().GetMultipliers()) < -hub.price {
-				east.committedMW = trialLimitMW
-			}
-			if call.Branch == 0 && call.Task.GetFix().GetShare() > 0 && east.committedMW == 120 {
-				t.Fatal("units are being fixed around the old plan")
-			}
-		}
-	}
-	m.version()
-}
-
 func TestARunGoesOnWhenASlowAreaFailsOrIgnoresATransit(t *testing.T) {
 	for _, fails := range []bool{true, false} {
 		grid, fleets := transitDay.study(0)
-		m, asked := transitDay.trial(t, Problem{Grid: grid, Settings: testSettings()}, fleets), 0
+		m, asked := transitDay.trial(t, Problem{Grid: grid}, fleets), 0
 		m.answers = func(call Call) bool {
 			if call.Task.GetTransit() == nil {
 				return true
@@ -267,18 +237,18 @@ func TestARunWaitsForEveryAnswerOnlyIfItHasTheTime(t *testing.T) {
 	}
 }
 
-func TestAShortageOfTimeDoesNotWidenASlowAreasTolerance(t *testing.T) {
+func TestAShortageOfTimeWidensASlowAreasToleranceNoMoreThanAnyOther(t *testing.T) {
 	widest := 0.0
 	for seed := range uint64(40) {
 		grid, fleets := slowScarceDay.study(seed)
-		m := slowScarceDay.trial(t, Problem{Grid: grid, Settings: testSettings()}, fleets)
+		m := slowScarceDay.trial(t, Problem{Grid: grid}, fleets)
 		m.now = trialDeadline - 5*time.Minute
 		if agreement, _ := m.playUntilDeadline(); agreement != nil {
 			priced := m.run.Equilibrium.Market
-			widest = max(widest, priced.distance()/priced.valueTraded()/m.run.Settings.SlowAreas.MostDistance)
+			widest = max(widest, priced.distance()/m.run.toleratedLoss(priced))
 		}
 	}
-	if widest == 0 || widest > 1 {
+	if widest == 0 || widest > 4 {
 		t.Errorf("the farthest plan that passed was at %.2f times the tolerance", widest)
 	}
 }

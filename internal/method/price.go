@@ -1,7 +1,6 @@
 package method
 
 import (
-	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -21,9 +20,8 @@ type pricing struct {
 	// Setbacks counts all those that have taken the flows further apart.
 	Stalls, Setbacks int
 	Residual         float64
-	// Test or Certificate is set while the areas are answering for it.
-	Test        *stoppingTest
-	Certificate *certificate
+	// Test is set while the areas are answering for it.
+	Test *stoppingTest
 }
 
 func startPricing(*branch) stage { return &pricing{} }
@@ -31,8 +29,8 @@ func startPricing(*branch) stage { return &pricing{} }
 func (*pricing) name() stageName { return priceStage }
 
 func (p *pricing) step(b *branch) event {
-	m, s, test, certificate := b.Market, b.run.Settings.Price, p.Test, p.Certificate
-	p.Test, p.Certificate = nil, nil
+	m, s, test := b.Market, b.run.Settings.Price, p.Test
+	p.Test = nil
 	switch {
 	case test != nil && (p.converged(b) || p.onlyTheBoundIsLoose(b)):
 		loose := !p.converged(b)
@@ -40,10 +38,6 @@ func (p *pricing) step(b *branch) event {
 		e.Spikes = p.spikes(m)
 		if e.LooseBound = loose; m.every(called) && (b.run.Budget.ManyTies || loose) {
 			e.SlowGap = m.optimalityResidual()
-		}
-		if worthAnotherPlan(b, e) {
-			b.run.SlowCalls.LastGap = e.SlowGap
-			return needsPlans
 		}
 		if b.run.Equilibrium = e; b.run.Best != nil {
 			b.run.Best.EarlierBounds = true
@@ -57,40 +51,32 @@ func (p *pricing) step(b *branch) event {
 	case test != nil:
 		m.stiffen(s.Softening)
 		p.NextTest, p.FailedTests = p.Rounds+max(s.TestPause, p.Rounds/s.TestPauseDivisor), p.FailedTests+1
-	case certificate.proves(b):
-		return infeasible
-	case certificate.outgrowsTheScale(m):
-		b.run.rescale(b, m.TypicalPrice*outbiddingFactor)
-		return pending
-	case p.stalledOnItsScale(b):
-		b.run.rescale(b, m.largestPrice()/pricesAfterAStall)
-		return pending
-	case p.misled(b):
-		return misled
+	case len(p.Heard) > 0:
+		if p.correctScale(b); knowsNoPrices(b) {
+			return started
+		}
 	}
 
 	chooseStandIns(b)
 	m.clear()
-	priced := p.Rounds > 0 && test == nil && certificate == nil && m.every(func(a *area) bool { return a.StandIn || p.Heard[a.Index] })
+	priced := p.Rounds > 0 && test == nil && m.every(func(a *area) bool { return a.StandIn || p.Heard[a.Index] })
 	if priced {
-		p.adoptScale(b)
 		p.noteProgress(m)
 	}
 	testable := priced && p.Rounds >= p.NextTest && p.worthTesting(b)
 	// Prices can converge on a shortfall, since it is only a cost. Short of that, a slow call is too dear, until
 	// the prices are beyond any scarcity.
-	// An integer-only area answers without calling its engine.
-	cheap := m.every(func(a *area) bool { return called(a) || a.IntegerOnly })
 	// A proof can cost as much as all of pricing, and a scarce hour has high prices too. But those stay bounded, and its flows come together.
-	stalled := !m.every(called) || p.Stalls >= 2 && (m.pricesExceed(stalledPrices) || p.Rounds >= stalledRounds/3)
-	suspect := testable && m.anywhere((*area).shortIn) || !testable && (cheap && stalled && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
-	if suspect && len(m.Areas) > m.settings.Offers.MostAreas && !m.pricesExceed(rescaledPrices) && !m.anywhere((*area).shortIn) && p.flowsMeet(b) {
+	stalled := m.every(called) && p.Stalls >= 2 && (m.pricesExceed(stalledPrices) || p.Rounds >= stalledRounds)
+	suspect := testable && m.anywhere((*area).shortIn) || !testable && (stalled && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
+	if suspect && len(m.Areas) > m.settings.Offers.MostAreas && !m.pricesExceed(reachablePrices) && !m.anywhere((*area).shortIn) && p.flowsMeet(b) {
 		suspect = false // That is mostly a price spike. A small lack is proved after confirming, which spares many areas a dear call.
 	}
 	switch {
 	case priced && suspect && p.Rounds >= p.NextCertificate:
-		p.Certificate, p.NextCertificate = askForCertificate(b), p.Rounds+max(s.TestPause, p.Rounds/2)
-		if !cheap && m.pricesExceed(b.run.hopelessPrices()) {
+		askForCertificate(b)
+		p.Heard, p.NextCertificate = nil, p.Rounds+max(s.TestPause, p.Rounds/2)
+		if !m.every(called) && m.pricesExceed(b.run.hopelessPrices()) {
 			b.run.SlowCalls.Proofs++
 		}
 		if !m.every(called) { // Its direction changes little until the slow areas are heard again.
@@ -108,7 +94,7 @@ func (p *pricing) step(b *branch) event {
 			m.clear()
 		}
 		p.Heard = map[int]bool{}
-		b.ask(m.withTransits(priceTask))
+		b.ask(b.pricingTask)
 	}
 	return pending
 }
@@ -130,13 +116,13 @@ func priceTask(a *area) *pb.Task {
 // learn moves an area's curve toward its answer, and its penalty toward the slopes that it has shown.
 func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	switch m := b.Market; {
-	case task.GetCertify() != nil:
-		p.Certificate.learn(a, answer)
 	case task.GetBound() != nil:
 		if a.Unproven = answer.GetUnproven(); a.StandIn { // It went on from its plan, so this is the plan's residual.
 			bounded := *a.Plan
 			bounded.Residual, bounded.BoundState, a.Plan = a.Residual, a.State, &bounded
 		}
+	case task.GetPlan() != nil:
+		new(planning).learn(b, a, task, answer)
 	case task.GetPrice() != nil:
 		earlier, asked := a.Latest, m.asked(a, task.GetPrice().GetTerms())
 		m.record(a, answer)
@@ -154,13 +140,4 @@ func (p *pricing) relaxation(s PriceSettings) float64 {
 		return admmStep
 	}
 	return s.Step
-}
-
-// misled reports whether a run with a warm start would do better to start cold.
-func (p *pricing) misled(b *branch) bool {
-	if !b.run.Base.Warm || p.Rounds == 0 || b.run.SlowCalls.Count > 0 || pricesHaveConverged(b) {
-		return false
-	}
-	s, m := b.run.Settings.Warm, b.Market
-	return math.Abs(math.Log(m.quotedPrice()/m.TypicalPrice)) > math.Log(s.MisleadingFactor)
 }

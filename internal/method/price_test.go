@@ -49,7 +49,7 @@ func TestPricingRecoversFromPenaltiesThatAreFarTooSoft(t *testing.T) {
 func TestNoAgreementIsProved(t *testing.T) {
 	for name, mostMW := range map[string]float64{"while pricing": 150, "by 5 MW": 195, "once overlooked by the stopping test": 199} {
 		t.Run(name, func(t *testing.T) {
-			m, overlooked := newTrial(t, 1), mostMW == 199
+			m := newTrial(t, 1)
 			// The hub must import more than east can export.
 			m.traders["hub"].relaxedMW, m.traders["hub"].committedMW = -200, -200
 			m.traders["east"].relaxedMW, m.traders["east"].committedMW = mostMW, mostMW
@@ -59,9 +59,6 @@ func TestNoAgreementIsProved(t *testing.T) {
 			_, failure := m.play()
 			if failure == nil || failure.Refusal != pb.Run_REFUSAL_NO_AGREEMENT {
 				t.Fatalf("the failure is %v", failure)
-			}
-			if checked := m.run.FeasibilityChecked; checked != overlooked {
-				t.Errorf("feasibility was checked: %v", checked)
 			}
 			if !strings.HasSuffix(failure.Reason, ": tie east-hub in periods 0-1") {
 				t.Errorf("the reason is %q", failure.Reason)

@@ -10,23 +10,6 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
-// To a client, a return to pricing means that the run has started over.
-func TestAFeasibilityCheckIsNotReportedAsPricing(t *testing.T) {
-	m := edgy(t)
-	m.traders["east"].stubborn = true
-	m.watch = func() {
-		if m.in(feasibilityStage) {
-			m.traders["east"].stubborn = false
-			if got := m.run.Progress().GetStage(); got != pb.Progress_STAGE_FIX {
-				t.Fatalf("it is reported as %v", got)
-			}
-		}
-	}
-	if m.version(); !m.run.FeasibilityChecked {
-		t.Error("feasibility was never checked")
-	}
-}
-
 func TestTheTraceHasOneLineForEachRound(t *testing.T) {
 	m := newTrial(t, 1)
 	m.traders["west"].takes = each(3 * time.Second)

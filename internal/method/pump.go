@@ -146,7 +146,7 @@ func (p *pump) moveFlows(b *branch, shiftMW func(k, t int) float64) {
 	}
 	for _, a := range m.Areas {
 		// A slow area whose targets have left its plan is presumed to meet them, until it is next called.
-		if a.StandIn && !(a.Confirmed && a.within(toleratedMW/2)) {
+		if a.Pinned && !(a.Confirmed && a.within(toleratedMW/2)) {
 			a.Confirmed, a.Latest.ExportsMW = false, a.Terms.ExportsMW
 		}
 	}

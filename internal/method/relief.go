@@ -5,70 +5,81 @@ import (
 	"slices"
 )
 
-// To save calls, the others follow a slow area's last plan at almost any premium, and an engine soon meets its targets at
-// any premium too. But those flows are only near the optimum, and where an area's supply has a step, the last few MW can
-// cost more than all the rest: it sheds load, or backs down cheap units, to spare a neighbour a small change.
+// The stopping test values a mismatch at the present prices, and only confirming shows what it costs to close. Where an area's
+// supply has a step, its last few MW can cost more than all the rest, as when it sheds load. Areas that are called in every round
+// bid such a cost down against each other. One with a stand-in is called too seldom for that, and may have had the power to
+// spare. So once the cost is known, it is asked to close the same mismatch for less. journal/one-stand-in.md has the measurements.
 
-// worthRelieving reports whether even the best agreement has lost so much that this one is tried the other way round.
-func worthRelieving(b *branch) bool {
-	r := b.run
-	return mayRelieve(b) && !r.Budget.userTimeEndsIn(0) && !goodEnough(b) && !r.within(r.LeastGap, r.Settings.SlowAreas.RelievingGap)
+// needsRelief reports whether the flows that the areas have just confirmed are worth that.
+func needsRelief(b *branch) bool {
+	r, m := b.run, b.Market
+	first := !b.Attempt.Relieved && !holding(b) && (r.Best == nil || r.Best.Held)
+	return first && !m.every(called) && !r.Coupling.Meshed() &&
+		slices.ContainsFunc(m.Areas, func(a *area) bool { return r.strain(a) > 0 })
 }
 
-// mustRelieveNow is for an agreement whose last kilowatts are yet to be closed, but which would be published before that.
-func mustRelieveNow(b *branch) bool {
-	return !holding(b) && b.run.Budget.improvedLongEnough() && worthRelieving(b)
-}
-
-// mayRelieve allows it once in the main branch, and once in a side branch that comes to an agreement sooner.
-func mayRelieve(b *branch) bool {
-	done := slices.ContainsFunc(b.run.Branches, func(other *branch) bool { return other.Relieved && (other == b || !b.isMain()) })
-	return !done && b.run.Budget.affordsASlowCall() && !b.Market.every(called) && !b.run.Coupling.Meshed() &&
-		slices.ContainsFunc(b.Market.Areas, b.run.bearsTheLoss)
-}
-
-// bearsTheLoss reports whether the area's residual has grown by half of that gap since pricing ended, and moves at several
-// typical prices from the converged ones can account for that. What whole units lose is left to improving.
-func (r *Run) bearsTheLoss(a *area) bool {
+// strain is what an area's dearest MW cost beyond its converged price. It is zero unless moves at such prices have lost
+// much, or the area is an engine, whose plan was whole before it moved. What rounding loses is left to improving.
+func (r *Run) strain(a *area) (price float64) {
 	e := r.Equilibrium
 	if r.isHeld(a.Index) || a.MarginalCosts == nil || a.Ties == 0 {
-		return false
+		return 0
 	}
-	priced, strain := e.Market.Areas[a.Index], 0.0
+	priced, loss, movedMW := e.Market.Areas[a.Index], 0.0, toleratedMW
 	for t := range r.Coupling.Periods {
-		off := math.Abs(a.MarginalCosts[:a.Ties].Net(t)-priced.Curve.Multipliers[:a.Ties].Net(t)) / float64(a.Ties)
-		if off > r.Settings.Fix.TemperedPrices*e.Market.TypicalPrice {
-			strain += off * a.movedMW(priced.Latest.ExportsMW, t)
+		off := math.Abs(a.MarginalCosts.Net(t)-priced.Curve.Multipliers.Net(t)) / float64(a.Ties)
+		if mw := math.Abs(a.Latest.ExportsMW.Net(t) - priced.Latest.ExportsMW.Net(t)); off > r.Settings.Fix.TemperedPrices*e.Market.TypicalPrice || a.IntegerOnly && off > e.Market.TypicalPrice {
+			price, loss, movedMW = max(price, off), loss+off*mw, movedMW+mw
 		}
 	}
-	return min(strain, a.Residual-priced.Residual) > r.Settings.SlowAreas.RelievingGap/2*e.ValueTraded
+	if a.IntegerOnly && !r.Budget.dearToCall(a.Index) {
+		loss = math.Inf(1)
+	}
+	if min(loss, a.Residual-priced.Residual) <= max(r.Settings.SlowAreas.StrainShare*e.Market.valueOfExports(), r.Settings.Improve.GoodEnoughMoney) {
+		return 0
+	}
+	if a.IntegerOnly {
+		return max(price, (a.Residual-priced.Residual)/movedMW)
+	}
+	return price
 }
 
-// startRelieving confirms again. Those areas leave any flow that is dear at the converged prices, and the others are asked
-// to follow them, however slow they are. The run keeps the cheaper of the two agreements.
+// startRelieving confirms again. The strained areas leave any flow that is dear at the converged prices, and the slow ones
+// are offered half of what that has cost. The run keeps the cheaper of the two outcomes.
 func startRelieving(b *branch) stage {
-	r := b.run
-	b.Relieved = true
-	r.Budget.allowRelief()
-	calls := make([]int, len(b.Market.Areas))
-	for i, a := range b.Market.Areas {
-		if r.bearsTheLoss(a) {
+	r, m := b.run, b.Market
+	b.Attempt.Relieved = true
+	strains := make([]float64, len(m.Areas))
+	for i, a := range m.Areas {
+		if strains[i] = r.strain(a); strains[i] > 0 {
 			a.Confirmed, a.Latest.Multipliers = false, r.Equilibrium.Market.Areas[i].Curve.Multipliers
-		} else if a.IntegerOnly { // Under a soft premium it would only try again the plan that it has had to give up.
-			calls[i] = b.Stage.(*confirming).PinnedCalls[i]
 		}
 	}
 	c := startConfirming(b).(*confirming)
-	c.PinnedCalls = calls
-	c.Relieving, c.Pump.HeldUntil = true, -1
+	c.Strains, c.Pump.HeldUntil = strains, -1
 	c.Pump.Sharing = nil // It moves the flows a little past an area's answer, which is onto the next step.
 	return c
 }
 
-// relieving reports whether that is under way and still within its own time, which only a user's limit on improving cuts short.
+// inRelief keeps the premiums below that cost, and raises a stand-in's toward it. What the others have declined twice, a
+// strained area takes back.
+func (c *confirming) inRelief(a *area, t int, premium float64) float64 {
+	const twice = 4
+	switch misses := c.Pump.Misses[t]; {
+	case c.Strains == nil || misses > 2*twice:
+		return premium
+	case c.Strains[a.Index] > 0 && misses >= twice:
+		return max(premium, 2*c.Strains[a.Index])
+	case c.Strains[a.Index] > 0:
+		return min(premium, c.Strains[a.Index]/4)
+	case a.StandIn:
+		return slices.Max(c.Strains) / 2
+	}
+	return min(premium, slices.Max(c.Strains)/2)
+}
+
+// relieving reports whether that is under way. It is part of the first attempt, so the time for improving does not cut it short.
 func (r *Run) relieving() bool {
-	return r.Budget.elapsed() < r.Budget.ReliefEnds && !r.Budget.userTimeEndsIn(0) && slices.ContainsFunc(r.Branches, func(b *branch) bool {
-		c, ok := b.Stage.(*confirming)
-		return ok && c.Relieving
-	})
+	c, ok := r.Branches[0].Stage.(*confirming)
+	return ok && c.Strains != nil && r.Budget.affordsRelief()
 }

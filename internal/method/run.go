@@ -39,16 +39,8 @@ type shared struct {
 	// LastGainAt is that count when an agreement was last clearly the best so far.
 	Attempts, LastGainAt int
 	// NoOffer marks the areas that have declined to make an offer.
-	NoOffer            []bool
-	FeasibilityChecked bool
-	Guessed            bool
-	Surveyed           bool
-	// Stuck says that some attempt's confirming has been in vain.
-	Stuck bool
-	// Doubted is a certificate that rests on a price, on its way to the stage that outbids it.
-	Doubted *certificate
-	// Refutations counts the agreements that have sent the run back to pricing.
-	Refutations int
+	NoOffer  []bool
+	Surveyed bool
 	// Repricing says that the run has gone back to pricing by its own choice, with what a later stage had shown.
 	Repricing bool
 	// Rises says, by area, how much its answers have raised the prices: see blame.go.
@@ -136,8 +128,8 @@ func (r *Run) advance() {
 // mustEnd reports whether the run has failed, or must make do with the agreement that it has. The base
 // version's flows do not count as one that it has found.
 func (r *Run) mustEnd(b *branch) bool {
-	return r.Failure != nil || b.Stage != nil && b.Stage.name() != appraiseStage && r.canPublish() &&
-		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough() && !r.relieving())
+	return r.Failure != nil || b.Stage != nil && b.Stage.name() != appraiseStage && r.canPublish() && !r.relieving() &&
+		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough())
 }
 
 func (r *Run) stopSideBranches() {
@@ -198,8 +190,7 @@ func (r *Run) startOver() {
 	}
 	m.forgetStates()
 	main := &branch{Market: m, Round: r.Round}
-	r.Branches, r.Equilibrium, r.Best, r.Attempts, r.SlowCalls = []*branch{main}, nil, nil, 0, slowCalls{}
-	r.Budget.ReliefEnds, r.Repricing = 0, false
+	r.Branches, r.Equilibrium, r.Best, r.Attempts, r.SlowCalls, r.Repricing = []*branch{main}, nil, nil, 0, slowCalls{}, false
 	r.link()
 	main.follow(stateLost)
 }

@@ -82,8 +82,6 @@ type PriceSettings struct {
 	RunawayPrices, HopelessPrices float64
 	// A certificate of that leaves out the multipliers within so many typical prices, or this share of the largest.
 	OrdinaryPrices, OrdinaryShare float64
-	// The feasibility stage lasts at most so many rounds.
-	FeasibilityRounds int
 }
 
 // FixSettings are those of the fix stage. See journal/rungs.md and journal/polishing.md.
@@ -249,25 +247,15 @@ type SlowAreaSettings struct {
 	// or within the second share of its distance from its last answer, or after MostStaleness rounds.
 	RestTolerance, RestShare float64
 	MostStaleness            int
-	// It is not called again while that distance is within this share of the value traded. After the first call of
-	// a cold run the second share applies, because that plan was made for prices that rested on a guess.
-	MostDistance, FirstDistance float64
+	// It is not called again while that distance is within this share of the value traded.
+	MostDistance float64
 	// After the first number of calls that brought it no nearer, its plans become plain rounds of ADMM, which
 	// are slower but do not swing. After the second, the run waits for it in every round.
 	SetbacksBeforeRounds, MostSetbacks int
 	// It waits only if it has the time for so many rounds at that pace.
 	WaitingRounds int
-	// A first agreement that has lost this share of the value traded may refute the prices, but only so often in a run.
-	// The weights then stay above StrainShare of the slope that it showed.
-	RefutingGap, StrainShare float64
-	MostRefutations          int
-	// An agreement that has lost this share is confirmed once more, for the sake of the areas that bear the loss.
-	RelievingGap float64
-	// StrainedCalls is for how many slow calls after that each strained period has its prices tested.
-	StrainedCalls int
-	// Although the prices have converged, it is called again while its part of the gap is over this share of
-	// the value traded, and each call has cut that part to the second share.
-	WideGap, WorthwhileShare float64
+	// An area that has lost this share of the value traded by closing a mismatch is relieved.
+	StrainShare float64
 	// Its first terms are this much softer than the others' curve, since it may have far to go.
 	FirstSoftening float64
 	// Neither its stand-in nor its terms let a price double within less than this share of its ties'
@@ -278,9 +266,6 @@ type SlowAreaSettings struct {
 	Premium float64
 	// While confirming, the flows at its ties stay for so many rounds, while the others try to close.
 	HeldRounds int
-	// If its plan leaves them an estimated gap of this share of the value traded, they price again before they fix any unit.
-	// If they then do not come to rest, it plans once more.
-	PinningTolerance float64
 }
 
 // IntegerOnlySettings are for areas whose engines return only whole plans. See journal/integer-only.md.
@@ -295,20 +280,20 @@ type IntegerOnlySettings struct {
 	RestShare float64
 	// Where several such areas plan at once, their weights grow by this share in each call.
 	Growth float64
-	// The stopping test is as in SlowAreas.MostDistance for a lone area. The allowance for whole units is at most
-	// MostLumps of what is traded. Areas that plan by rounds have RoundsShare of both, since they move less in a call.
-	MostLumps, RoundsShare float64
+	// The stopping test allows for whole units, by at most this share of what is traded.
+	MostLumps float64
 	// The mean dual residual must be within this share of the usual price.
 	DualTolerance float64
-	// In each period, the primal residual of those that plan by rounds must be worth at most this share of the value traded,
-	// unless their price has turned back within the last DriftCalls. Turns in the first GuessingCalls say nothing.
-	BalanceTolerance          float64
-	DriftCalls, GuessingCalls int
-	// After OverRelaxedCalls, a period whose price has turned back takes ADMM's plain step. After SwingingCalls, its weights
-	// shrink if an engine's plan still jumps there.
-	OverRelaxedCalls, SwingingCalls int
-	// After so many calls the weights grow faster, and after StrictCalls the tolerances begin to widen.
-	PatientCalls, StrictCalls float64
+	// In a period whose price is still on its way, their primal residual must be worth at most this share of the value traded.
+	BalanceTolerance float64
+	// A lack lasts once so many calls in a row have found it. The weights grow where a call leaves this share of it.
+	LastingCalls, LastingShare float64
+	// After the first plans, a period's weights are about this power of its price, since supply grows steep near its end.
+	Convexity float64
+	// A quick engine plans so often between two calls to a slow area.
+	QuickRounds int
+	// After so many calls the tolerances begin to widen.
+	StrictCalls float64
 	// An area confirms first under a premium of one typical price. The next makes the remaining mismatch worth
 	// FirmShare of the value traded, but is at most MostPremium, since an engine may lose its accuracy.
 	FirmShare, MostPremium float64
@@ -317,8 +302,6 @@ type IntegerOnlySettings struct {
 	Stiffness        []float64
 	// Where calls are quick, one attempt in so many is of this kind.
 	ReplanEvery int
-	// A gap of this share of the value traded is worth such an attempt even where calls are dear.
-	LostGap float64
 }
 
 // SharingSettings are for sharing a mismatch among several engines while they confirm. See sharing.go.
@@ -391,7 +374,7 @@ func DefaultSettings() *Settings {
 		Price: PriceSettings{
 			Step: 0.75, OverRelaxedTests: 2, TestsForABound: 4, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
 			PatientRounds: 20, Stiffening: 2, Softening: 0.5, MostLeniency: 4, SamePrice: 1e-6, ZoneSpreads: []float64{0.01, 0},
-			RunawayPrices: 20, HopelessPrices: 1e4, OrdinaryPrices: 5, OrdinaryShare: 0.05, FeasibilityRounds: 40,
+			RunawayPrices: 20, HopelessPrices: 1e4, OrdinaryPrices: 5, OrdinaryShare: 0.05,
 			TestPause: 3, TestPauseDivisor: 5, ValuationRange: 10, LeastTradedShare: 0.05, TangentLeeway: 1e-3,
 		},
 		Fix: FixSettings{
@@ -416,13 +399,13 @@ func DefaultSettings() *Settings {
 		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
 			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
-			MostDistance: 2e-3, FirstDistance: 8e-4, MostSetbacks: 4, WaitingRounds: 20, RefutingGap: 0.04, StrainShare: 0.1, MostRefutations: 2, StrainedCalls: 16, RelievingGap: 0.02, SetbacksBeforeRounds: 1, WideGap: 8e-3, WorthwhileShare: 0.8, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
-			Premium: 30, HeldRounds: 8, PinningTolerance: 3e-3, ManyTies: 9, LongCall: 20 * time.Second, LongFactor: 3,
+			MostDistance: 2e-3, MostSetbacks: 4, WaitingRounds: 20, StrainShare: 0.01, SetbacksBeforeRounds: 1, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
+			Premium: 30, HeldRounds: 6, ManyTies: 9, LongCall: 20 * time.Second, LongFactor: 3,
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Growth: 0.1,
-			MostLumps: 0.01, RoundsShare: 0.5, DualTolerance: 0.04, BalanceTolerance: 5e-4, DriftCalls: 4, GuessingCalls: 3, OverRelaxedCalls: 6, SwingingCalls: 20, PatientCalls: 10, StrictCalls: 5, FirmShare: 4e-3, MostPremium: 3000,
-			ReplanningRounds: 2, Stiffness: []float64{0.1, 2, 0.5, 1, 0.25, 4}, ReplanEvery: 3, LostGap: 0.1,
+			MostLumps: 0.01, DualTolerance: 0.04, BalanceTolerance: 5e-4, LastingCalls: 3, LastingShare: 0.4, Convexity: 1.5, QuickRounds: 4, StrictCalls: 5, FirmShare: 4e-3, MostPremium: 3000,
+			ReplanningRounds: 2, Stiffness: []float64{0.1, 2, 0.5, 1, 0.25, 4}, ReplanEvery: 3,
 		},
 		Sharing: SharingSettings{MostStrokes: 9, WeightPower: 3, MostStiffness: 100, TieShare: 0.1, NetFirming: 1000, TieFirming: 100, EngineSlope: 30, Beyond: 0.1},
 		Kirchhoff: KirchhoffSettings{

@@ -27,7 +27,7 @@ const mostFirmings = 2
 
 // startSharing returns nil unless there are ties, and engines are to confirm after plans that were only rounds of ADMM.
 func startSharing(m *market) *sharing {
-	if len(m.coupling.Ties) == 0 || m.coupling.Meshed() || !slices.ContainsFunc(m.Areas, func(a *area) bool { return a.IntegerOnly && a.ByRounds }) {
+	if len(m.coupling.Ties) == 0 || m.coupling.Meshed() || len(m.chosen(func(a *area) bool { return a.IntegerOnly && a.ByRounds && a.Pinned })) < 2 {
 		return nil
 	}
 	s := &sharing{Misses: table.Zeros(len(m.Areas), m.coupling.Periods), Excesses: table.Zeros(len(m.Areas), m.coupling.Periods)}

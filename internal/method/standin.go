@@ -24,16 +24,6 @@ func (a *area) hasPlanToFollow() bool {
 	return a.StandIn && a.Plan != nil && !(a.IntegerOnly && a.ByRounds)
 }
 
-// ofCalled leaves the areas that have a stand-in out of a round.
-func ofCalled(taskFor func(*area) *pb.Task) func(*area) *pb.Task {
-	return func(a *area) *pb.Task {
-		if a.StandIn {
-			return nil
-		}
-		return taskFor(a)
-	}
-}
-
 // standInsAllowed is false once they have stopped bringing the flows together. The run then waits.
 func (r *Run) standInsAllowed() bool { return r.SlowCalls.Setbacks < r.Settings.SlowAreas.MostSetbacks }
 
@@ -85,10 +75,14 @@ func (m *market) borrowWeights(a *area, others []*area) {
 	})
 }
 
-// steepest limits a slope by the price that it starts from. Weights that have grown while a price was
-// stuck are far above any true slope, and a slow area would then move only a few MW with each call.
+// steepest limits a slope by the price that it starts from. Weights that have grown while a price was stuck are far above any
+// true slope, and a slow area would then move only a few MW with each call. But a lack that lasts may double the price, however small it is.
 func (m *market) steepest(a *area, multipliers table.Table, t int) float64 {
-	return max(m.usualPrice(a, multipliers, t)/max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, m.noiseMW(a)), m.leastWeight(t))
+	mw := max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, m.noiseMW(a))
+	if m.Streaks != nil && math.Abs(m.Streaks[t]) >= m.settings.IntegerOnly.LastingCalls && a.ByRounds && math.Abs(m.lackingMW(t)) > m.noiseMW(a) {
+		mw = min(mw, math.Abs(m.lackingMW(t))/float64(len(m.chosen(standIn))))
+	}
+	return m.usualPrice(a, multipliers, t) / mw
 }
 
 // usualPrice adds the size of an area's mean price in a period to the typical one, so that it is never zero.
@@ -110,21 +104,12 @@ func (m *market) distance() float64 {
 	return m.estimatedGap(func(a *area) bool { return a.StandIn && !a.IntegerOnly })
 }
 
-// plansAreNear reports whether every slow area has made a plan that the market has not left behind.
-func plansAreNear(b *branch) bool {
-	m := b.Market
-	limit := m.settings.SlowAreas.MostDistance * m.valueTraded()
-	if b.run.SlowCalls.Count == 1 && !b.run.Base.Warm {
-		limit = m.settings.SlowAreas.FirstDistance * m.valueTraded()
-	}
-	return m.every(func(a *area) bool { return called(a) || a.Plan != nil }) &&
-		m.distance() <= limit && plansHaveSettled(b) && strainedPricesAgree(b, standIn) &&
-		m.estimatedGap(func(a *area) bool { return a.ByRounds && !a.IntegerOnly }) <= m.settings.IntegerOnly.RoundsShare*limit
-}
-
 // readyForPlans reports whether the slow areas must be heard, and the others have come to rest.
 func (p *pricing) readyForPlans(b *branch) bool {
 	m, s := b.Market, b.run.Settings.SlowAreas
+	if slices.ContainsFunc(m.Areas, b.keepsUp) { // Whole plans never come to rest.
+		return p.Rounds >= s.MostStaleness || p.Rounds >= m.settings.IntegerOnly.QuickRounds && !plansAreNear(b)
+	}
 	rested := p.Rounds > max(1, b.run.Budget.freeRounds()) && m.estimatedGap(called) <= max(s.RestTolerance*m.valueTraded(), s.RestShare*m.estimatedGap(standIn))
 	return !m.every(called) && (p.Rounds >= s.MostStaleness || rested && !plansAreNear(b))
 }
@@ -169,24 +154,18 @@ func pinPlans(b *branch) {
 	}
 }
 
-// presumeSlowAreas pins any other slow area that has no plan to follow, as if it will meet its targets.
-func (m *market) presumeSlowAreas() {
-	for _, a := range m.Areas {
-		if a.StandIn && !a.Pinned && !a.IntegerOnly {
+// presumeSlowAreas pins any other area that is dear to call, as if it will meet its targets. A quick engine confirms as
+// the areas without a stand-in do.
+func presumeSlowAreas(b *branch) {
+	for _, a := range b.Market.Areas {
+		if a.StandIn && !a.Pinned && (!a.IntegerOnly || b.run.Budget.dearToCall(a.Index)) {
 			a.Pinned, a.Confirmed, a.Latest.ExportsMW, a.Shortfall = true, false, a.Terms.ExportsMW, nil
 		}
 	}
 }
 
-// pinEngines is for when the integer-only areas are about to confirm. If their calls are dear, they then have their way.
-func pinEngines(b *branch) {
-	for _, a := range b.Market.Areas {
-		a.Pinned = a.Pinned || a.IntegerOnly && b.run.Budget.dearToCall(a.Index)
-	}
-}
-
-// pinned leaves out an area with market flows until it has confirmed, since it has yet to be called anyway.
-func pinned(a *area) bool { return a.Pinned && (a.Confirmed || !a.meshed()) }
+// pinned leaves out an area whose plan has been left behind, since it has to be called again anyway.
+func pinned(a *area) bool { return a.Pinned && (a.Confirmed || a.Plan == nil && !a.meshed()) }
 
 // turnedSlow reports whether an area that is called in every round has been slow twice running, and
 // should rather be asked for a plan. That throws an attempt away, and an area on the verge of slow would
@@ -206,4 +185,17 @@ func interruptAttempt(b *branch) stage {
 		}
 	}
 	return returnToPricing(b)
+}
+
+// keepsUp reports whether an engine is quick enough to plan in each of the rounds between a slower area's calls.
+func (b *branch) keepsUp(a *area) bool {
+	return a.IntegerOnly && a.Plan != nil && !b.run.Budget.dearToCall(a.Index) && b.run.Budget.anySlow()
+}
+
+// pricingTask is an area's part in a round of pricing, or nil.
+func (b *branch) pricingTask(a *area) *pb.Task {
+	if b.keepsUp(a) {
+		return b.Market.planTask(a)
+	}
+	return b.Market.withTransits(priceTask)(a)
 }

@@ -17,7 +17,7 @@ func TestAnAreaMayBeHeldBesideEngines(t *testing.T) {
 			m.traders["east"].lumpLoss = 20_000
 		}
 	}
-	m.run = New(Problem{Grid: m.grid, Held: []string{"west"}, Settings: testSettings()})
+	m.run = New(Problem{Grid: m.grid, Held: []string{"west"}})
 	if m.agree(200, 100, 3*nearMW); m.run.Attempts < 2 || m.run.Attempts > 100 {
 		t.Errorf("it made %d attempts", m.run.Attempts)
 	}

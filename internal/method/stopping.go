@@ -19,7 +19,6 @@ type stoppingTest struct {
 
 // equilibrium takes the tighter of the bounds, after a test that has passed.
 func (t *stoppingTest) equilibrium(m *market) *equilibrium {
-	m.MostWeights = nil
 	e := newEquilibrium(m, t.Prices)
 	if t.Earlier != nil && t.Earlier.SlowGap < e.SlowGap {
 		m.Areas = t.Earlier.Market.Areas
@@ -93,7 +92,7 @@ func (a *area) forgoneRent() float64 {
 // worthTesting reports whether the first half holds, and an estimate suggests that the second will.
 func (p *pricing) worthTesting(b *branch) bool {
 	m, s, leniency := b.Market, b.run.Settings.Price, p.leniency(b)
-	if !plansAreNear(b) || !p.flowsMeet(b) || p.straining(b) || !strainedPricesAgree(b, called) {
+	if !plansAreNear(b) || !p.flowsMeet(b) || p.straining(b) {
 		return false
 	}
 	tolerance := s.EstimateTolerance * leniency * leniency * m.valueTraded()

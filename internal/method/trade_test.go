@@ -25,7 +25,7 @@ func tradingTrial(t *testing.T) *trial {
 
 func TestTheSearchEndsSoonOnceEveryAreaHasTradedInVain(t *testing.T) {
 	m := tradingTrial(t)
-	m.run.Settings.Offers.FailuresAnArea = testSettings().Offers.FailuresAnArea
+	m.run.Settings.Offers.FailuresAnArea = DefaultSettings().Offers.FailuresAnArea
 	if m.version(); m.run.Attempts-m.run.LastGainAt > 100 || !m.run.gapIsWide() {
 		t.Errorf("it made %d attempts, and the last gain came in attempt %d", m.run.Attempts, m.run.LastGainAt)
 	}

@@ -19,20 +19,18 @@ type stage interface {
 type stageName int
 
 const (
-	anyStage         stageName = iota
-	surveyStage                // learn the reactances that the loop law needs
-	quoteStage                 // find the money scale
-	keepStage                  // see whether the base version is still good enough
-	priceStage                 // find prices at which the areas' convex relaxations agree
-	planStage                  // have the slow areas solve their whole problems
-	probeStage                 // have engines correct their approximate twins
-	fixStage                   // fix the units on or off, a few at a time
-	tradeStage                 // have areas choose their unit commitments in turn, against the others' offers
-	settleStage                // bring the flows together with every unit fixed
-	confirmStage               // close what is left, and have each area validate its plan
-	feasibilityStage           // find out whether even the relaxations can agree exactly
-	outbiddingStage            // find out whether a solver that cannot ignore its costs would deliver at any price
-	appraiseStage              // have each area state the marginal costs of its plan, once the others have ended the run
+	anyStage      stageName = iota
+	surveyStage             // learn the reactances that the loop law needs
+	quoteStage              // find the money scale
+	keepStage               // see whether the base version is still good enough
+	priceStage              // find prices at which the areas' convex relaxations agree
+	planStage               // have the slow areas solve their whole problems
+	probeStage              // have engines correct their approximate twins
+	fixStage                // fix the units on or off, a few at a time
+	tradeStage              // have areas choose their unit commitments in turn, against the others' offers
+	settleStage             // bring the flows together with every unit fixed
+	confirmStage            // close what is left, and have each area validate its plan
+	appraiseStage           // have each area state the marginal costs of its plan, once the others have ended the run
 )
 
 type event int
@@ -41,14 +39,13 @@ const (
 	pending    event = iota // the stage goes on
 	started                 // the run is new
 	finished                // the stage has done what it is for
-	misled                  // the prices of the warm start are no use today
 	needsPlans              // the slow areas must be heard, or the base version's flows need new plans
 	replanned               // the integer-only areas have new plans for an attempt
 	slowed                  // an area has turned slow
 	declined                // no area makes an offer
 	unsettled               // the flows are too far apart for the pump
+	strained                // an area has closed a mismatch dearly, and a slow one may do it for less
 	stuck                   // these unit commitments cannot be brought to agree
-	infeasible              // it is proven that no agreement exists
 	stateLost               // an area no longer has something that it computed for this run
 )
 
@@ -75,7 +72,6 @@ var transitions = []transition{
 	{keepStage, needsPlans, always, startHolding},
 	{keepStage, stuck, always, negotiate},
 
-	{priceStage, misled, always, startCold},
 	{priceStage, needsPlans, always, startPlanning},
 	{priceStage, finished, needsProbe, startProbing},
 	{priceStage, finished, baseMayStand, startKeeping},
@@ -102,25 +98,20 @@ var transitions = []transition{
 	{confirmStage, finished, keptCheaply, endRun},
 	{confirmStage, finished, holding, negotiate},
 	{confirmStage, finished, onlyTwins, endRun},
-	{confirmStage, finished, worthRelieving, startRelieving},
 	{confirmStage, finished, worthSettlingAgain, startSettlingAgain},
 	{confirmStage, finished, goodEnough, endRun},
 	{confirmStage, finished, worthAnotherAttempt, startMoreAttempts},
 	{confirmStage, finished, always, endBranch},
+	{confirmStage, strained, always, startRelieving},
 	{confirmStage, unsettled, always, resumeSettling},
 	{confirmStage, stuck, holding, negotiate},
 	{confirmStage, stuck, twinsHaveFailed, priceWithoutTwins},
 	{confirmStage, stuck, mayRepairBase, startRepairing},
-	{confirmStage, stuck, feasibilityInDoubt, startFeasibilityCheck},
 	{confirmStage, stuck, worthAnotherAttempt, startMoreAttempts},
 	{confirmStage, stuck, always, endBranch},
 
-	{feasibilityStage, finished, always, startMoreAttempts},
-
 	{appraiseStage, finished, always, endRun},
 
-	{anyStage, infeasible, restsOnAPrice, startOutbidding},
-	{anyStage, infeasible, always, endRun},
 	{anyStage, stateLost, needsSurvey, startSurveying},
 	{anyStage, stateLost, knowsNoPrices, startQuoting},
 	{anyStage, stateLost, always, startPricing},
@@ -153,22 +144,18 @@ func next(b *branch, e event) stage {
 	panic(fmt.Sprintf("method: stage %d has no transition for event %d", b.Stage.name(), e))
 }
 
-// publicStages are the stages as a client is told them. To a client, a return to pricing means that
-// the run has started over, so the feasibility stage is not reported as that.
+// publicStages are the stages as a client is told them.
 var publicStages = map[stageName]pb.Progress_Stage{
-	surveyStage:      pb.Progress_STAGE_PRICE,
-	quoteStage:       pb.Progress_STAGE_PRICE,
-	keepStage:        pb.Progress_STAGE_PRICE,
-	planStage:        pb.Progress_STAGE_PRICE,
-	probeStage:       pb.Progress_STAGE_PRICE,
-	priceStage:       pb.Progress_STAGE_PRICE,
-	outbiddingStage:  pb.Progress_STAGE_PRICE,
-	fixStage:         pb.Progress_STAGE_FIX,
-	tradeStage:       pb.Progress_STAGE_FIX,
-	feasibilityStage: pb.Progress_STAGE_FIX,
-	settleStage:      pb.Progress_STAGE_SETTLE,
-	confirmStage:     pb.Progress_STAGE_CONFIRM,
-	appraiseStage:    pb.Progress_STAGE_CONFIRM,
+	surveyStage:   pb.Progress_STAGE_PRICE,
+	quoteStage:    pb.Progress_STAGE_PRICE,
+	keepStage:     pb.Progress_STAGE_PRICE,
+	planStage:     pb.Progress_STAGE_PRICE,
+	priceStage:    pb.Progress_STAGE_PRICE,
+	fixStage:      pb.Progress_STAGE_FIX,
+	tradeStage:    pb.Progress_STAGE_FIX,
+	settleStage:   pb.Progress_STAGE_SETTLE,
+	confirmStage:  pb.Progress_STAGE_CONFIRM,
+	appraiseStage: pb.Progress_STAGE_CONFIRM,
 }
 
 // publicStage returns to pricing only if the run has had to start over. So holding the base version's flows

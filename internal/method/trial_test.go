@@ -113,7 +113,7 @@ func newTrial(t *testing.T, moneyScale float64) *trial {
 	for _, name := range grid.Areas[1:] {
 		grid.Ties = append(grid.Ties, &pb.Tie{Name: name + "-hub", FromArea: name, ToArea: "hub", LimitMw: limits, ReverseLimitMw: limits})
 	}
-	m.grid, m.run = grid, New(Problem{Grid: grid, Settings: testSettings()})
+	m.grid, m.run = grid, New(Problem{Grid: grid})
 	return m
 }
 

@@ -64,10 +64,14 @@ func (r *Run) warmStart() []byte {
 	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice}
 	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
 	warm.ForcedMW, warm.Narrowed = r.lastingForcedMW(), r.Best != nil && r.Best.Unavoidable > 0 && !r.gapIsWide()
-	for k, tie := range r.Coupling.Ties {
-		warm.Prices = append(warm.Prices, warmTie{tie.Name, e.Prices[k]})
+	prices := e.Prices
+	if slices.ContainsFunc(e.Market.Areas, hasTangent) { // Those suit only that plan.
+		prices = e.Market.provingPrices(r.Settings.Price.ZoneSpreads[0], func(*area) bool { return false })
 	}
-	for l, prices := range r.Coupling.LimitPrices(e.Prices) {
+	for k, tie := range r.Coupling.Ties {
+		warm.Prices = append(warm.Prices, warmTie{tie.Name, prices[k]})
+	}
+	for l, prices := range r.Coupling.LimitPrices(prices) {
 		warm.LimitPrices = append(warm.LimitPrices, warmTie{r.Coupling.Limits[l].Name, prices})
 	}
 	for _, a := range e.Market.Areas {

@@ -12,7 +12,7 @@ import (
 
 // follow makes the trial's run start from a version.
 func (m *trial) follow(base *Agreement) *trial {
-	m.run = New(Problem{Grid: m.grid, Base: base.Flows, WarmStart: base.WarmStart, Settings: testSettings()})
+	m.run = New(Problem{Grid: m.grid, Base: base.Flows, WarmStart: base.WarmStart})
 	return m
 }
 

@@ -37,7 +37,7 @@ func hubMarket(ties int, limitMW float64) *market {
 		grid.Ties = append(grid.Ties, &pb.Tie{Name: name, FromArea: "hub", ToArea: name, LimitMw: limitsMW, ReverseLimitMw: limitsMW})
 	}
 	m := newMarket(coupling.New(grid, 0))
-	m.settings, m.TypicalPrice = testSettings(), 30
+	m.settings, m.TypicalPrice = DefaultSettings(), 30
 	return m
 }
 

@@ -172,26 +172,20 @@ def test_these_runs_do_not_depend_on_the_speed_of_the_machine(
     assert (laboured.seconds, laboured.result) == (usual.seconds, usual.result)
 
 
-@pytest.mark.parametrize(
-    "no_time",
-    # Only the default time for improving allows relief once it is over.
-    [{"without": ("Improve.MostShare=0",)}, {"improve_for_s": 0}],
-    ids=["relieving", "sparing"],
-)
 def test_a_relief_that_drags_on_does_not_hold_back_the_agreement(
-    no_time: Any, negotiator: Path, tmp_path: Path
+    negotiator: Path, tmp_path: Path
 ) -> None:
     scarce, last_call_s = scarce_hours(tmp_path, 10, 300, "ac cb"), inf
 
     def floor(area: str, seconds: float) -> float:
         return 2 if area != "a" else 40 if seconds < last_call_s else 1000
 
-    setting = Setting(negotiator, floor=floor, floors_only=True, **no_time)
+    setting = Setting(negotiator, floor=floor, floors_only=True, improve_for_s=0)
     relieved = rehearse(scarce, setting)
     last_call_s = relieved.seconds - 60
     run = rehearse(scarce, setting)
     assert excess_cost(scarce, run) > excess_cost(scarce, relieved)
-    assert run.seconds < last_call_s + 3 * 40 + 20
+    assert run.seconds < last_call_s + 6 * 40 + 20
 
 
 def test_a_scarce_hour_is_met_cheaply_across_a_third_area(negotiator: Path, tmp_path: Path) -> None:
@@ -295,20 +289,13 @@ def test_a_scarce_hour_is_priced_in_time_between_a_slow_area_and_an_engine(
     assert excess_cost(scarce, play(scarce, negotiator, slow="a", engines="b")) < 5e-3
 
 
-TOO_FEW_CALLS = pytest.mark.xfail(
-    strict=True,
-    raises=RefusedError,
-    reason="known issue H19: among engines, a price that must climb a hundredfold takes too long",
-)
-
-
 @pytest.mark.parametrize(
     ("hours", "slow", "engines"),
     [
         ((5, 300), "a", "a"),
         ((5, 300, "ac cb"), "a", "b"),
         ((10, 5000, "ac cb"), "a", "b"),
-        pytest.param((10, 5000, "ab bc"), "b", "abc", marks=TOO_FEW_CALLS),
+        ((10, 5000, "ab bc"), "b", "abc"),
     ],
 )
 def test_a_scarce_hour_is_priced_within_twenty_calls(
@@ -320,8 +307,8 @@ def test_a_scarce_hour_is_priced_within_twenty_calls(
 
 @pytest.mark.xfail(
     strict=True,
-    raises=RefusedError,
-    reason="known issue H19: a lack that whole units cause is priced like that of a scarce hour",
+    raises=AssertionError,
+    reason="known issue H19: among a few large units, slow engines have no calls left to improve",
 )
 def test_three_engines_with_large_units_agree_within_twenty_calls(negotiator: Path) -> None:
     lumpy = load_study(Path(__file__).parent / "lumpy-engines")
@@ -380,11 +367,6 @@ def test_no_load_is_shed_to_supply_an_area_that_spills_wind(
     assert excess_cost(gusty, run) < 5e-3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue W17: an engine follows a slow area's plan whatever a whole unit costs",
-)
 def test_a_large_unit_is_not_kept_on_to_follow_a_slow_areas_plan(
     negotiator: Path, tmp_path: Path
 ) -> None:

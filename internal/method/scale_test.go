@@ -2,7 +2,7 @@ package method
 
 import "testing"
 
-func TestOnlyALongRunWhoseFlowsMeetAtAHugePriceHasStalled(t *testing.T) {
+func TestOnlyALongRunWhoseFlowsMeetAtAHugePriceTakesANewScale(t *testing.T) {
 	for name, c := range map[string]struct {
 		rounds         int
 		price, offMW   float64
@@ -18,8 +18,9 @@ func TestOnlyALongRunWhoseFlowsMeetAtAHugePriceHasStalled(t *testing.T) {
 		b, a := twoNetworks(t)
 		a.Terms.Multipliers, a.Shortfall = rows(-c.price, -c.price, 0, 0), []bool{c.short}
 		a.Latest.ExportsMW = rows(c.offMW, 0, 0, 0)
-		if stalled := (&pricing{Rounds: c.rounds}).stalledOnItsScale(b); stalled != c.stalled {
-			t.Errorf("%s: got %v", name, stalled)
+		was := b.Market.TypicalPrice
+		if (&pricing{Rounds: c.rounds}).correctScale(b); b.Market.TypicalPrice > was != c.stalled {
+			t.Errorf("%s: the typical price went from %g to %g", name, was, b.Market.TypicalPrice)
 		}
 	}
 }

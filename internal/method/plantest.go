@@ -1,0 +1,117 @@
+package method
+
+import (
+	"math"
+	"slices"
+
+	"tieline/internal/method/table"
+)
+
+// plansAreNear is the stopping test for the areas that have a stand-in. It needs no bound. It takes their residuals at
+// their latest real answers: how far the market has since moved their targets (primal) and their prices (dual). The product of
+// the two estimates what the plans lose. Stiff weights make that small at any prices, and soft ones at any mismatch, so
+// each is tested alone too. The tolerances widen as the calls add up, by no more than any other does.
+func plansAreNear(b *branch) bool {
+	r, m, s := b.run, b.Market, b.run.Settings.IntegerOnly
+	if m.every(called) || !m.every(func(a *area) bool { return called(a) || a.Plan != nil }) {
+		return m.every(called)
+	}
+	leniency := max(float64(r.SlowCalls.Count)/s.StrictCalls, 1)
+	if !r.Budget.anySlow() {
+		leniency /= 2
+	}
+	if most := r.Settings.Price.MostLeniency; leniency > most || r.Budget.hurried() {
+		leniency = most
+	}
+	return m.estimatedGap(standIn) <= leniency*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance &&
+		m.lastingLack(r.SlowCalls.Count, leniency) <= leniency*s.BalanceTolerance*m.valueTraded()
+}
+
+// toleratedLoss is a share of the value traded, with scarce hours at their own prices. But whole units leave a loss at any prices, however little is
+// traded, and most in scarce hours.
+func (r *Run) toleratedLoss(m *market) float64 {
+	share, lumps, traded := 1.0, 0.0, m.valueTraded()
+	if slices.ContainsFunc(m.Areas, func(a *area) bool { return a.ByRounds }) {
+		share = admmStep // They move only that much of the way in a call.
+	}
+	for _, a := range m.Areas {
+		for t := range m.coupling.Periods {
+			scarcity := max(m.usualPrice(a, a.Terms.Multipliers, t)-2*m.TypicalPrice, 0)
+			if traded += scarcity * math.Abs(a.Terms.ExportsMW.Net(t)) / 2; a.IntegerOnly {
+				lumps += m.noiseMW(a) * (share*m.TypicalPrice + scarcity)
+			}
+		}
+	}
+	return max(share*r.Settings.SlowAreas.MostDistance*traded, min(lumps, r.Settings.IntegerOnly.MostLumps*traded))
+}
+
+// relativeDualResidual is the mean distance of the engines' prices from their terms, in usual prices.
+func (m *market) relativeDualResidual() float64 {
+	count := 0.0
+	return m.sumOverEnds(func(a *area, i, t int) float64 {
+		if !a.IntegerOnly || i >= a.Ties {
+			return 0
+		}
+		count++
+		return math.Abs(a.offPrice(i, t)) / m.usualPrice(a, a.Terms.Multipliers, t)
+	}) / max(count, 1)
+}
+
+// lastingLack is the largest value of the engines' primal residual in a period whose price is still on its way, as that of
+// a scarce hour is. Once a lack has turned into a surplus, what is left is the size of whole units, and no price would mend that.
+// A turn in the first calls says nothing, since those rest on a guess.
+func (m *market) lastingLack(calls int, leniency float64) (largest float64) {
+	lasting := m.settings.IntegerOnly.LastingCalls
+	for t, streak := range m.Streaks {
+		if needed := min(lasting, float64(calls)-lasting-1); needed > 0 && streak*math.Copysign(1, m.lackingMW(t)) < needed {
+			continue
+		}
+		value := 0.0
+		for _, a := range m.Areas {
+			if a.IntegerOnly && a.ByRounds {
+				offMW := math.Abs(a.Latest.ExportsMW[:a.Ties].Net(t) - a.Terms.ExportsMW[:a.Ties].Net(t))
+				value += max(offMW-max(m.noiseMW(a), leniency*m.settings.SlowAreas.MostDistance*math.Abs(a.Terms.ExportsMW.Net(t))), 0) * m.usualPrice(a, a.Terms.Multipliers, t)
+			}
+		}
+		largest = max(largest, value)
+	}
+	return largest
+}
+
+// noteStreaks is for each round of slow calls.
+func (m *market) noteStreaks() {
+	streaks := make([]float64, m.coupling.Periods)
+	copy(streaks, m.Streaks)
+	for t, streak := range streaks {
+		sign := math.Copysign(1, m.lackingMW(t))
+		streaks[t] = sign * (max(sign*streak, 0) + 1)
+	}
+	m.Streaks, m.LackedMW = streaks, table.Of(1, len(streaks), func(_, t int) float64 { return m.lackingMW(t) })[0]
+}
+
+// lackingMW is how much more the areas' latest answers import in a period than they export.
+func (m *market) lackingMW(t int) (lackingMW float64) {
+	for _, a := range m.Areas {
+		lackingMW -= a.Latest.ExportsMW[:a.Ties].Net(t)
+	}
+	return lackingMW
+}
+
+// followLack stiffens the engines in each period whose price has far to go, since every call that it takes is dear. After
+// the first plans, those are the periods with high prices. Later they are those in which a call has left much of a lasting lack.
+// No price may more than double in a call.
+func (m *market) followLack(first bool) {
+	s := m.settings.IntegerOnly
+	for _, a := range m.chosen(func(a *area) bool { return a.ByRounds && a.IntegerOnly }) {
+		m.rescale(a, func(t int) float64 {
+			factor, price, lackMW := 1.0, m.usualPrice(a, a.Curve.Multipliers, t), m.lackingMW(t)
+			if first {
+				factor = math.Pow(max(price/m.TypicalPrice-s.Convexity, 1), s.Convexity)
+			} else if lackMW/m.LackedMW[t] > s.LastingShare && math.Abs(m.Streaks[t])+1 >= s.LastingCalls {
+				factor = m.settings.Price.Stiffening
+			}
+			most := min(m.steepest(a, a.Curve.Multipliers, t), price*float64(len(m.Areas))/math.Abs(lackMW))
+			return max(1, min(factor, most/a.Penalty.Net[t]))
+		})
+	}
+}

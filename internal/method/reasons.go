@@ -1,0 +1,151 @@
+package method
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
+)
+
+// describe names the areas that are short, and the ties that the proof rests on or that cannot save
+// those areas. The coordinator withholds it from the areas' operators.
+func (c *certificate) describe(r *Run, m *market) string {
+	if len(c.Short) > 0 { // That is the whole proof, and other periods' prices may merely have been high.
+		m, c = m.copy(), &certificate{Direction: table.Zeros(len(c.Direction), m.coupling.Periods), Short: c.Short}
+		for _, a := range m.Areas {
+			a.Shortfall = c.Short[a.Index]
+		}
+	}
+	blamed := m.sumByTie(func(a *area, i, t int) float64 {
+		if a.shortIn(t) {
+			return 1
+		}
+		return math.Abs(c.Direction[a.Ends[i].Tie][t])
+	})
+	var ties, short []string
+	for k, tie := range r.Coupling.RealTies() {
+		if slices.Max(blamed[k]) > 0 {
+			ties = append(ties, tie.Name)
+		}
+	}
+	for _, a := range m.Areas {
+		if slices.Contains(a.Shortfall, true) {
+			short = append(short, r.Names[a.Index])
+		}
+	}
+	var findings []string
+	add := func(names []string, one, several, many string, chosen func(t int) bool) {
+		if len(names) > 0 {
+			findings = append(findings, describeNames(names, one, several, many)+" in "+describePeriods(r.FromPeriod, r.Coupling.Periods, chosen))
+		}
+	}
+	add(short, "%s is short", "%s are short", "%d areas are short", func(t int) bool {
+		return slices.ContainsFunc(m.Areas, func(a *area) bool { return a.shortIn(t) })
+	})
+	if len(short) > 0 { // An area says that it cannot balance, and not which way.
+		findings[0] += ", or in surplus"
+	}
+	add(ties, "tie %s", "ties %s", "supply and demand cannot be balanced across %d ties", func(t int) bool {
+		return slices.ContainsFunc(blamed, func(row []float64) bool { return row[t] > 0 })
+	})
+	if limits := r.describeLimits(r.Coupling.LimitPrices(c.Direction)); limits != "" {
+		findings = append(findings, limits)
+	}
+	return c.claim(r) + ": " + strings.Join(findings, "; ")
+}
+
+// describeLimits names the limits and periods for which a table is positive, the highest first.
+func (r *Run) describeLimits(atFault table.Table) string {
+	var names []string
+	highest := map[string]float64{}
+	for l, row := range atFault {
+		if name := r.Coupling.Limits[l].Name; slices.Max(row) > 0 {
+			names, highest[name] = append(names, name), slices.Max(row)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(highest[b], highest[a]) })
+	if len(names) > mostListed {
+		names = append(names[:mostListed-1], fmt.Sprint(len(names)-mostListed+1, " more"))
+	}
+	return describeNames(names, "limit %s", "limits %s", "") + " in " + describePeriods(r.FromPeriod, r.Coupling.Periods, func(t int) bool {
+		return slices.ContainsFunc(atFault, func(row []float64) bool { return row[t] > 0 })
+	})
+}
+
+// contradiction is the failure of a run whose public limits allow no flows, or nil.
+func (r *Run) contradiction() *Failure {
+	atFault := r.Coupling.Reconcile()
+	if atFault == nil {
+		return nil
+	}
+	return &Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: "no agreement exists: no flows that the ties allow can keep " + r.describeLimits(atFault)}
+}
+
+// claim is as much as the certificate shows. One that rests on a price still ends the run: pricing would only go on
+// until the multipliers made a healthy solver fail.
+func (c *certificate) claim(r *Run) string {
+	var priced []string
+	for i, name := range r.Names {
+		if c.Priced[i] {
+			priced = append(priced, name)
+		}
+	}
+	if len(priced) == 0 {
+		return "no agreement exists, even with fractional commitments"
+	}
+	solvers := describeNames(priced, "the solver of %s", "the solvers of %s", "the solvers of %d areas")
+	return "no agreement exists at the prices that were tried, but a dearer one is not ruled out, since " + solvers + " cannot ignore costs"
+}
+
+// mostListed is how many names, or ranges of periods, a reason lists. It counts any more.
+const mostListed = 3
+
+// describeNames fills in the format for one name, for a list of several, or for a count of many.
+func describeNames(names []string, one, several, many string) string {
+	switch last := len(names) - 1; {
+	case last == 0:
+		return fmt.Sprintf(one, names[0])
+	case last < mostListed:
+		return fmt.Sprintf(several, strings.Join(names[:last], ", ")+" and "+names[last])
+	default:
+		return fmt.Sprintf(many, len(names))
+	}
+}
+
+// describePeriods writes the chosen ones of so many open periods as ranges, numbered as in the study.
+func describePeriods(fromPeriod, periods int, chosen func(t int) bool) string {
+	var ranges []string
+	count := 0
+	for t := 0; t < periods; t++ {
+		if !chosen(t) {
+			continue
+		}
+		first := t
+		for t+1 < periods && chosen(t+1) {
+			t++
+		}
+		count += t - first + 1
+		if first == t {
+			ranges = append(ranges, fmt.Sprint(fromPeriod+t))
+		} else {
+			ranges = append(ranges, fmt.Sprintf("%d-%d", fromPeriod+first, fromPeriod+t))
+		}
+	}
+	switch {
+	case len(ranges) > mostListed:
+		return fmt.Sprintf("%d periods, beginning with %s", count, strings.Join(ranges[:mostListed], ", "))
+	case count == 0:
+		return ""
+	case count == 1:
+		return "period " + ranges[0]
+	default:
+		return "periods " + strings.Join(ranges, ", ")
+	}
+}
