@@ -9,6 +9,7 @@ const LABELLED_ROOM = 20_000;
 const ASPECT = 2.3;
 const LABEL = { width: 76, height: 30 };
 const LABEL_PLACES = [0.5, 0.44, 0.56, 0.38, 0.62, 0.31, 0.69, 0.24, 0.76];
+const [GAP, SEPARATING_PASSES, HINT_HEIGHT] = [{ x: 16, y: 12 }, 40, 16];
 
 const ruler = document.createElement("canvas").getContext("2d");
 const layouts = new Map();
@@ -19,6 +20,7 @@ export function draw(shape, ties, width, height) {
   if (!layouts.has(key)) layouts.set(key, layOut(shape.areas, shape.ties, ASPECT));
   const dense = isDense(shape, width, height);
   const boxes = placeAreas(layouts.get(key), dense, width, height);
+  if (dense) separate([...boxes.values()], width, height);
   const placed = ties.filter((tie) => boxes.has(tie.fromArea) && boxes.has(tie.toArea));
   const parallels = Map.groupBy(placed, (tie) => JSON.stringify([tie.fromArea, tie.toArea].sort()));
   const borders = [...parallels.values()].map((parallel) => border(parallel, boxes, dense));
@@ -47,6 +49,27 @@ function placeAreas(places, dense, width, height) {
       { x: width / 2 + (x - 0.5) * spanX, y: height / 2 + (y - 0.5) * spanY, ...sizes[i] },
     ]),
   );
+}
+
+/** Nudges boxes apart, each pair the shorter way, until an arrow fits between any two. */
+function separate(boxes, width, height) {
+  const within = (value, size, most) => Math.min(most - size / 2, Math.max(size / 2 + 4, value));
+  for (let pass = 0; pass < SEPARATING_PASSES; pass++) {
+    boxes.forEach((a, i) => {
+      for (const b of boxes.slice(0, i)) {
+        const acrossX = (a.width + b.width) / 2 + GAP.x - Math.abs(a.x - b.x);
+        const acrossY = (a.height + b.height) / 2 + GAP.y - Math.abs(a.y - b.y);
+        const axis = acrossX < acrossY ? "x" : "y";
+        const step = (Math.max(0, Math.min(acrossX, acrossY)) / 2) * (a[axis] < b[axis] ? -1 : 1);
+        a[axis] += step;
+        b[axis] -= step;
+      }
+    });
+    for (const box of boxes) {
+      box.x = within(box.x, box.width, width - 4);
+      box.y = within(box.y, box.height, height - HINT_HEIGHT);
+    }
+  }
 }
 
 /** The ties between two areas run side by side, each from its `fromArea` to its `toArea`. */

@@ -19,6 +19,8 @@ import { isSearching, matches, tieMatches } from "./search.js";
 import { state, update } from "./state.js";
 import { BREACHES, beside, prices, signed, whole } from "./words.js";
 
+const MOST_ON_A_SMALL_MAP = 40;
+
 const FROZEN = {
   held: "is held at its earlier plan",
   absent: "was absent, at the flows of its standing vote",
@@ -58,7 +60,7 @@ export function map({ shown, other, ties: all, widestMw }) {
       <text class="hint" x=${width - 12} y=${height - 3}>${dense || closeUp ? hint : nothing}</text>
     </svg>`;
   };
-  return html`<sized-view class="map" .view=${view}></sized-view>`;
+  return html`<sized-view class="map ${shown.areas.length > MOST_ON_A_SMALL_MAP ? "large" : ""}" .view=${view}></sized-view>`;
 }
 
 const isChosen = (tie) => tie.name === state.tie || touches(tie, state.area);
