@@ -20,9 +20,9 @@ class Worker:
     def __init__(self, config: WorkerConfig) -> None:
         self._config = config
         self._gateway = renewal.connect(config)
-        self._questions = Questions(config.solver)
         self._what_ifs = WhatIfLane(config, self._gateway)
         self._publishing = PublishingLane(config, self._gateway, self._what_ifs)
+        self._questions = Questions(config.solver, self._publishing.owner.busy)
 
     def serve(self) -> NoReturn:
         if self._config.monitor:

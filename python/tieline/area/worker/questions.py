@@ -6,8 +6,9 @@ import signal
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import IO
 
 import grpc
@@ -19,15 +20,15 @@ from tieline.v1.explanation_pb2_grpc import ExplanationServiceStub
 
 log = logging.getLogger(__name__)
 
-_RENEW_S, _PATIENCE_S = 2.0, 20.0
+_RENEW_S, _PATIENCE_S, _LOOK_S = 2.0, 20.0, 0.02
 _MOST_BYTES = 60 << 20  # A gateway takes little more in one call.
 
 
 class Questions:
     """Works on one question of each topic at a time, so that a slow gain delays no prices."""
 
-    def __init__(self, solver: str) -> None:
-        self._solver = solver
+    def __init__(self, solver: str, is_publishing: Callable[[], bool]) -> None:
+        self._solver, self._is_publishing = solver, is_publishing
         self._busy = {topic: threading.Lock() for topic in (pb.TOPIC_DISPATCH, pb.TOPIC_GAIN)}
 
     def take_from(self, replica: grpc.Channel) -> None:
@@ -49,7 +50,7 @@ class Questions:
     def _answer(self, stub: ExplanationServiceStub, taken: pb.TakeQuestionResponse) -> None:
         reply = pb.AnswerQuestionRequest(question=taken.question)
         with _in_memory() as written, self._started(taken, written) as process:
-            while not _ends_soon(process):
+            while not self._ends_soon(process):
                 if not stub.AnswerQuestion(reply, timeout=_PATIENCE_S).wanted:
                     return
             if process.returncode:
@@ -60,6 +61,14 @@ class Questions:
                 written.seek(0)
                 reply.MergeFromString(written.read())
         stub.AnswerQuestion(reply, timeout=_PATIENCE_S)
+
+    def _ends_soon(self, process: "subprocess.Popen[bytes]") -> bool:
+        """Meanwhile it stands still during publishing calls, as a what-if's solver does."""
+        renew_at = time.monotonic() + _RENEW_S
+        while process.poll() is None and time.monotonic() < renew_at:
+            os.killpg(process.pid, signal.SIGSTOP if self._is_publishing() else signal.SIGCONT)
+            time.sleep(_LOOK_S)
+        return process.returncode is not None
 
     @contextmanager
     def _started(
@@ -86,9 +95,3 @@ class Questions:
 def _in_memory() -> IO[bytes]:
     """A worker keeps none of its area's data on a disk."""
     return os.fdopen(os.memfd_create("tieline"), "w+b")
-
-
-def _ends_soon(process: "subprocess.Popen[bytes]") -> bool:
-    with suppress(subprocess.TimeoutExpired):
-        process.wait(_RENEW_S)
-    return process.returncode is not None
