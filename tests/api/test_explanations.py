@@ -153,3 +153,13 @@ def test_a_worker_gives_the_page_the_same_answer(rig):
     command["binding"] = [each for each in command["binding"] if each["kind"] != "shared"]
     assert page == {key: command[key] for key in page}
     assert "version 9" in eventually(lambda: answer(9).get("failure"))
+
+
+def test_a_held_area_keeps_its_explanation(rig):
+    rig.kill(f"{NORTH}-worker-0")
+    client = Client(rig.folder)
+    held = client.run(from_period=KEPT + 1, allow_hold=True, improve_for=timedelta(0))
+    assert held.held == (NORTH,)
+    for was, found in zip(*(client.explain(n, area=NORTH) for n in (2, 3)), strict=True):
+        assert found.bus_prices == pytest.approx(was.bus_prices)
+        assert found.changes == []

@@ -8,6 +8,7 @@ from tieline.operations.party.party import Party
 
 from tests.cluster.rig import BASIN, NORTH, tieline
 from tests.page.room import COORDINATOR, SERVICE, Room, ask
+from tests.waiting import eventually
 
 pytestmark = pytest.mark.xdist_group("page")
 
@@ -72,6 +73,19 @@ def test_a_late_copy_of_a_change_does_not_undo_the_next(room: Room) -> None:
     assert answers == [200, 200, 200, 400, 200]
     listed = ask(link, COORDINATOR + "ListTieOutages", {})[1]
     assert (listed.get("outages"), int(listed["gridRevision"])) == (None, revision + 2)
+
+
+def test_every_replica_of_its_own_gateway_explains_a_plan_and_nobody_else(room: Room) -> None:
+    path = "/tieline.v1.ExplanationService/GetExplanation"
+    question = {"topic": "TOPIC_DISPATCH", "version": 1}
+    own = room("login", "--json", "--gateway", "--area", NORTH).json()["links"]
+    eventually(lambda: ["json" in ask(link, path, question)[1] for link in own] == [True] * 3)
+    assert ask(own[0], path.replace("GetExplanation", "AnswerQuestion"), {})[0] == 405
+    assert ask(room.links(NORTH)[0], path, question)[0] == 405
+    for other in (room.links()[0], room.link("--gateway", "--area", BASIN)):
+        assert (
+            ask(own[0].partition("#")[0] + "#" + other.partition("#")[2], path, question)[0] == 401
+        )
 
 
 def test_a_plan_is_read_only_at_its_own_gateway_with_a_login_from_there(room: Room) -> None:

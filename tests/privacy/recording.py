@@ -12,12 +12,15 @@ from typing import Any
 import pytest
 from google.protobuf.message import Message
 from tieline.client import BadRequestError, Coordinator, Gateway, results
+from tieline.client.replicas import Replicas
 from tieline.operations.cluster import Cluster, processes
 from tieline.reference.audit import audit
 from tieline.study import load_study, read_result
 from tieline.v1 import border_pb2 as border
 from tieline.v1.acceptance_pb2 import WhatIfCap
 from tieline.v1.coordinator_pb2 import Improvement, Run
+from tieline.v1.explanation_pb2 import TOPIC_DISPATCH, TOPIC_GAIN, GetExplanationRequest
+from tieline.v1.explanation_pb2_grpc import ExplanationServiceStub
 
 from tests.catalogue.handmade import unit_document
 from tests.privacy import nodes
@@ -104,6 +107,8 @@ class Recording:
     failures: dict[str, str] = field(default_factory=dict)
     why_revoked: str = ""
     north_cost: float = 0.0
+    # What the north's worker has answered its page.
+    explanations: list[str] = field(default_factory=list)
     shedding_plan: dict[str, Any] = field(default_factory=dict)
 
     def messages(self) -> Iterator[tuple[str, Message]]:
@@ -155,6 +160,9 @@ class _Script:
         runs["day-ahead"] = self._run()
         results.save_run(cluster.access(), runs["day-ahead"], result := cluster.folder / "result")
         self.recording.north_cost = audit(study, read_result(result)).area_costs["north"] or 0
+        self.recording.explanations = [
+            self._explain(topic) for topic in (TOPIC_DISPATCH, TOPIC_GAIN)
+        ]
         runs["what-if"] = self._run(what_if=True)
         runs["shedding"] = self._run(what_if=True, scenario="shedding")
         self.recording.shedding_plan = json.loads(self.north.what_if_plan(runs["shedding"].id))
@@ -190,6 +198,11 @@ class _Script:
 
     def _run(self, **request: Any) -> Run:
         return self.coordinator.follow(self.coordinator.submit(DEADLINE, **request))
+
+    def _explain(self, topic: Any) -> str:
+        question = GetExplanationRequest(topic=topic, version=1)
+        with Replicas(self.recording.cluster.endpoint("north"), ExplanationServiceStub) as north:
+            return eventually(lambda: north.call(lambda s: s.GetExplanation, question, 9).json)
 
     def _run_with_trading(self, *, what_if: bool) -> Run:
         """It ends after a number of attempts, since the cluster's few seconds may allow none."""

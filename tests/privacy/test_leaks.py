@@ -3,6 +3,7 @@
 import base64
 import gzip
 import io
+import json
 import struct
 import zlib
 from collections.abc import Iterable, Iterator
@@ -107,6 +108,12 @@ def test_the_recording_covers_every_kind_of_message(recording: Recording) -> Non
     assert tasks - {None} == {f.name for f in Task.DESCRIPTOR.oneofs_by_name["kind"].fields}
     statuses = {message.answer.status for message in messages if isinstance(message, Report)}
     assert statuses >= set(Answer.Status.values()) - {Answer.STATUS_STATE_LOST}
+
+
+def test_the_recording_covers_the_answers_to_an_areas_page(recording: Recording) -> None:
+    dispatch, gain = recording.explanations
+    assert f"{NAME}-town" in dispatch
+    assert json.loads(gain)["cost"] == pytest.approx(recording.north_cost)
 
 
 def test_no_marker_crosses_the_border(recording: Recording) -> None:

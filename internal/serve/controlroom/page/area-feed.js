@@ -20,6 +20,8 @@ const CUT_OFF_MS = 3000;
 /** While the area is cut off, it may plan again without a new version. */
 const REREAD_MS = 5000;
 const ANSWERS_KEPT = 6;
+/** The way back to a kept period's version may be long, and the other questions must be repeated meanwhile. */
+const HOPS_AT_ONCE = 8;
 
 export async function startFeed() {
   poll(readHealth);
@@ -135,8 +137,10 @@ async function askQuestions() {
   const plan = shownPlan();
   if (!plan || document.hidden) return;
   await ask(dispatchOf(plan.version, comparedVersion()));
-  const { version, unread } = plannerOf(plan, shownPeriod(plan));
-  if (unread) await fetchVersion(unread);
+  const planner = () => plannerOf(plan, shownPeriod(plan));
+  for (let hop = 0; hop < HOPS_AT_ONCE && planner().unread; hop++)
+    await fetchVersion(planner().unread);
+  const { version } = planner();
   if (version && version !== plan.version) await ask(dispatchOf(version));
   if (wantsGain(plan)) await ask(gainOf(plan.version));
 }

@@ -34,14 +34,6 @@ class Duals:
     noise: float  # prices that differ by less are the same
 
 
-class _Dispatcher(Dispatcher):
-    def duals(self) -> tuple[Floats, Floats, LineRows, Floats]:
-        """Those of the balance and the reserve, then the watched lines and their shadow prices."""
-        duals, lines = self._coupling.vertex.duals, self._coupling._lines.limits
-        demand, reserve = duals[: 2 * self._problem.periods].reshape(2, -1)
-        return demand, reserve, lines, -duals[len(duals) - len(lines.line) :]
-
-
 def slopes(unit: Unit) -> Floats:
     """The cost of a MW on each segment of its curve."""
     return np.asarray(np.diff(unit.curve_cost) / np.diff(unit.curve_mw).clip(min=1e-12))
@@ -59,11 +51,12 @@ def duals_of(problem: AreaProblem, on: Bools, exports_mw: Floats, end_prices: Fl
     dearest = max([highest, *(slopes(unit).max(initial=0) for unit in problem.units)])
     shortfall = max(_SHORTFALL_IN_PRICES * typical, 10 * dearest, least_shortfall_price(problem))
     terms = replace(prices_only(-paid, shortfall), targets_mw=exports_mw, exact_prices=True)
-    solver = _Dispatcher(replace(problem, ties=ties, market_flows=None))
+    solver = Dispatcher(replace(problem, ties=ties, market_flows=None))
     solution = solver.solve(terms, on.astype(np.int8))
 
     noise = _NOISE_IN_PRICES * typical
-    demand, reserve, lines, prices = solver.duals()
+    demand, reserve = solver.coupling.vertex.duals[: 2 * problem.periods].reshape(2, -1)
+    lines, prices = solver.coupling.line_prices()
     lines, prices = lines.take(prices > noise), prices[prices > noise]
     tables = demand, reserve, demand - _congestion(problem, lines, prices)
     demand, reserve, buses = (np.where(np.abs(each) > noise, each, 0) for each in tables)

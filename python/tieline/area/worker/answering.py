@@ -9,13 +9,14 @@ import sys
 
 from tieline.area.worker.child import die_with_parent
 from tieline.area.worker.priority import yield_to_all
-from tieline.v1.explanation_pb2 import AnswerQuestionRequest, TakeQuestionResponse
 
 
 def main(descriptor: int, solver: str) -> None:
     die_with_parent()
     yield_to_all()
-    from tieline.area.explain.answers import answer  # slow, and the worker imports this module too
+    # Only now, since they are slow to import.
+    from tieline.area.explain.answers import answer
+    from tieline.v1.explanation_pb2 import AnswerQuestionRequest, TakeQuestionResponse
 
     taken = TakeQuestionResponse.FromString(sys.stdin.buffer.read())
     try:

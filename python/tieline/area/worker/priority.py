@@ -23,7 +23,7 @@ class Priority(StrEnum):
 _BELOW_REPLICAS = 5
 # Linux divides a processor by 1.25 for each step, so a what-if gets a fifteenth of a contended one.
 _BELOW_PUBLISHING = 12
-_LOWEST = 19
+LOWEST = 19
 _one_writer = threading.Lock()
 
 
@@ -36,7 +36,7 @@ def yield_to_publishing() -> None:
 
 
 def yield_to_all() -> None:
-    _go_to_background(_LOWEST)
+    _go_to_background(LOWEST)
 
 
 def _go_to_background(steps: int) -> None:

@@ -14,6 +14,7 @@ from typing import IO
 import grpc
 
 from tieline.area.worker import answering
+from tieline.area.worker.priority import LOWEST
 from tieline.area.worker.solver_process import ONE_THREAD
 from tieline.v1 import explanation_pb2 as pb
 from tieline.v1.explanation_pb2_grpc import ExplanationServiceStub
@@ -66,7 +67,11 @@ class Questions:
         """Meanwhile it stands still during publishing calls, as a what-if's solver does."""
         renew_at = time.monotonic() + _RENEW_S
         while process.poll() is None and time.monotonic() < renew_at:
-            os.killpg(process.pid, signal.SIGSTOP if self._is_publishing() else signal.SIGCONT)
+            # Until it has lowered its priority, it may not have asked to die with us.
+            pauses = (
+                self._is_publishing() and os.getpriority(os.PRIO_PROCESS, process.pid) == LOWEST
+            )
+            os.killpg(process.pid, signal.SIGSTOP if pauses else signal.SIGCONT)
             time.sleep(_LOOK_S)
         return process.returncode is not None
 

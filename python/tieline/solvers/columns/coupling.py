@@ -22,6 +22,7 @@ from tieline.solvers.columns.network import Network
 from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sources import Sources
 from tieline.solvers.columns.sparse import Block, Sparse
+from tieline.solvers.line_limits import LineRows
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import Terms
 
@@ -128,6 +129,10 @@ class Coupling:
         """Return what units earn at these duals."""
         prices = self.feed.transposed_times(duals).reshape(-1, self._periods)
         return Prices(prices[:-1], prices[-1])
+
+    def line_prices(self) -> tuple[LineRows, Floats]:
+        """Return the watched limits, and what one more MW of each would save."""
+        return self._lines.limits, -self.vertex.duals[self._first_line :]
 
     def variable_prices(self, duals: Floats) -> Floats:
         """Return what one more of each variable is worth at these duals."""

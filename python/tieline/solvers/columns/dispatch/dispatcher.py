@@ -50,6 +50,11 @@ class Dispatcher:
         self._has_begun = False
         self._coupling: Coupling
 
+    @property
+    def coupling(self) -> Coupling:
+        """As the last solve left it, with its duals."""
+        return self._coupling
+
     def twin(self) -> Self:
         """Return a solver in the same state. Neither is changed by the other's later solves."""
         twin = copy(self)
