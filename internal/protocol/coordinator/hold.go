@@ -60,7 +60,7 @@ func (l *Leader) reviewHolding(r *run) {
 		}
 		return
 	}
-	agreement, failure := r.negotiation.Outcome()
+	agreement, failure := r.outcome()
 	l.reviewObstacles(r, failure)
 	held, absent := slices.DeleteFunc(slices.Clone(r.held), r.hasObstacle), slices.DeleteFunc(slices.Clone(r.absent), r.hasObstacle)
 	if len(held) == len(r.held) {
@@ -81,6 +81,15 @@ func (l *Leader) reviewHolding(r *run) {
 	if r.absent = absent; !slices.Equal(held, r.held) {
 		r.held, r.unanswered = held, nil
 		l.negotiate(r, l.inherited(r))
+	}
+}
+
+// freezeAbsent spares a run a negotiation that reviewHolding would give up at once.
+func (l *Leader) freezeAbsent(r *run) {
+	if r.Request.AllowHold {
+		for _, d := range l.areasToHold(r, l.silentAreas(r)) {
+			r.held, r.absent = union(r.held, []string{d.area}), union(r.absent, []string{d.area})
+		}
 	}
 }
 
@@ -243,5 +252,5 @@ func were(areas []string, state string) []string {
 	case 1:
 		return []string{areas[0] + " was " + state}
 	}
-	return []string{strings.Join(areas, " and ") + " were " + state}
+	return []string{strings.Join(areas[:len(areas)-1], ", ") + " and " + areas[len(areas)-1] + " were " + state}
 }

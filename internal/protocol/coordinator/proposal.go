@@ -35,6 +35,7 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			return
 		}
 		r.enter(preparing)
+		r.agreement = agreement
 		past := l.pastOfProposal(r)
 		key := &pb.PlanKey{
 			Run: r.Id, Epoch: l.Epoch + r.proposals*proposalStride, BaseVersion: l.latest.Version.Number,

@@ -71,9 +71,10 @@ type run struct {
 	nextRound uint32
 	orders    orders
 
-	// proposal and votes count only while the run is preparing or publishing.
-	proposal *records.Proposal
-	votes    map[string]pb.Vote
+	// These count only while the run is preparing or publishing.
+	agreement *method.Agreement
+	proposal  *records.Proposal
+	votes     map[string]pb.Vote
 	// proposals counts those that this leader has made for the run.
 	proposals uint64
 	// refusal and refusedIn count only while it is refusing.
@@ -229,6 +230,7 @@ func (l *Leader) negotiate(r *run, warmStart []byte) {
 	r.grid, r.unsaved, r.headway = grid, true, headway{}
 	r.past, r.startingFlows = past, past.StartingFlows(grid.Ties, r.horizon(), from)
 	clear(r.orders)
+	l.freezeAbsent(r)
 	r.negotiation = l.Method.New(method.Problem{
 		Grid: r.withHeldFlows(), Held: r.held, FromPeriod: from, Base: past.FlowsIn(r.horizon()), WarmStart: warmStart, Settings: l.settingsFor(r),
 	})
@@ -300,7 +302,7 @@ func (l *Leader) advance(r *run) {
 
 // askAreas orders what the negotiation wants or, once it has reached agreement, the plans.
 func (l *Leader) askAreas(r *run) {
-	agreement, failure := r.negotiation.Outcome()
+	agreement, failure := r.outcome()
 	progress := r.total(r.negotiation.Progress())
 	progress.History, progress.Stuck = r.progress.GetHistory(), r.stuck
 	r.unsaved = r.unsaved || r.stuck != r.progress.GetStuck()
@@ -321,6 +323,14 @@ func (l *Leader) askAreas(r *run) {
 	default:
 		l.orderTasks(r)
 	}
+}
+
+// outcome is the negotiation's. An agreement is dear to put together, and the areas' votes may take long.
+func (r *run) outcome() (*method.Agreement, *method.Failure) {
+	if r.phase == preparing {
+		return r.agreement, nil
+	}
+	return r.negotiation.Outcome()
 }
 
 // total adds the earlier negotiations' rounds and solves to those of this one.

@@ -49,7 +49,7 @@ func (l *Leader) addTail(r *run, proposal *records.Proposal) {
 	}
 	for k, tie := range grid.Ties {
 		if flow := flowOn(tie.Name, proposal.Flows); flow != nil {
-			copy(wantedMW[k], flow.Mw[from:]) // These are the same hours of the day before.
+			wantedMW[k] = likeTheDayBefore(flow.Mw, from)
 		}
 		// A tail that stays is quick to confirm again. But an end that could not confirm it is given another to try.
 		failed := func(area string) bool {
@@ -74,6 +74,16 @@ func (l *Leader) addTail(r *run, proposal *records.Proposal) {
 			tailMW[t] = table.Clamp(mw[t], -tie.ReverseLimitMw[from+t], tie.LimitMw[from+t])
 		}
 	}
+}
+
+// likeTheDayBefore continues a flow with its own periods from a given one on. The step from its last is spread over a quarter of
+// those, since a plan ends with only the units on that its last period needs.
+func likeTheDayBefore(mw []float64, from int) []float64 {
+	tailMW, stepMW := slices.Clone(mw[from:]), mw[len(mw)-1]-mw[max(from-1, 0)]
+	for t := range tailMW {
+		tailMW[t] += stepMW * max(1-4*float64(t)/float64(len(tailMW)), 0)
+	}
+	return tailMW
 }
 
 // keepAbsentFlows leaves an absent area's flows as they were to the last bit, and their tails even if the grid no longer

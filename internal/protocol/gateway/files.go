@@ -140,13 +140,15 @@ func Lacks(ctx context.Context, s store.Store) (file, ties bool, err error) {
 // ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.
 func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
 	response := &pb.GetPlanResponse{}
-	var plan []byte
+	var plan, rolled []byte
 	var err error
 	if of, ok := request.Of.(*pb.GetPlanRequest_WhatIfRun); ok {
 		plan, err = area.WhatIfPlan(ctx, of.WhatIfRun)
 	} else if request.InForce && request.GetVersion() == 0 {
 		var schedule *pb.Schedule
-		schedule, plan, err = area.InForce(ctx)
+		var standing *records.StandingPlan
+		schedule, standing, err = area.InForce(ctx)
+		plan, rolled = standing.GetPlanGzip(), standing.GetRolledPlanGzip()
 		if response.Version = schedule.GetVersion(); err == nil && plan == nil {
 			response.Version, plan, err = area.Plan(ctx, response.Version)
 		}
@@ -155,6 +157,9 @@ func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.G
 	}
 	if err == nil {
 		response.Json, err = decompress(plan)
+	}
+	if err == nil {
+		response.RolledJson, err = decompress(rolled)
 	}
 	if err != nil || !request.WithInputs {
 		return response, err

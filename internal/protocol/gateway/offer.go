@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -24,6 +25,9 @@ const (
 	mostOfferBytes = store.MaxChangeBytes / 4
 	// longestTail bounds the time that a coordinator can allow for it.
 	longestTail = 10 * time.Minute
+	// unmet begins the one failure for which the same job is not tried again, since a search that fails takes the longest.
+	unmet      = "the flows cannot be met: "
+	unanswered = "no worker has answered in time"
 )
 
 // A frozenJob asks for a plan at flows that cannot change.
@@ -40,7 +44,10 @@ func (j *frozenJob) isOpen() bool { return j != nil && j.plan == nil && j.failur
 func (j *frozenJob) finish(result *pb.FinishJobRequest) {
 	switch {
 	case result.GetAnswer().GetStatus() != pb.Answer_STATUS_SOLVED:
-		j.failure = fmt.Sprintf("no plan was found: %.2000s", strings.ToValidUTF8(result.Failure, ""))
+		j.failure = fmt.Sprintf("%.2000s", cmp.Or(strings.ToValidUTF8(result.Failure, ""), "no plan was found"))
+		if result.Answer.GetStatus() == pb.Answer_STATUS_NOT_CONFIRMED {
+			j.failure = unmet + j.failure
+		}
 	case !publish.Carries(j.Frozen.Brief, result.PlanJson, j.Frozen.Flows):
 		j.failure = "the plan that was found has other flows"
 	default:
@@ -68,7 +75,7 @@ func (l *Leader) askForTail(r *run, b *branch, task *pb.FrozenTask) {
 // awaitsTail reports whether a vote is to wait for that job any longer.
 func (l *Leader) awaitsTail(b *branch) bool {
 	if b.tail.isOpen() && (l.lacksWorkers() || !l.Host.Now().Before(b.tailDue)) {
-		b.tail.failure = "no worker has answered in time"
+		b.tail.failure = unanswered
 	}
 	return b.tail.isOpen()
 }
@@ -94,7 +101,7 @@ func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records
 	if rolled != nil {
 		offer = publish.Offer(l.Name, b.brief, b.order, offer.Files, plan, rolled)
 	} else if b.brief.StartUnixMs != 0 {
-		offer.Vote.Trouble = "the next roll is not covered: " + failure
+		offer.Vote.Trouble = failure
 	}
 	return offer, err
 }
@@ -102,7 +109,7 @@ func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records
 // rolledPlan returns the plan that continues an offer's over the horizon of the next roll, or why there is none.
 func (l *Leader) rolledPlan(ctx context.Context, b ballot, offer, earlier *records.StandingPlan) (plan []byte, failure string, err error) {
 	shift := int(b.order.TailPeriods)
-	if earlier.GetBrief().GetStartUnixMs() != b.brief.StartUnixMs || publish.RollOf(earlier) != shift {
+	if roll := publish.RollOf(earlier); earlier.GetBrief().GetStartUnixMs() != b.brief.StartUnixMs || roll != 0 && roll != shift {
 		earlier = nil
 	}
 	switch {
@@ -111,20 +118,22 @@ func (l *Leader) rolledPlan(ctx context.Context, b ballot, offer, earlier *recor
 		return nil, "the grid has no data for it", nil
 	case b.tail != nil:
 		return b.tail.plan, b.tail.failure, nil
-	case bytes.Equal(earlier.GetPlanGzip(), offer.PlanGzip) && bytes.Equal(earlier.Files, offer.Files) && publish.SameMW(earlier.Flows, offer.Flows):
-		return earlier.RolledPlanGzip, "", nil
-	case slices.Contains(b.brief.Held, l.Name):
-		return nil, "the area was held", nil
 	}
 	task, err := frozenTask(offer, shift, int(b.brief.Periods)-shift, offer.PlanGzip, earlier.GetRolledPlanGzip())
 	if err != nil {
 		return nil, "", err
 	}
 	objection, err := acceptance.CheckFrozen(ctx, l.Area.Store, task.Brief) // The vote tells the coordinator whether it was met.
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, "", err
-	} else if objection != nil {
+	case objection != nil:
 		return nil, objection.Text, nil
+	case bytes.Equal(earlier.GetPlanGzip(), offer.PlanGzip) && bytes.Equal(earlier.Files, offer.Files) && publish.SameMW(earlier.Flows, offer.Flows) &&
+		(earlier.RolledPlanGzip != nil || strings.HasPrefix(earlier.Vote.Trouble, unmet)):
+		return earlier.RolledPlanGzip, earlier.Vote.Trouble, nil
+	case slices.Contains(b.brief.Held, l.Name):
+		return nil, unanswered, nil
 	}
 	return nil, "", tailWanted{task}
 }

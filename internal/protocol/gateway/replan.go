@@ -87,7 +87,7 @@ func (l *Leader) watchVote() {
 		}
 		digest := filesDigest(p.files)
 		switch {
-		case p.vote == nil || bytes.Equal(p.plan.GetFiles(), digest):
+		case p.vote == nil, p.vote.Revoked && p.plan == nil, bytes.Equal(p.plan.GetFiles(), digest):
 			p = nil
 		case p.plan == nil:
 			p.fail("a restore has lost its plan")
@@ -196,7 +196,7 @@ func (l *Leader) finishReplan(result *pb.FinishJobRequest) {
 	brief := p.job.Frozen.Brief
 	switch p.job.finish(result); {
 	case p.job.plan == nil:
-		p.fail("the files have changed, and at the same flows " + p.job.failure)
+		p.fail("the files have changed, and there is no new plan: " + p.job.failure)
 	case brief.StartUnixMs != p.plan.Brief.StartUnixMs:
 		p.plan.RolledPlanGzip, p.plan.Files = p.job.plan, filesDigest(p.files)
 	default:
@@ -221,7 +221,8 @@ func (l *Leader) replanJob() *pb.Job {
 
 // replanInputs is Inputs for that job.
 func (l *Leader) replanInputs() func(context.Context) (*pb.GetInputsResponse, error) {
-	files, brief := l.standing.replan.files, l.standing.replan.plan.Brief
+	files, brief := l.standing.replan.files, proto.CloneOf(l.standing.replan.plan.Brief)
+	brief.Run = replanRun
 	return func(context.Context) (*pb.GetInputsResponse, error) {
 		area, areaErr := decompress(files.AreaGzip)
 		patch, patchErr := decompress(files.PatchGzip)

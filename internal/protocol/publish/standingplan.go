@@ -165,7 +165,7 @@ func installVote(change *store.Change, offer *records.StandingPlan) {
 // installForgotten is installVote for a vote that an earlier store of the area gave. A version that a restore has rebuilt
 // does not say whether it stood, so it may have for all up to the latest.
 func installForgotten(change *store.Change, version *pb.Version, latest uint64) {
-	vote := &pb.StandingVote{Version: version.Number, LastVersion: max(version.StandingThrough, latest)}
+	vote := &pb.StandingVote{Version: version.Number, LastVersion: max(version.StandingThrough, latest), Revoked: version.StandingThrough == 0}
 	if vote.LastVersion <= version.Number {
 		installVote(change, nil)
 		return
@@ -193,9 +193,9 @@ func (a Area) installAbsence(ctx context.Context, change *store.Change, version 
 	return encode(&records.Prepared{Holding: holding, PlanGzip: standing.PlanGzip}), made, err
 }
 
-// InForce returns the area's last version with its tails, and the plan that the area follows, if it has one. Any later
+// InForce returns the area's last version with its tails, and its standing vote's plans, if it has any. Any later
 // version has the same flows on its ties, so it can say this even while it is cut off with a standing vote.
-func (a Area) InForce(ctx context.Context) (_ *pb.Schedule, planGzip []byte, err error) {
+func (a Area) InForce(ctx context.Context) (*pb.Schedule, *records.StandingPlan, error) {
 	if _, knows, err := a.knowsItsFlows(ctx); err != nil {
 		return nil, nil, err
 	} else if !knows {
@@ -216,7 +216,7 @@ func (a Area) InForce(ctx context.Context) (_ *pb.Schedule, planGzip []byte, err
 	if err == nil {
 		schedule.Flows = version.GetFlows()
 	}
-	return schedule, standing.GetPlanGzip(), err
+	return schedule, standing, err
 }
 
 // FrozenIn returns the flows of the version that a brief continues, over the brief's horizon, and the shift between the two.

@@ -70,11 +70,16 @@ func (w *world) load() {
 }
 
 // loadArea loads a new revision of an area's file.
-func (w *world) loadArea(g *group) error {
-	file := fmt.Appendf(nil, `{"%s": %d}`, secret, w.now)
+func (w *world) loadArea(g *group) error { return w.loadAreaWith(g, "") }
+
+func (w *world) loadAreaWith(g *group, keys string) error {
 	if g.sharesOffers {
-		file = fmt.Appendf(nil, `{"%s": %d, "share_offers": true}`, secret, w.now)
+		keys += `, "share_offers": true`
 	}
+	if g.givesVotes {
+		keys += `, "standing_vote": true`
+	}
+	file := fmt.Appendf(nil, `{"%s": %d%s}`, secret, w.now, keys)
 	_, err := gateway.LoadArea(ctx, w.anyReplica(g), g.area, &pb.LoadAreaRequest{Json: file})
 	return err
 }

@@ -31,6 +31,9 @@ type group struct {
 	misledUntil time.Duration
 	// sharesOffers says that the files which the area loads consent to offers.
 	sharesOffers bool
+	// givesVotes says that they set standing_vote.
+	givesVotes bool
+	voter
 
 	// files outlives a restore, as what the operators have loaded.
 	files disk

@@ -46,13 +46,15 @@ func (p *promises) auditHeld(g *group, version uint64, plan *toy.Plan) {
 		}
 		return kept
 	}
-	if !bytes.Equal(now.GetJson(), before.GetJson()) || !proto.Equal(part(base), part(earlier)) {
+	// A standing vote has a plan for the next roll, and gets a new one for new files.
+	rolled := g.givesVotes && base.Version.Key.StartUnixMs > earlier.Version.Key.GetStartUnixMs()
+	if !g.givesVotes && !bytes.Equal(now.GetJson(), before.GetJson()) || !rolled && !proto.Equal(part(base), part(earlier)) {
 		p.broken(heldAsItWas, "version %d has %s for %s, after %s", version, now.GetJson(), g.area, before.GetJson())
 	}
 	if files := string(now.GetInputs().GetAreaJson()) + string(now.GetInputs().GetPatchJson()); files != plan.Data {
 		p.broken(heldAsItWas, "version %d was run on %s, and holds %s at a plan for %s", version, files, g.area, plan.Data)
 	}
-	marked := now.GetInputs().GetBrief().GetFromPeriod() == 0 && g.area != "west" // See reviseGrid.
+	marked := now.GetInputs().GetBrief().GetFromPeriod() == 0 && g.area != "west" && !g.givesVotes // See reviseGrid.
 	if marked && gridContent(base.Basis.Grid) != gridContent(earlier.Basis.Grid) {
 		p.broken(heldAsItWas, "version %d holds %s although its ties have changed", version, g.area)
 	}

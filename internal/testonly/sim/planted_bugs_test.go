@@ -80,6 +80,30 @@ var plantedBugs = []struct {
 		"answer.OfferedMw, answer.ResidualChange = nil, nil", "answer.ResidualChange = nil", private,
 	},
 	{
+		"an absent area answers alone", "protocol/publish/latest.go",
+		"alone && s.standing.GetLastVersion() <= s.installed,", "alone,", wholeVersions,
+	},
+	{
+		"an absent area names its flows while it awaits a decision", "protocol/publish/standingplan.go",
+		"} else if !knows {", "} else if !knows && false {", ownFlows,
+	},
+	{
+		"an absent area keeps no plan", "protocol/publish/standingplan.go",
+		", store.Record(standingPlanKey, offer))", ")", confirmedFlows,
+	},
+	{
+		"a decision without an absent area does not compare the revocations", "protocol/publish/decide.go",
+		"append(decision.If, provided...)", "append(decision.If, provided[:0]...)", votesEnd,
+	},
+	{
+		"an absent area's flows are not compared with the limits", "protocol/coordinator/absence.go",
+		"if beyond(mw) {", "if false {", withinLimits,
+	},
+	{
+		"a restore skips one number, whoever was absent", "protocol/publish/recollections.go",
+		"ceiling += 1 + VoteLasts", "ceiling++", "BROKEN",
+	},
+	{
 		"a slot is started without comparing the timetable", "protocol/publish/slots.go",
 		"If: []store.Condition{unchanged}", "If: []store.Condition{unchanged}[:0]", onceASlot,
 	},
@@ -95,6 +119,8 @@ func TestTheSchedulesCatchPlantedBugs(t *testing.T) {
 			test := "^TestSchedules$"
 			if bug.breaks == onceASlot {
 				test = "^TestSchedulesWithATimetable$"
+			} else if strings.Contains(bug.name, "absent") {
+				test = map[bool]string{false: "^TestSchedulesWithAbsences$", true: "^TestSchedulesWithAbsencesAndRestores$"}[strings.Contains(bug.name, "restore")]
 			} else if bug.breaks == heldAsItWas {
 				test = "^TestSchedulesWithSolversDown$"
 			} else if bug.breaks == ownAnswer {

@@ -61,6 +61,9 @@ type promises struct {
 	slotRuns  []*pb.Run
 	// founders are the areas that the world began with, and left are those that have agreed to leave it.
 	founders, left map[string]bool
+	// ballots has the key of each Prepare by its epoch and sequence, and absences counts the standing votes that were used.
+	ballots  map[[2]uint64]*pb.PlanKey
+	absences int
 }
 
 type (
@@ -80,8 +83,8 @@ func newPromises(w *world) promises {
 	return promises{
 		world: w, flows: map[versionTie][]float64{}, runOfKey: map[string]string{}, outcomes: map[string]*pb.Run{},
 		deadlines: map[string]time.Time{}, sealed: map[string]time.Time{}, tasks: map[roundName]*pb.Task{},
-		runOfSlot: map[time.Time]string{},
-		obeyed:    map[string]uint64{}, revisions: map[areaRun]string{}, confirmed: map[string]bool{}, founders: map[string]bool{}, left: map[string]bool{},
+		runOfSlot: map[time.Time]string{}, ballots: map[[2]uint64]*pb.PlanKey{},
+		obeyed: map[string]uint64{}, revisions: map[areaRun]string{}, confirmed: map[string]bool{}, founders: map[string]bool{}, left: map[string]bool{},
 	}
 }
 
@@ -96,6 +99,9 @@ func (p *promises) broken(promise, format string, args ...any) {
 func amnesia(g *group) bool { return g.life > 0 }
 
 func (p *promises) stored(g *group, change store.Change) {
+	if slices.ContainsFunc(p.world.areas, func(area *group) bool { return area.givesVotes }) {
+		p.watchVotes(g, change)
+	}
 	for _, entry := range change.Put {
 		p.opened(entry)
 		p.revised(g, entry)
@@ -108,6 +114,7 @@ func (p *promises) stored(g *group, change store.Change) {
 }
 
 func (p *promises) crossed(s step) {
+	p.voted(s)
 	if report := s.report; report != nil && report.GetReceipt() == nil {
 		if wire, _ := proto.Marshal(report); bytes.Contains(wire, []byte(secret)) {
 			p.broken(private, "%v", s)
@@ -151,6 +158,12 @@ func (p *promises) shown(area, tie string) {
 }
 
 func (p *promises) solved(inputs *pb.GetInputsResponse, result *pb.FinishJobRequest) {
+	if p.confirmed[inputs.Area+string(result.PlanJson)] = true; inputs.Brief.Run == "standing" {
+		if result.PlanJson == nil {
+			p.world.area(inputs.Area).failedOn = string(inputs.AreaJson)
+		}
+		return
+	}
 	name := areaRun{inputs.Area, inputs.Brief.Run}
 	if !inputs.Brief.WhatIf {
 		name.run += fmt.Sprint(" on version ", inputs.Brief.BaseVersion)
@@ -159,7 +172,6 @@ func (p *promises) solved(inputs *pb.GetInputsResponse, result *pb.FinishJobRequ
 		p.broken(oneRevision, "%v had %s and now has %s", name, earlier, inputs.AreaJson)
 	}
 	p.revisions[name] = string(inputs.AreaJson)
-	p.confirmed[inputs.Area+string(result.PlanJson)] = true
 }
 
 // reported notes a run as its own client sees it, whose replica's clock has the given skew.
@@ -232,6 +244,9 @@ func (p *promises) audit(submissions []*submission) {
 				if (!p.founders[g.area] || p.left[g.area]) && !tiedIn(g.area, run.Flows) { // It had yet to join, or had left.
 					continue
 				}
+				if slices.Contains(run.Absent, g.area) { // It never hears of the run.
+					continue
+				}
 				of := &pb.GetPlanRequest_WhatIfRun{WhatIfRun: run.Id}
 				p.auditPlan(g, &pb.GetPlanRequest{Of: of}, run.Flows, amnesia(g) || amnesia(w.coordinator))
 			}
@@ -269,12 +284,14 @@ func (p *promises) auditVersion(version uint64, members map[string]bool) {
 		if len(schedule.Flows) != len(plan.FlowsMW) {
 			p.broken(wholeVersions, "version %d at %s has %v", version, g.area, schedule.Flows)
 		}
-		if !slices.Equal(schedule.Held, whole.Held) {
+		if !slices.Equal(schedule.Held, whole.Held) || !slices.Equal(schedule.AbsentAreas, whole.AbsentAreas) {
 			p.broken(wholeVersions, "version %d holds %q, but %q at %s", version, whole.Held, schedule.Held, g.area)
 		}
 		if slices.Contains(whole.Held, g.area) {
 			p.auditHeld(g, version, plan)
-			p.auditPermissionToHold(version, whole.Held)
+		}
+		if frozen := slices.Concat(whole.Held, whole.AbsentAreas); slices.Contains(frozen, g.area) {
+			p.auditPermissionToHold(version, frozen)
 			continue
 		}
 		run := p.outcomes[plan.Run]

@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/gateway"
@@ -158,12 +157,12 @@ func (p *promises) auditFiles() {
 func (p *promises) filesBehind(g *group, version uint64) []string {
 	w := p.world
 	if g == w.coordinator {
-		var basis *records.Basis
-		_ = store.Read(ctx, w.anyReplica(g), store.One(fmt.Sprintf("basis/%012d", version), &basis))
-		if len(basis.GetGrid().GetTies()) == 0 {
+		base, _ := w.ledger().Base(ctx, version)
+		copied := len(base.Version.Salts) > 0 && proto.Size(base.Version.Salts[0]) == 0                // The first tie was frozen, and no end had it.
+		if len(base.Basis.GetGrid().GetTies()) == 0 || copied || base.Basis.GetCarried().GetRolled() { // A roll replaces the mark.
 			return nil
 		}
-		return []string{"grid/" + gridContent(basis.Grid)}
+		return []string{"grid/" + gridContent(base.Basis.Grid)}
 	}
 	var plan toy.Plan
 	request := &pb.GetPlanRequest{Of: &pb.GetPlanRequest_Version{Version: version}}

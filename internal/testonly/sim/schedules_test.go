@@ -176,7 +176,8 @@ func (s *schedule) finish() {
 		if run.Refusal == pb.Run_REFUSAL_FILES_UNCONFIRMED && !slices.ContainsFunc(s.groups(), amnesia) {
 			s.promises.broken("liveness", "no group was restored, but %v", run)
 		}
-		if run.Refusal == pb.Run_REFUSAL_COORDINATOR_FAILED && !amnesia(s.coordinator) || run.Refusal == pb.Run_REFUSAL_AREA_FAILED {
+		uncovered := strings.Contains(run.Reason, "is out of reach, and cannot be held") && len(run.AreasAtFault) == 1 && s.area(run.AreasAtFault[0]).givesVotes
+		if run.Refusal == pb.Run_REFUSAL_COORDINATOR_FAILED && !amnesia(s.coordinator) || run.Refusal == pb.Run_REFUSAL_AREA_FAILED && !uncovered {
 			s.promises.broken("liveness", "faults should only cost time, but %v", run)
 		}
 	}
@@ -239,6 +240,9 @@ func simulateAll(t *testing.T, seeds uint64, simulate func(uint64, func(*schedul
 				mu.Lock()
 				for _, submitted := range s.submissions {
 					outcomes[fmt.Sprint(submitted.run.GetOutcome(), " ", submitted.run.GetRefusal())]++
+				}
+				if s.promises.absences > 0 {
+					outcomes["(standing votes used)"] += s.promises.absences
 				}
 				mu.Unlock()
 			}

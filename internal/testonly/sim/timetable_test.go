@@ -146,7 +146,7 @@ func (w *world) auditRolls() {
 		}
 		var before *pb.Schedule
 		w.do(func() { before, _ = w.ledger().Schedule(ctx, run.Version-1) })
-		shift, from := run.Start.AsTime().Sub(before.GetStart().AsTime())/period, run.Request.FromPeriod
+		shift, from := run.Start.AsTime().Sub(before.GetStart().AsTime())/time.Duration(run.PeriodMinutes*float64(time.Minute)).Round(ms), run.Request.FromPeriod
 		for k, flow := range run.Flows {
 			if shift < 0 || !slices.Equal(before.Flows[k].Mw[shift:][:from], flow.Mw[:from]) {
 				w.promises.broken(consistent, "%v does not continue %v", run, before)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"hash/crc32"
 	"slices"
+	"strings"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -48,6 +49,9 @@ func Terms(task *pb.Task) (targetsMW, multipliers []float64) {
 // Solve meets any target, and can stand in for an area in a real negotiation too. Like a real
 // worker, it takes the past from the area's own base plan.
 func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+	if job.Frozen != nil {
+		return solveFrozen(inputs, job)
+	}
 	brief, task := inputs.Brief, job.Task
 	var base Plan
 	if len(inputs.AreaJson) == 0 || brief.FromPeriod > 0 && json.Unmarshal(inputs.BasePlanJson, &base) != nil {
@@ -90,4 +94,19 @@ func Solve(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
 		result.Answer.EndPrices = slices.Repeat([]float64{price}, len(task.ProposedPrices))
 	}
 	return result
+}
+
+// Tripped is a key of an area's file, which then has no plan at the flows of its older files.
+const Tripped = "tripped"
+
+func solveFrozen(inputs *pb.GetInputsResponse, job *pb.Job) *pb.FinishJobRequest {
+	var base Plan
+	plan := Plan{Run: job.Run, StartUnixMS: job.Frozen.Brief.StartUnixMs, Data: string(inputs.AreaJson) + string(inputs.PatchJson), FlowsMW: map[string][]float64{}}
+	if json.Unmarshal(job.Frozen.BasePlanJson, &base) != nil || base.Data != plan.Data && strings.Contains(plan.Data, Tripped) {
+		return &pb.FinishJobRequest{Job: job.Id, Answer: &pb.Answer{Status: pb.Answer_STATUS_NOT_CONFIRMED}, Failure: plan.Data}
+	}
+	for _, flow := range job.Frozen.Flows {
+		plan.FlowsMW[flow.Tie] = flow.Mw
+	}
+	return &pb.FinishJobRequest{Job: job.Id, Answer: &pb.Answer{Status: pb.Answer_STATUS_SOLVED}, PlanJson: encode(plan)}
 }

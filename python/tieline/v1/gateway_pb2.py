@@ -29,7 +29,7 @@ from tieline.v1 import ticket_pb2 as tieline_dot_v1_dot_ticket__pb2
 from tieline.v1 import worker_pb2 as tieline_dot_v1_dot_worker__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18tieline/v1/gateway.proto\x12\ntieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\x90\x01\n\x0fLoadAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x10\n\x08replaces\x18\x03 \x01(\x04\x12\x16\n\x0eoutage_changes\x18\n \x01(\t\x12\x0f\n\x07revised\x18= \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"$\n\x10LoadAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\"\"\n\x0eGetAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\"R\n\x0fGetAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x11\n\thas_moved\x18\x03 \x01(\x08\x12\x0c\n\x04mark\x18< \x01(\t\"g\n\x0eGetPlanRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x15\n\x0bwhat_if_run\x18\x02 \x01(\tH\x00\x12\x13\n\x0bwith_inputs\x18\x03 \x01(\x08\x12\x10\n\x08in_force\x18( \x01(\x08\x42\x04\n\x02of\"_\n\x0fGetPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12-\n\x06inputs\x18\x03 \x01(\x0b\x32\x1d.tieline.v1.GetInputsResponse\" \n\x11GetFailureRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\"\"\n\x12GetFailureResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\"G\n\x12\x46orgetEpochRequest\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x15\n\x13\x46orgetEpochResponse\"2\n\x0cLeaveRequest\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x0f\n\rLeaveResponse2\x8a\t\n\x0eGatewayService\x12\x45\n\x08LoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12\x42\n\x07GetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12Q\n\x0c\x43onfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12N\n\x0bGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12\x42\n\x07GetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12K\n\nGetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12K\n\nAcceptTies\x12\x1d.tieline.v1.AcceptTiesRequest\x1a\x1e.tieline.v1.AcceptTiesResponse\x12K\n\nCapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n\x0cListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12<\n\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12N\n\x0b\x46orgetEpoch\x12\x1e.tieline.v1.ForgetEpochRequest\x1a\x1f.tieline.v1.ForgetEpochResponse\x12H\n\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18tieline/v1/gateway.proto\x12\ntieline.v1\x1a\x1btieline/v1/acceptance.proto\x1a\x16tieline/v1/audit.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\x1a\x17tieline/v1/worker.proto\"\x90\x01\n\x0fLoadAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x10\n\x08replaces\x18\x03 \x01(\x04\x12\x16\n\x0eoutage_changes\x18\n \x01(\t\x12\x0f\n\x07revised\x18= \x01(\x08\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"$\n\x10LoadAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\"\"\n\x0eGetAreaRequest\x12\x10\n\x08scenario\x18\x01 \x01(\t\"R\n\x0fGetAreaResponse\x12\x10\n\x08revision\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12\x11\n\thas_moved\x18\x03 \x01(\x08\x12\x0c\n\x04mark\x18< \x01(\t\"g\n\x0eGetPlanRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\x15\n\x0bwhat_if_run\x18\x02 \x01(\tH\x00\x12\x13\n\x0bwith_inputs\x18\x03 \x01(\x08\x12\x10\n\x08in_force\x18( \x01(\x08\x42\x04\n\x02of\"t\n\x0fGetPlanResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x0c\n\x04json\x18\x02 \x01(\x0c\x12-\n\x06inputs\x18\x03 \x01(\x0b\x32\x1d.tieline.v1.GetInputsResponse\x12\x13\n\x0brolled_json\x18( \x01(\x0c\" \n\x11GetFailureRequest\x12\x0b\n\x03run\x18\x01 \x01(\t\"\"\n\x12GetFailureResponse\x12\x0c\n\x04text\x18\x01 \x01(\t\"G\n\x12\x46orgetEpochRequest\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x15\n\x13\x46orgetEpochResponse\"2\n\x0cLeaveRequest\x12\"\n\x06ticket\x18< \x01(\x0b\x32\x12.tieline.v1.Ticket\"\x0f\n\rLeaveResponse2\x8a\t\n\x0eGatewayService\x12\x45\n\x08LoadArea\x12\x1b.tieline.v1.LoadAreaRequest\x1a\x1c.tieline.v1.LoadAreaResponse\x12\x42\n\x07GetArea\x12\x1a.tieline.v1.GetAreaRequest\x1a\x1b.tieline.v1.GetAreaResponse\x12T\n\rListScenarios\x12 .tieline.v1.ListScenariosRequest\x1a!.tieline.v1.ListScenariosResponse\x12Q\n\x0c\x43onfirmFiles\x12\x1f.tieline.v1.ConfirmFilesRequest\x1a .tieline.v1.ConfirmFilesResponse\x12N\n\x0bGetSchedule\x12\x1e.tieline.v1.GetScheduleRequest\x1a\x1f.tieline.v1.GetScheduleResponse\x12\x42\n\x07GetPlan\x12\x1a.tieline.v1.GetPlanRequest\x1a\x1b.tieline.v1.GetPlanResponse\x12K\n\nGetFailure\x12\x1d.tieline.v1.GetFailureRequest\x1a\x1e.tieline.v1.GetFailureResponse\x12K\n\nAcceptTies\x12\x1d.tieline.v1.AcceptTiesRequest\x1a\x1e.tieline.v1.AcceptTiesResponse\x12K\n\nCapWhatIfs\x12\x1d.tieline.v1.CapWhatIfsRequest\x1a\x1e.tieline.v1.CapWhatIfsResponse\x12T\n\rGetAcceptance\x12 .tieline.v1.GetAcceptanceRequest\x1a!.tieline.v1.GetAcceptanceResponse\x12Q\n\x0cListAnswered\x12\x1f.tieline.v1.ListAnsweredRequest\x1a .tieline.v1.ListAnsweredResponse\x12<\n\x05Leave\x12\x18.tieline.v1.LeaveRequest\x1a\x19.tieline.v1.LeaveResponse\x12N\n\x0b\x46orgetEpoch\x12\x1e.tieline.v1.ForgetEpochRequest\x1a\x1f.tieline.v1.ForgetEpochResponse\x12H\n\tListAudit\x12\x1c.tieline.v1.ListAuditRequest\x1a\x1d.tieline.v1.ListAuditResponse\x12H\n\tGetStatus\x12\x1c.tieline.v1.GetStatusRequest\x1a\x1d.tieline.v1.GetStatusResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -47,19 +47,19 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GETPLANREQUEST']._serialized_start=478
   _globals['_GETPLANREQUEST']._serialized_end=581
   _globals['_GETPLANRESPONSE']._serialized_start=583
-  _globals['_GETPLANRESPONSE']._serialized_end=678
-  _globals['_GETFAILUREREQUEST']._serialized_start=680
-  _globals['_GETFAILUREREQUEST']._serialized_end=712
-  _globals['_GETFAILURERESPONSE']._serialized_start=714
-  _globals['_GETFAILURERESPONSE']._serialized_end=748
-  _globals['_FORGETEPOCHREQUEST']._serialized_start=750
-  _globals['_FORGETEPOCHREQUEST']._serialized_end=821
-  _globals['_FORGETEPOCHRESPONSE']._serialized_start=823
-  _globals['_FORGETEPOCHRESPONSE']._serialized_end=844
-  _globals['_LEAVEREQUEST']._serialized_start=846
-  _globals['_LEAVEREQUEST']._serialized_end=896
-  _globals['_LEAVERESPONSE']._serialized_start=898
-  _globals['_LEAVERESPONSE']._serialized_end=913
-  _globals['_GATEWAYSERVICE']._serialized_start=916
-  _globals['_GATEWAYSERVICE']._serialized_end=2078
+  _globals['_GETPLANRESPONSE']._serialized_end=699
+  _globals['_GETFAILUREREQUEST']._serialized_start=701
+  _globals['_GETFAILUREREQUEST']._serialized_end=733
+  _globals['_GETFAILURERESPONSE']._serialized_start=735
+  _globals['_GETFAILURERESPONSE']._serialized_end=769
+  _globals['_FORGETEPOCHREQUEST']._serialized_start=771
+  _globals['_FORGETEPOCHREQUEST']._serialized_end=842
+  _globals['_FORGETEPOCHRESPONSE']._serialized_start=844
+  _globals['_FORGETEPOCHRESPONSE']._serialized_end=865
+  _globals['_LEAVEREQUEST']._serialized_start=867
+  _globals['_LEAVEREQUEST']._serialized_end=917
+  _globals['_LEAVERESPONSE']._serialized_start=919
+  _globals['_LEAVERESPONSE']._serialized_end=934
+  _globals['_GATEWAYSERVICE']._serialized_start=937
+  _globals['_GATEWAYSERVICE']._serialized_end=2099
 # @@protoc_insertion_point(module_scope)

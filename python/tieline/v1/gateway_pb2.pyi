@@ -173,10 +173,13 @@ class GetPlanResponse(_message.Message):
     VERSION_FIELD_NUMBER: _builtins.int
     JSON_FIELD_NUMBER: _builtins.int
     INPUTS_FIELD_NUMBER: _builtins.int
+    ROLLED_JSON_FIELD_NUMBER: _builtins.int
     version: _builtins.int
     """0 for a what-if."""
     json: _builtins.bytes
     """The worker's dispatch document, which has no "version" key of its own."""
+    rolled_json: _builtins.bytes
+    """With `in_force`: the plan for the horizon of the next roll, if the standing vote covers that."""
     @_builtins.property
     def inputs(self) -> _worker_pb2.GetInputsResponse: ...
     def __init__(
@@ -185,10 +188,11 @@ class GetPlanResponse(_message.Message):
         version: _builtins.int = ...,
         json: _builtins.bytes = ...,
         inputs: _worker_pb2.GetInputsResponse | None = ...,
+        rolled_json: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["inputs", b"inputs"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["inputs", b"inputs", "json", b"json", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["inputs", b"inputs", "json", b"json", "rolled_json", b"rolled_json", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -381,8 +381,10 @@ type GetPlanResponse struct {
 	// 0 for a what-if.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The worker's dispatch document, which has no "version" key of its own.
-	Json          []byte             `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
-	Inputs        *GetInputsResponse `protobuf:"bytes,3,opt,name=inputs,proto3" json:"inputs,omitempty"`
+	Json   []byte             `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	Inputs *GetInputsResponse `protobuf:"bytes,3,opt,name=inputs,proto3" json:"inputs,omitempty"`
+	// With `in_force`: the plan for the horizon of the next roll, if the standing vote covers that.
+	RolledJson    []byte `protobuf:"bytes,40,opt,name=rolled_json,json=rolledJson,proto3" json:"rolled_json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (x *GetPlanResponse) GetJson() []byte {
 func (x *GetPlanResponse) GetInputs() *GetInputsResponse {
 	if x != nil {
 		return x.Inputs
+	}
+	return nil
+}
+
+func (x *GetPlanResponse) GetRolledJson() []byte {
+	if x != nil {
+		return x.RolledJson
 	}
 	return nil
 }
@@ -724,11 +733,13 @@ const file_tieline_v1_gateway_proto_rawDesc = "" +
 	"\vwith_inputs\x18\x03 \x01(\bR\n" +
 	"withInputs\x12\x19\n" +
 	"\bin_force\x18( \x01(\bR\ainForceB\x04\n" +
-	"\x02of\"v\n" +
+	"\x02of\"\x97\x01\n" +
 	"\x0fGetPlanResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04json\x18\x02 \x01(\fR\x04json\x125\n" +
-	"\x06inputs\x18\x03 \x01(\v2\x1d.tieline.v1.GetInputsResponseR\x06inputs\"%\n" +
+	"\x06inputs\x18\x03 \x01(\v2\x1d.tieline.v1.GetInputsResponseR\x06inputs\x12\x1f\n" +
+	"\vrolled_json\x18( \x01(\fR\n" +
+	"rolledJson\"%\n" +
 	"\x11GetFailureRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"(\n" +
 	"\x12GetFailureResponse\x12\x12\n" +
