@@ -29,7 +29,6 @@ log = logging.getLogger(__name__)
 
 _REMEMBERED_SOLVES = 3
 _EXACT_PERIODS, _EXACT_BUSES = 48, 60  # up to here a wholly exact dive is as quick, and cheaper
-_FEW_UNITS = 24  # with no more that are free, exact solves are quick
 _STRICTNESS = 10  # against pricing, whose errors the next round mends. A fixed unit stays fixed.
 # In a network of so many buses roundings differ by far more, and many loose solves do better.
 _LARGE_NETWORK_BUSES, _STRICTNESS_THERE = 150, 2
@@ -102,13 +101,13 @@ class BackedDispatcher:
         self._ends: list[tuple[Fixings, Dispatcher]] = []  # of the last ones under those
 
     def solve(self, terms: Terms, fixings: Fixings) -> Solution:
-        """Moves are slow to find the optimum of many free units from afar. But they do well near
+        """Moves are slow to find the optimum of free units from afar. But they do well near
         a plan, as when it is to meet its targets."""
-        has_many = (fixings == FREE).any(axis=1).sum() > _FEW_UNITS
+        is_open = (fixings == FREE).any()
         is_large = len(self._problem.load_share) >= _LARGE_NETWORK_BUSES
         strictness = _STRICTNESS_THERE if is_large else _STRICTNESS
         try:
-            if self._rough and has_many and not (terms.pin_prices.any() or terms.exact_prices):
+            if self._rough and is_open and not (terms.pin_prices.any() or terms.exact_prices):
                 solution = self._rough.solve(terms, fixings, strictness)
                 self._fast.origin = self._rough.last_coupling
                 return solution
