@@ -138,13 +138,19 @@ def wrong_prices(
             price, loss = series[t], 0.01 * max(abs(series[t]), 1)
             tie = problem.ties[name].tie
             planned_mw = plan.flow_mw(name, area) * (1 if tie.ends[0] == area else -1)
+            if price < 0 and abs(planned_mw) < TOLERANCE_MW:  # It may count as either direction.
+                loss -= price * tie.loss_factor / (1 - tie.loss_factor / 2)
             sold, bought = (
                 program.variable(0, 1, loss - price),
                 program.variable(0, 1, loss + price),
             )
             near = program.variable(planned_mw - 1, planned_mw + 1, -price)
             imported: Terms = [(-1, near), (-1, sold), (1, bought)]
-            supply += imported + _add_loss(program, imported, tie.loss_factor)
+            if price < 0:  # To turn the tie round would pay at any price, so its direction stays.
+                draw = 1 + np.copysign(tie.loss_factor / 2, planned_mw)
+                supply += [(draw * sign, variable) for sign, variable in imported]
+            else:
+                supply += imported + _add_loss(program, imported, tie.loss_factor)
             further[name, t] = sold, bought
         shed = program.variable(0, own.prices_shortage * own.demand_mw[period], SHEDDING_PRICE)
         short = program.variable(0, own.prices_shortage * own.reserve_mw, RESERVE_PRICE)

@@ -15,8 +15,8 @@ def negotiator(tmp_path_factory):
     return build_negotiator(tmp_path_factory.mktemp("negotiator"))
 
 
-# The checks once misjudged the last two: losses beside reactances, and at a negative price.
-@pytest.mark.parametrize("seed", [0, 1, 2, 3, 554, 609])
+# The last four have losses: beside reactances, and on nearly idle ties at a negative price.
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 554, 609, 5410, 5517])
 def test_a_tiny_study_with_every_feature_agrees_with_a_central_solve(seed, tmp_path, negotiator):
     findings = dict(trial(seed, tmp_path, negotiator))
     assert findings

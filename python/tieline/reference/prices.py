@@ -58,38 +58,40 @@ def _tolerances(prices: Floats, typical: float) -> Floats:
 def _trade_by_plain_model(
     inputs: AreaInputs, plan: Plan, exports_mw: Floats, prices: Floats
 ) -> Floats:
+    """The model trades what the ties draw from their buses, and so needs no losses of its own."""
     problem, most_mw = build_problem(inputs), REACH_MW + _BEYOND_MW
-    # At a negative price a loss is concave where the tie is idle, so no price there could be right.
-    has_kink = (loss_shares(problem.ties) * prices < 0) & (np.abs(exports_mw) < most_mw)
-    reaches_mw = np.where(has_kink, REACH_MW, most_mw)
     typical = typical_price(problem.units) or 1.0
     dearest = max(np.abs(prices).max(), typical, *(relief.price for relief in problem.reliefs))
+    shares, planned_mw, prices = (
+        table[..., None] for table in (loss_shares(problem.ties), exports_mw, prices)
+    )
+
+    def draws(at_mw: Floats) -> Floats:
+        """At a negative price it pays to turn a tie round, so only its own direction counts."""
+        return np.asarray(1 + shares * np.sign(np.where(prices < 0, planned_mw, at_mw)))
+
+    edges_mw = planned_mw + np.array([-most_mw, -REACH_MW, REACH_MW, most_mw])
+    edges_mw = np.sort(np.dstack([edges_mw, np.clip(0, edges_mw[..., 0], edges_mw[..., -1])]))
+    middles_mw, drawn_mw = (edges_mw[..., 1:] + edges_mw[..., :-1]) / 2, draws(edges_mw) * edges_mw
+    beyond = np.sign(middles_mw - planned_mw) * (np.abs(middles_mw - planned_mw) > REACH_MW)
+    either_way = (
+        2 * shares / (1 - shares) * (-prices).clip(min=0) * (np.abs(planned_mw) < _NOISE_MW)
+    )
+    tolerances = _tolerances(prices, typical) + either_way
     terms = replace(
-        prices_only(-prices, _SHORTFALL_IN_PRICES * dearest),
-        targets_mw=exports_mw,
-        step_edges_mw=exports_mw[..., None] + [-most_mw, -REACH_MW, 0, REACH_MW, most_mw],
-        step_slopes=_tolerances(prices, typical)[..., None] * [-1, 0, 0, 1],
+        prices_only(0 * exports_mw, _SHORTFALL_IN_PRICES * dearest),
+        targets_mw=(draws(planned_mw) * planned_mw)[..., 0],
+        step_edges_mw=drawn_mw,
+        step_slopes=beyond * tolerances / draws(planned_mw) - prices / draws(middles_mw),
+    )
+    ties = tuple(
+        TieEnd(tie.name, tie.bus, mw[:, 0], mw[:, -1], None, None)
+        for tie, mw in zip(problem.ties, drawn_mw, strict=True)
     )
     on = np.array([plan.thermal[unit.name].on[-problem.periods :] for unit in problem.units])
-
-    def trade(low_mw: Floats, high_mw: Floats) -> Floats:
-        ties = tuple(
-            TieEnd(tie.name, tie.bus, low, high, None, None, loss_share=tie.loss_share)
-            for tie, low, high in zip(problem.ties, low_mw, high_mw, strict=True)
-        )
-        solver = PlainRelaxation(replace(problem, ties=ties, market_flows=None))
-        return solver.solve(terms, on.astype(np.int8).reshape(-1, problem.periods)).exports_mw
-
-    low_mw, high_mw = exports_mw - reaches_mw, exports_mw + reaches_mw
-    traded_mw = trade(low_mw, high_mw)
-    if not has_kink.any() or np.abs(traded_mw - exports_mw).max() <= REACH_MW + _NOISE_MW:
-        return traded_mw
-    # To turn such a tie round pays at any price, and may drag the other ties along.
-    is_kept_out, is_kept_in = has_kink & (exports_mw >= 0), has_kink & (exports_mw <= 0)
-    return trade(
-        np.where(is_kept_out, low_mw.clip(min=0), low_mw),
-        np.where(is_kept_in, high_mw.clip(max=0), high_mw),
-    )
+    solver = PlainRelaxation(replace(problem, ties=ties, market_flows=None))
+    traded_mw = solver.solve(terms, on.astype(np.int8).reshape(-1, problem.periods)).exports_mw
+    return np.asarray(traded_mw / draws(traded_mw[..., None])[..., 0])
 
 
 def _trade_at_own_buses(

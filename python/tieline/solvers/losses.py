@@ -15,6 +15,7 @@ from tieline.solvers.relaxation import Fixings, Solution, Terms
 
 HULL_SLACK_MW = 1e-3  # or the hull's rows would take the rents of the tie's limits
 _ROUNDING_MW = 1e-5
+_NEAR_MW = 1
 _SPARING_PASSES = 2  # which direct only the periods that burn; the next directs them all
 
 
@@ -29,6 +30,17 @@ def export_prices(outward: Floats, inward: Floats, exports_mw: Floats, paid: Flo
     if_idle = np.clip(paid, np.minimum(outward, inward), np.maximum(outward, inward))
     if_used = np.where(exports_mw > 0, outward, inward)
     return np.where(np.abs(exports_mw) > _ROUNDING_MW, if_used, if_idle)
+
+
+def on_planned_side(
+    costs: Floats, bus_prices: Floats, shares: Floats, exports_mw: Floats, terms: Terms
+) -> Floats:
+    """At a negative price the cost is concave where a tie is idle, so any room to trade may turn
+    the tie round. A price that is to be published is that of the direction in the plan."""
+    planned_mw = terms.targets_mw[: len(shares)]
+    is_near = np.abs(exports_mw - planned_mw) <= _NEAR_MW
+    turns = terms.exact_prices & (shares * bus_prices < 0) & is_near
+    return np.where(turns, bus_prices * (1 + np.copysign(shares, planned_mw)), costs)
 
 
 def without_burning(

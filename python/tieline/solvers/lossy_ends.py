@@ -6,9 +6,10 @@ import numpy as np
 
 from tieline.common.arrays import Floats, Ints
 from tieline.solvers.builder import Builder
-from tieline.solvers.losses import HULL_SLACK_MW, loss_shares
+from tieline.solvers.losses import HULL_SLACK_MW, loss_shares, on_planned_side
 from tieline.solvers.problem import TieEnd
 from tieline.solvers.program import Optimum, Program
+from tieline.solvers.relaxation import Terms
 
 
 class LossyEnds:
@@ -50,8 +51,10 @@ class LossyEnds:
         both_ways_mw[self._lossy] = values[self._ways].min(axis=0)
         return 2 * self._shares * both_ways_mw
 
-    def marginal_cost(self, bus_prices: Floats, optimum: Optimum) -> Floats:
+    def marginal_cost(self, bus_prices: Floats, optimum: Optimum, terms: Terms) -> Floats:
         """Both tables are [tie, period]."""
         of_loss, most = np.zeros_like(bus_prices), self._shares * np.abs(bus_prices)
         of_loss[self._lossy] = optimum.duals[self._sums]
-        return np.asarray(bus_prices + of_loss.clip(-most, most))  # less any direction's rent
+        costs = bus_prices + of_loss.clip(-most, most)  # less any direction's rent
+        exports_mw = optimum.values[self._exports]
+        return on_planned_side(costs, bus_prices, self._shares, exports_mw, terms)

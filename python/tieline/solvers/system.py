@@ -11,6 +11,7 @@ from tieline.solvers.lossy_ends import LossyEnds
 from tieline.solvers.network import add_network
 from tieline.solvers.problem import AreaProblem, Need, Relief, Renewable, TieEnd
 from tieline.solvers.program import Optimum
+from tieline.solvers.relaxation import Terms
 from tieline.solvers.security import Contingencies, add_overloads
 
 
@@ -55,10 +56,10 @@ class System:
         """Return how much of each relief is used, [relief, period]."""
         return np.reshape([values[each] for each in self._reliefs], (-1, self.problem.periods))
 
-    def marginal_cost(self, optimum: Optimum) -> Floats:
+    def marginal_cost(self, optimum: Optimum, terms: Terms) -> Floats:
         """Return what one more MW of export would cost, [tie, period]."""
         cost = optimum.duals[self.balances[[tie.bus for tie in self.problem.ties]]]
-        cost = self.losses.marginal_cost(cost, optimum)
+        cost = self.losses.marginal_cost(cost, optimum, terms)
         if flows := self.problem.market_flows:
             duals = optimum.duals[self._market_rows]
             by_flows = (np.atleast_3d(flows.by_tie) * duals[:, None]).sum(axis=0)

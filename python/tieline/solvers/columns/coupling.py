@@ -188,7 +188,8 @@ class Coupling:
 
     def marginal_cost(self, duals: Floats) -> Floats:
         prices = self.variable_prices(self.without_tie_duals(duals))
-        cost = self._sources.marginal_cost(self.vertex.values, prices, self._tie_terms)
+        at_ties = self.prices(duals).energy[[tie.bus for tie in self.problem.ties]]
+        cost = self._sources.marginal_cost(self.vertex.values, prices, at_ties, self._tie_terms)
         return np.vstack([cost, self._of_market_flows(duals)])
 
     def _of_market_flows(self, by_row: Floats) -> Floats:

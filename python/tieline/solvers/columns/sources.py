@@ -11,7 +11,7 @@ from tieline.solvers.columns.curves import Curves
 from tieline.solvers.columns.groups import sum_rows_by_index
 from tieline.solvers.columns.sparse import Block
 from tieline.solvers.components import quantities
-from tieline.solvers.losses import HULL_SLACK_MW, export_prices, loss_shares
+from tieline.solvers.losses import HULL_SLACK_MW, export_prices, loss_shares, on_planned_side
 from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
 from tieline.solvers.problem import AreaProblem, Renewable, TieEnd
 from tieline.solvers.relaxation import Terms
@@ -172,7 +172,9 @@ class Sources:
         lanes_mw = values[: self._exports].reshape(-1, self._periods).clip(*self._lane_limits_mw)
         return np.split(lanes_mw, [self._ties])
 
-    def marginal_cost(self, values: Floats, own_prices: Floats, terms: Terms) -> Floats:
+    def marginal_cost(
+        self, values: Floats, own_prices: Floats, bus_prices: Floats, terms: Terms
+    ) -> Floats:
         """Return [tie, period], from what one more of each variable is worth to the area."""
         cost = -own_prices[: self._exports].reshape(-1, self._periods)
         if not len(self._lossy):
@@ -180,7 +182,9 @@ class Sources:
         outward, inward = cost[: self._ties], cost[: self._ties].copy()
         inward[self._lossy] = cost[self._ties :]
         paid = terms.tie_weights * terms.targets_mw - terms.multipliers
-        return export_prices(outward, inward, self.exports_mw(values), paid)
+        exports_mw = self.exports_mw(values)
+        cost = export_prices(outward, inward, exports_mw, paid)
+        return on_planned_side(cost, bus_prices, self._shares, exports_mw, terms)
 
     def quantities(self, values: Floats) -> Floats:
         own = values[self._first_quantity : len(self.place)]

@@ -41,7 +41,7 @@ class PlainRelaxation:
 
     def _relaxed(self, terms: Terms, fixings: Fixings) -> Solution:
         with self._posed(terms, fixings):
-            return self._read(self._program.solve())
+            return self._read(self._program.solve(), terms)
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return a proven lower bound on cost + sum(multipliers * x), with nothing fixed."""
@@ -75,13 +75,13 @@ class PlainRelaxation:
         except InfeasibleError:
             raise ImpossibleFixingsError from None
 
-    def _read(self, optimum: Optimum) -> Solution:
+    def _read(self, optimum: Optimum, terms: Terms) -> Solution:
         system, values = self._system, optimum.values
         return Solution(
             objective=optimum.objective,
             cost=float(np.sum(self._own_costs * values)),
             exports_mw=values[self._penalty.exports],
-            marginal_cost=system.marginal_cost(optimum),
+            marginal_cost=system.marginal_cost(optimum, terms),
             on=self._fleet.on_fractions(values),
             output_mw=self._fleet.output_mw(values),
             reserve_mw=self._fleet.reserve_mw(values),
