@@ -76,7 +76,7 @@ ABLATIONS: dict[str, dict[str, Any]] = {
     "plan-firmness": {"Kirchhoff.PlanFirmness": 1},
     "early-slow-call": {"Kirchhoff.MostSlowConfirmations": 0},
     "size-classes": {"search.class_share": -1},
-    "rounding-up": {"search.least_rounded_up": 0.5, "search.least_rounded_up_if_short": 0.5},
+    "rounding-up": {"search.least_rounded_up": 0.5},
     "window-search": {"search.good_dive_share": NEVER, "search.window_solves": 0},
     "impatient-dives": {"search.patient_work": NEVER**2},
     "following-prices": {"search.regret_steps": 0},

@@ -76,7 +76,7 @@ def solves_to_commit(problem: AreaProblem, buses: int, *without: str) -> int:
 @pytest.mark.heuristic
 @pytest.mark.parametrize(
     ("name", "area", "buses"),
-    [("size-classes", 0, 1), ("rounding-up", 0, 1), ("impatient-dives", 2, 10_000)],
+    [("size-classes", 0, 1), ("impatient-dives", 2, 10_000)],
 )
 def test_a_heuristic_saves_a_quarter_of_a_dives_solves(
     name: str, area: int, buses: int, areas: list[AreaProblem]

@@ -21,11 +21,11 @@ from tieline.area.engines.recommit import (
     recommit_exactly,
     relieve,
     reverse_one,
-    stop_slow_units,
     to_release,
 )
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.solver_choice import choose_solver
+from tieline.area.engines.switching import switch_units
 from tieline.area.engines.terms import TermsReader
 from tieline.area.model.assemble import assemble_plan
 from tieline.area.model.build import build_problem
@@ -259,10 +259,13 @@ def _hopeless(diver: Diver, node: Node, converged: Floats) -> Bools:
 
 
 def _search(diver: Diver, node: Node, missed: Bools, task: ConfirmTask) -> Node:
+    if diver.large and node.solution.unit_prices:
+        node = switch_units(diver, node)
+        missed = diver.misses(node)
+        if not (missed.any() and (task.thorough or node.has_shortfall)):
+            return node
     released, thorough = to_release(missed, task.margin_periods), task.thorough or not diver.large
     node = recommit(diver, node, released, thorough=thorough)
-    if diver.large and task.seed >= diver.settings.local_tries:
-        node = stop_slow_units(diver.afresh(), node)
     if diver.left_s and (node.has_shortfall or (task.exact and not diver.large)):
         on = recommit_exactly(diver, node.solution, released, task.seed)
         node = diver.solve(on.astype(np.int8))
@@ -280,16 +283,13 @@ def _search_large_network(diver: Diver, node: Node, missed: Bools, task: Confirm
 def _worth_a_search(diver: Diver, node: Node, task: ConfirmTask) -> Bools:
     """The periods near which another unit commitment may do better.
 
-    The coordinator soon gets round a large area's small miss, or one on loops, which is mostly a
-    full line's. And mostly the flows can follow a market flow. So those count only later.
+    The coordinator soon gets round a small miss on loops, which is mostly a full line's.
+    And mostly the flows can follow a market flow. So those count only later.
     """
     off_mw, settings = np.abs(node.solution.exports_mw - diver.terms.targets_mw), diver.settings
     is_short = node.solution.shortfall_mw > NOISE_MW
     if diver.problem.market_flows is None:
-        if task.seed or not diver.large:
-            return diver.misses(node)
-        far_mw = NOISE_MW + settings.large_area_miss_share * np.abs(diver.problem.demand_mw)
-        return np.asarray(is_short | (off_mw.sum(axis=0) > far_mw))
+        return diver.misses(node)
     if task.seed >= settings.patient_tries:
         return np.asarray(diver.misses(node) | (off_mw > settings.market_flow_miss_mw).any(axis=0))
     far = off_mw[: len(diver.problem.ties)].sum(axis=0) > settings.network_miss_mw

@@ -11,7 +11,7 @@ import numpy as np
 
 from tieline.area.engines.engine import NOISE_MW
 from tieline.area.engines.patience import WIDEST_GAP
-from tieline.area.engines.rounding import idles_free, rounded
+from tieline.area.engines.rounding import Rounder, idles_free
 from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.model.stretch import Stretch, fractional, stretches
 from tieline.common.arrays import Bools
@@ -219,19 +219,29 @@ class Diver:
         on, settings = node.solution.on, self.settings
         is_open = fractional(on).any(axis=1)
         units = units & (self.sizes_mw >= self.sizes_mw[is_open].max() / 2)
-        doubtful, best, tried = np.flatnonzero(units & is_open), None, np.empty((0, 0), bool)
-        thresholds = 0.5, settings.least_rounded_up, settings.least_rounded_up_if_short
-        for tries, threshold in enumerate(thresholds):
-            if tries > 1 and best and not (best.has_shortfall or self._strays(best)):
+        doubtful, best, tried = np.flatnonzero(units & is_open), None, set()
+        rounder = Rounder(self.problem, node.solution, doubtful)
+        states, guided = rounder.at(0.5), bool(node.solution.unit_prices)
+        thresholds = [None] * settings.rounding_tries if guided else [0.5]
+        for threshold in (*thresholds, settings.least_rounded_up, 0):
+            suffices = best and not (best.has_shortfall or (not guided and self._strays(best)))
+            if suffices and threshold is not None and (guided or not threshold):
                 break
-            states = rounded([self.problem.units[u] for u in doubtful], on[doubtful], threshold)
+            states = rounder.improved(states) if threshold is None else rounder.at(threshold)
+            if states.tobytes() in tried:
+                continue
+            tried.add(states.tobytes())
             fixings = np.where(units[:, None], on > 0.5, node.fixings).astype(np.int8)
             fixings[doubtful] = states
-            if not np.array_equal(states, tried) and (found := self.fix(fixings, [])):
+            if found := self.fix(fixings, []):
                 best = min(best or found, found)
-            if node.is_near(best, settings.class_share * min(self._impatience, 2)):
+                if guided and found.solution.unit_prices:
+                    rounder.learn(states, found.solution)
+            falls_short = best and best.has_shortfall and not node.has_shortfall
+            if not falls_short and node.is_near(
+                best, settings.class_share * min(self._impatience, 2)
+            ):
                 break
-            tried = states
         return best
 
     def _step(self, node: Node, units: Bools, batch: int) -> tuple[Node, Node | None, int]:

@@ -96,34 +96,6 @@ def follow_prices(diver: Diver, best: Node, periods: Bools, steps: int) -> Node:
     return best
 
 
-def stop_slow_units(diver: Diver, best: Node) -> Node:
-    """Remove the dearest surplus by stopping units whose minimum times reach beyond any margin.
-
-    The relaxation of all periods shows which. It stops only a fraction of each, which a dive would
-    round back on. So they are stopped first, and the dive decides only what the relaxation changes.
-    """
-    off_mw, on = best.solution.exports_mw - diver.terms.targets_mw, best.solution.on > 0.5
-    penalties = (diver.terms.pin_prices * off_mw)[: len(diver.problem.ties)].sum(axis=0)
-    period = int(penalties.argmax())
-    may_stop = np.array([not unit.must_be_on[period] for unit in diver.problem.units], bool)
-    least_mw = np.array([unit.minimum_mw for unit in diver.problem.units]) * may_stop
-    is_dear = penalties[period] > best.share(diver.settings.dear_surplus_share)
-    if not (is_dear and diver.left_s and least_mw[on[:, period]].any()):
-        return best
-    free = diver.afresh().solve(np.full_like(best.fixings, FREE))
-    stopped_mw = least_mw * (on - free.solution.on)[:, period]
-    units = np.argsort(-stopped_mw)[: np.count_nonzero(stopped_mw > NOISE_MW)]
-    before_mw = np.cumsum(least_mw[units]) - least_mw[units]
-    units = units[before_mw < stopped_mw.sum() - NOISE_MW]
-    if not len(units):
-        return best
-    fixings = np.where(np.abs(free.solution.on - on) > NOISE, FREE, on).astype(np.int8)
-    fixings[units] = fixings[:, period] = FREE
-    fixings[units, period] = OFF
-    root = diver.fix(fixings, [])
-    return min(best, diver.advance(root)) if root and root < best else best
-
-
 def _reaching(changes: Bools, periods: Bools) -> Bools:
     """Keep each unit's runs of changes that reach into these periods."""
     kept = np.zeros_like(changes)

@@ -33,9 +33,10 @@ class SearchSettings:
     # A rung that costs more than this is searched again from the start, for about so many solves.
     backtrack_share: float = 1.5e-3
     backtrack_solves: int = 30
-    # Where rounding to the nearest leaves too little capacity, so much of a unit rounds up.
+    # So many roundings of a class are tried, each with what the earlier ones have shown.
+    rounding_tries: int = 3
+    # Where they all leave too little capacity, so much of a unit rounds up, and then any.
     least_rounded_up: float = 0.02
-    least_rounded_up_if_short: float = 0
     # In a fleet of so many units, searching gains little and takes long.
     large_fleet_units: int = 200
     # The same holds in a network of so many buses.
@@ -66,9 +67,6 @@ class SearchSettings:
     work_of_smaller_areas: float = 8
     # So has a dive in a large network, whose pockets need their units decided one by one.
     work_of_large_networks: float = 10
-    # In a large area the first try at confirming searches only where it misses by this share of
-    # demand.
-    large_area_miss_share: float = 0.01
 
     # Branch and bound goes on only while it could gain this much.
     search_gap_share: float = 2e-4
@@ -92,9 +90,8 @@ class SearchSettings:
     good_dive_share: float = 1e-3
     # Otherwise each window of periods gets so many solves of branch and bound.
     window_solves: int = 40
-    # After so many tries, a large area looks at all periods if a surplus in one costs this share.
-    local_tries: int = 1
-    dear_surplus_share: float = 5e-3
+    # A large area first switches single units, in at most so many steps.
+    switching_steps: int = 8
     # HiGHS gets so long, and so many units. With 800 it has not begun to search when time is up.
     exact_search_s: float = 5
     exact_units: int = 150
