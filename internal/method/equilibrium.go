@@ -12,8 +12,6 @@ type equilibrium struct {
 	// Prices has a row for each tie and each limit, at which the areas proved their bounds.
 	Prices      table.Table
 	ValueTraded float64
-	// Spikes is the value that pricing had to add to that in order to stop. Fixing counts it too.
-	Spikes float64
 	// SlowGap is the part of any gap that the slow areas' plans and tangents leave, and no attempt mends.
 	// Where ties are many, it is the part that pricing has left, since that stops early there.
 	SlowGap float64

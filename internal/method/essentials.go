@@ -101,6 +101,7 @@ func (s *settling) withoutOpenRound() stage { return s }
 // are kept, if at all, by their distances from the targets, since nearly all of those are zero.
 func (m *market) thinned(withPlans bool) *market {
 	m = m.copy()
+	m.forgetQuotes()
 	if m.RampRents = rounded(m.RampRents); !withPlans {
 		m.FlowsMW = rounded(m.FlowsMW)
 	}

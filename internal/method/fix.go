@@ -35,7 +35,7 @@ func (f *fixing) step(b *branch) event {
 	}
 	r, s := b.run, b.run.Settings.Fix
 	b.Market.clear()
-	before, unrest := f.stiffness(s), b.Market.estimatedGap(called)/(r.Equilibrium.ValueTraded+r.Equilibrium.Spikes)
+	before, unrest := f.stiffness(s), b.Market.estimatedGap(called)/r.Equilibrium.ValueTraded
 	unitsAreFree, again := f.Rung <= len(s.RungsMW), f.worthRepricing(b, unrest)
 	switch {
 	case b.StageRounds == 0 && b.Attempt.Move != nil: // The first round only makes that move.
@@ -65,7 +65,15 @@ func (f *fixing) step(b *branch) event {
 	default:
 		return finished
 	}
-	b.Market.stiffen(f.stiffness(s) / before)
+	growth, splitPower := f.stiffness(s)/before, 1.0
+	if !r.Coupling.Meshed() && b.Market.every(called) {
+		splitPower = s.SplitPower
+	}
+	for _, a := range b.Market.Areas {
+		b.Market.setPenalty(a, func(t int) (net, split float64) {
+			return a.Penalty.Net[t] * growth, a.Penalty.Split[t] * math.Pow(growth, splitPower)
+		})
+	}
 	b.Market.clear()
 	b.ask(func(a *area) *pb.Task { return f.task(b, a) })
 	return pending
@@ -84,14 +92,14 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 	if b.Attempt.Move != nil {
 		most = r.Settings.Improve.MostRepricing
 	}
-	calm := unrest <= tolerance && !b.Market.anywhere((*area).shortIn)
+	calm := unrest <= tolerance && (f.Repriced > 0 && hasRoom(b) || !b.Market.anywhere((*area).shortIn))
 	return f.Rung <= len(s.RungsMW) && !calm && f.Repriced < most && r.Budget.affords(s.RoundsPerRepricing*(f.Repriced+1))
 }
 
-// hasRoom reports whether the first attempt's gap is so narrow that a round is worth more than what it would gain.
+// hasRoom reports whether the first attempt has lost so little by rounding that a round is worth more than what it would gain.
 func hasRoom(b *branch) bool {
 	r := b.run
-	return b.Attempt.Number == 0 && b.Market.every(called) && !r.Coupling.Meshed() && r.within(max(b.Market.optimalityResidual(), b.Market.gap()), min(r.Settings.Improve.NarrowGap*r.Budget.haste(), r.Settings.Improve.WideGap))
+	return b.Attempt.Number == 0 && b.Market.every(called) && !r.Coupling.Meshed() && r.within(b.Market.optimalityResidual(), r.Settings.Fix.ClashTolerance)
 }
 
 // climb goes on to a further rung. When time is short it goes as far as the remaining rounds demand.
@@ -113,7 +121,7 @@ func (f *fixing) worthPolishing(b *branch) bool {
 	// The residuals cannot show a gain while the flows are far apart.
 	pays = pays || b.Market.primalResidual() > r.Equilibrium.ValueTraded/2
 	return pays && b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(s.RoundsPerRepricing) &&
-		!r.within(b.Market.optimalityResidual(), r.narrowGap())
+		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
 }
 
 // stiffness is the factor by which the penalties have grown in this stage.
@@ -173,5 +181,5 @@ func (f *fixing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if f.Repriced == 0 { // A rounding is no sign that the price is stuck.
 		a.OffMW = nil
 	}
-	m.stiffenWhereStuck(a, earlier, asked)
+	m.stiffenWhereStuck(a, earlier, asked, 1)
 }

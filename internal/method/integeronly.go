@@ -65,7 +65,7 @@ func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 	}
 	a.Curve = asked.toward(a.Latest, step)
 	m.followSecants(a, earlier, uint32(calls))
-	m.stiffenWhereStuck(a, earlier, asked)
+	m.stiffenWhereStuck(a, earlier, asked, 1)
 	m.setPenalty(a, func(t int) (net, split float64) {
 		net, split = (1+s.Growth)*a.Penalty.Net[t], (1+s.Growth)*a.Penalty.Split[t]
 		// Its bids hold the split between its ties stiffly. If that has a price, a softer curve would overshoot.

@@ -39,6 +39,8 @@ type area struct {
 	CapacityMW float64
 	// Unlimited projects onto the ways in which it might pass any amount of power between its ties: see zones.go.
 	Unlimited table.Table
+	// Quotes has the multipliers of its last few answers while pricing, latest first.
+	Quotes []table.Table
 	// Junctions groups its ends in each period by the prices that it has quoted there: see loops.go.
 	Junctions [][]int
 

@@ -43,7 +43,7 @@ func TestAStuckRowGrowsFirmerHoldsUpPricingAndEasesOnceItOvershoots(t *testing.T
 	answer := func(offMW float64) {
 		earlier := a.Latest
 		a.Latest.ExportsMW = rows(offMW, 0, 0, 0)
-		b.Market.stiffenWhereStuck(a, earlier, a.Terms)
+		b.Market.stiffenWhereStuck(a, earlier, a.Terms, 1)
 	}
 	for range 10 {
 		answer(5)

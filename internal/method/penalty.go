@@ -59,8 +59,9 @@ func (m *market) noiseMW(a *area) float64 {
 
 // stiffenWhereStuck raises a weight sharply where the area is off its targets the same way as in its
 // earlier answer, nearly as far, and has hardly moved. The price of such a period has far to go, as in
-// a spike, and it goes only by the weight times the mismatch in each round.
-func (m *market) stiffenWhereStuck(a *area, earlier, asked point) {
+// a spike, and it goes only by the weight times the mismatch in each round. Where it has instead moved about as far as it
+// is off, it is sliding along a full line. Then the flows have far to go, and the weight is multiplied by ifSliding.
+func (m *market) stiffenWhereStuck(a *area, earlier, asked point, ifSliding float64) {
 	s, was := m.settings.Penalty, a.OffMW
 	a.OffMW = asked.ExportsMW.Map(func(i, t int) float64 { return a.Latest.ExportsMW[i][t] - asked.ExportsMW[i][t] })
 	if was == nil {
@@ -71,10 +72,14 @@ func (m *market) stiffenWhereStuck(a *area, earlier, asked point) {
 		m.firmWhereStuck(a, was, movedMW)
 		return
 	}
-	factor := func(product func(x, y table.Table) float64) float64 {
-		now, before := product(a.OffMW, a.OffMW), product(was, was)
-		if min(now, before) > m.noiseMW(a)*m.noiseMW(a) && product(a.OffMW, was) > s.StuckShare*before && product(movedMW, movedMW) < now/4 {
+	factor := func(weight float64, product func(x, y table.Table) float64) float64 {
+		const noisePrice = 0.03 // in typical prices. Flows that slide for less only wander.
+		switch now, before := product(a.OffMW, a.OffMW), product(was, was); {
+		case min(now, before) <= m.noiseMW(a)*m.noiseMW(a) || product(a.OffMW, was) <= s.StuckShare*before:
+		case product(movedMW, movedMW) < now/4:
 			return s.StuckGrowth
+		case product(movedMW, a.OffMW) > s.StuckShare*now && weight*math.Sqrt(now) > noisePrice*m.TypicalPrice:
+			return ifSliding
 		}
 		return 1
 	}
@@ -87,7 +92,8 @@ func (m *market) stiffenWhereStuck(a *area, earlier, asked point) {
 			}
 			return sum
 		}
-		return a.Penalty.Net[t] * factor(ofNets), a.Penalty.Split[t] * factor(ofSplits)
+		net, split = a.Penalty.Net[t], a.Penalty.Split[t]
+		return net * factor(net, ofNets), split * factor(split, ofSplits)
 	})
 }
 

@@ -35,7 +35,6 @@ func (p *pricing) step(b *branch) event {
 	case test != nil && (p.converged(b) || p.onlyTheBoundIsLoose(b)):
 		loose := !p.converged(b)
 		e := test.equilibrium(m)
-		e.Spikes = p.spikes(m)
 		if e.LooseBound = loose; m.every(called) && (b.run.Budget.ManyTies || loose) {
 			e.SlowGap = m.optimalityResidual()
 		}
@@ -51,6 +50,9 @@ func (p *pricing) step(b *branch) event {
 	case test != nil:
 		m.stiffen(s.Softening)
 		p.NextTest, p.FailedTests = p.Rounds+max(s.TestPause, p.Rounds/s.TestPauseDivisor), p.FailedTests+1
+		if p.FailedTests%s.TestsForABound == s.TestsForABound-1 { // A solver's quotes may be what misleads.
+			m.forgetQuotes()
+		}
 	case len(p.Heard) > 0:
 		if p.correctScale(b); knowsNoPrices(b) {
 			return started
@@ -69,8 +71,8 @@ func (p *pricing) step(b *branch) event {
 	// A proof can cost as much as all of pricing, and a scarce hour has high prices too. But those stay bounded, and its flows come together.
 	stalled := m.every(called) && p.Stalls >= 2 && (m.pricesExceed(stalledPrices) || p.Rounds >= stalledRounds)
 	suspect := testable && m.anywhere((*area).shortIn) || !testable && (stalled && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
-	if suspect && len(m.Areas) > m.settings.Offers.MostAreas && !m.pricesExceed(reachablePrices) && !m.anywhere((*area).shortIn) && p.flowsMeet(b) {
-		suspect = false // That is mostly a price spike. A small lack is proved after confirming, which spares many areas a dear call.
+	if suspect && m.every(called) && !m.pricesExceed(reachablePrices) && !m.anywhere((*area).shortIn) && p.flowsMeet(b) {
+		suspect = false // That is mostly a price spike. A small lack is proved after confirming.
 	}
 	switch {
 	case priced && suspect && p.Rounds >= p.NextCertificate:
@@ -89,7 +91,7 @@ func (p *pricing) step(b *branch) event {
 			return needsPlans
 		}
 	default:
-		if p.Rounds++; p.Rounds%s.PatientRounds == 0 && !p.flowsMeet(b) {
+		if p.Rounds++; (p.Rounds%s.PatientRounds == 0 || priced && m.every(called) && p.Rounds > s.PatientRounds && p.looksConverged(b)) && !p.flowsMeet(b) {
 			m.stiffen(s.Stiffening) // The answers move too little for a secant to be read from them.
 			m.clear()
 		}
@@ -129,7 +131,8 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		p.Heard[a.Index] = true
 		a.Curve, a.Known, a.Plan = asked.toward(a.Latest, p.relaxation(m.settings.Price)), true, nil
 		m.followSecants(a, earlier, b.run.Solves[a.Index])
-		m.stiffenWhereStuck(a, earlier, asked)
+		m.stiffenWhereStuck(a, earlier, asked, m.settings.Price.Softening)
+		a.noteQuote()
 	}
 }
 

@@ -15,16 +15,21 @@ func (m *market) valuation(multiplier float64) float64 {
 	return table.Clamp(math.Abs(multiplier), 1/factor*m.TypicalPrice, factor*m.TypicalPrice)
 }
 
-// valueTraded is the value of the exports, but takes areas that hardly trade to use a share of their ties.
+// valueTraded is the value of the exports, and a tenth of that of any price spikes. It takes areas that hardly trade to use
+// a share of their ties.
 func (m *market) valueTraded() float64 {
-	capacityMW := 1.0
+	const shareUnderLimits = 0.2 // Shared limits shrink the trade, but not the costs that it stands for.
+	capacityMW, share, value := 1.0, m.settings.Price.LeastTradedShare, m.valueOfExports()
 	for _, a := range m.Areas {
 		capacityMW += a.CapacityMW
 	}
-	if len(m.coupling.Limits) > 0 { // Those shrink the trade, but not the costs that it stands for.
-		capacityMW *= m.settings.Price.MostLeniency
+	if len(m.coupling.Limits) > 0 {
+		share = shareUnderLimits
 	}
-	return max(m.valueOfExports(), m.settings.Price.LeastTradedShare*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice/2)
+	if !m.anywhere((*area).shortIn) {
+		value += m.valueOfSpikes() / m.settings.Price.ValuationRange
+	}
+	return max(value, share*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice/2)
 }
 
 // valueOfExports prices the areas' net exports, so flows round a loop do not count.

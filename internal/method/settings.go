@@ -101,7 +101,8 @@ type FixSettings struct {
 	// As units are fixed the system responds less to prices, and an area that rounds should count on
 	// it less. So the penalties grow by this factor over the rungs. To be stiff sooner makes an area
 	// start a unit for what its neighbours could spare.
-	RungStiffening float64
+	// The weights on the split between ties grow by a power of that, since no later unit can mend a full line.
+	RungStiffening, SplitPower float64
 	// An area that a rounding has left short quotes the price of shortfall, which would have the others
 	// fix the wrong units. So no multiplier counts for more than so many usual prices.
 	TemperedPrices float64
@@ -380,7 +381,7 @@ func DefaultSettings() *Settings {
 		Fix: FixSettings{
 			RungsMW: []float64{1000, 600, 400, 250, 150, 100, 50, 25}, MostRepricing: 6, CalmTolerance: 1e-4, ClashTolerance: 0.01,
 			RoundsPerRepricing: 20, RoundsPerRung: 4, PolishRounds: 8,
-			Stiffness: 0.6, RungStiffening: 3, TemperedPrices: 4,
+			Stiffness: 0.6, RungStiffening: 3, SplitPower: 3, TemperedPrices: 4,
 		},
 		Settle: SettleSettings{Tolerance: 1e-5, StalledShare: 0.8, MostRounds: 10},
 		Confirm: ConfirmSettings{

@@ -20,7 +20,7 @@ func startSettling(b *branch) stage {
 }
 
 // worthSettlingAgain reports whether confirming had work to do that may have been costly. It moves
-// flows to where they fit, not to where they are cheapest.
+// flows to where they fit, not to where they are cheapest. A first attempt among quick areas has settled long enough.
 func worthSettlingAgain(b *branch) bool {
 	r := b.run
 	// Offers know nothing of an area's network, so their flows are settled too, if they come near to being the best.
@@ -28,8 +28,8 @@ func worthSettlingAgain(b *branch) bool {
 		return false
 	}
 	lost := b.Market.gap() > (1+r.Settings.Improve.WorthwhileGain)*b.Market.with(b.Attempt.Fixed).optimalityResidual()
-	return (b.StageRounds > 1 && lost || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
-		!r.within(r.Best.GapBound, r.narrowGap()) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
+	return (b.StageRounds > 1 && lost && (b.Attempt.Number > 0 || !b.Market.every(called)) || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
+		!r.within(r.Best.GapBound, r.Settings.Improve.NarrowGap) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
 }
 
 // startSettlingAgain keeps the unit commitments with which the areas have just confirmed.
@@ -104,5 +104,5 @@ func (m *market) tighten(a *area, terms *pb.Terms, answer *pb.Answer) {
 	earlier, asked := a.Latest, m.asked(a, terms)
 	m.record(a, answer)
 	a.Curve = asked.toward(a.Latest, admmStep)
-	m.stiffenWhereStuck(a, earlier, asked)
+	m.stiffenWhereStuck(a, earlier, asked, 1)
 }

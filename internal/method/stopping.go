@@ -19,6 +19,7 @@ type stoppingTest struct {
 
 // equilibrium takes the tighter of the bounds, after a test that has passed.
 func (t *stoppingTest) equilibrium(m *market) *equilibrium {
+	m.forgetQuotes()
 	e := newEquilibrium(m, t.Prices)
 	if t.Earlier != nil && t.Earlier.SlowGap < e.SlowGap {
 		m.Areas = t.Earlier.Market.Areas
@@ -47,19 +48,7 @@ func (p *pricing) converged(b *branch) bool {
 	if !m.every(called) { // To fail may cost a slow call.
 		leniency = m.settings.Price.MostLeniency
 	}
-	return residual <= m.settings.Price.ResidualTolerance*leniency*(m.valueTraded()+p.spikes(m))
-}
-
-// spikes counts only once a long run has failed the test without them, and never a shortfall's price.
-func (p *pricing) spikes(m *market) float64 {
-	tests := m.settings.Price.TestsForABound
-	if len(m.Areas) > m.settings.Offers.MostAreas { // Their rounds are dear.
-		tests = 1
-	}
-	if p.FailedTests < tests || p.Rounds < m.settings.Price.PatientRounds || m.anywhere((*area).shortIn) {
-		return 0
-	}
-	return m.valueOfSpikes()
+	return residual <= m.settings.Price.ResidualTolerance*leniency*m.valueTraded()
 }
 
 // onlyTheBoundIsLoose is the classical test on both residuals (Boyd et al. 2011, section 3.3), for a run whose areas
@@ -90,24 +79,26 @@ func (a *area) forgoneRent() float64 {
 }
 
 // worthTesting reports whether the first half holds, and an estimate suggests that the second will.
+// In the end the test is taken whatever the estimate says.
 func (p *pricing) worthTesting(b *branch) bool {
-	m, s, leniency := b.Market, b.run.Settings.Price, p.leniency(b)
-	if !plansAreNear(b) || !p.flowsMeet(b) || p.straining(b) {
-		return false
-	}
-	tolerance := s.EstimateTolerance * leniency * leniency * m.valueTraded()
-	return p.Rounds >= s.PatientRounds || m.estimatedGap(called) <= tolerance
+	s := b.run.Settings.Price
+	overdue := p.Rounds >= s.PatientRounds && (p.leniency(b) == s.MostLeniency || !b.Market.every(called))
+	return plansAreNear(b) && p.flowsMeet(b) && !p.straining(b) && (overdue || p.looksConverged(b))
 }
 
-// leniency widens the tolerances when calls are dear, and more when time is short or ties are many. It also grows with each
-// failed test and in a very long run, where the solvers' own accuracy may be all that is left. Beyond its largest value the
-// prices have not converged, and the run goes on. The gap bound holds whatever is accepted here.
+func (p *pricing) looksConverged(b *branch) bool {
+	return b.Market.estimatedGap(called) <= b.run.Settings.Price.EstimateTolerance*math.Pow(p.leniency(b), 2)*b.Market.valueTraded()
+}
+
+// leniency widens the tolerances when calls are dear, and more when time is short or ties are many. It also grows with the
+// rounds, since each gains less than the last. Beyond its largest value the prices have not converged, and the run
+// goes on. The gap bound holds whatever is accepted here.
 func (p *pricing) leniency(b *branch) float64 {
 	s := b.run.Settings.Price
 	if b.run.Budget.hurried() || b.run.Budget.ManyTies {
 		return s.MostLeniency
 	}
-	return min(max(math.Sqrt(b.run.Budget.haste()), float64(1+p.FailedTests), float64(p.Rounds)/float64(2*s.PatientRounds)), s.MostLeniency)
+	return min(max(math.Sqrt(b.run.Budget.haste()), float64(2*p.Rounds)/float64(s.PatientRounds)), s.MostLeniency)
 }
 
 // askForBounds opens a test. A slow area whose last call proved a bound is not called.

@@ -6,15 +6,17 @@ import pb "tieline/internal/gen/tieline/v1"
 // that fraction. No attempt can win that back, but the area can prove it unavoidable by a little branching. So
 // that comes before any search for a cheaper schedule. journal/whole-unit-bounds.md has the measurements.
 
-// tightensBounds asks the areas that have more than their share of a wide gap, once each. It reports whether it has opened a round.
+const mostTightened = 8
+
+// tightensBounds asks the areas that have a large share of a wide gap, once each. It reports whether it has opened a round.
 func (b *branch) tightensBounds(m *market) bool {
 	r, e, sum := b.run, b.run.Equilibrium, m.optimalityResidual()
-	if !b.isMain() || r.Budget.late() || r.Budget.roundsAreLong() || r.within(sum, r.narrowGap()) || sum <= r.Settings.Improve.GoodEnoughMoney {
+	if !b.isMain() || r.Budget.late() || r.Budget.roundsAreLong() || r.within(sum, r.Settings.Improve.NarrowGap) || sum <= r.Settings.Improve.GoodEnoughMoney {
 		return false
 	}
 	b.askAside(func(a *area) *pb.Task {
 		residual := m.Areas[a.Index].Residual
-		if _, asked := e.Unavoidable[a.Index]; asked || a.StandIn || a.IntegerOnly || r.Budget.dearToCall(a.Index) || residual*float64(len(m.Areas)) < sum {
+		if _, asked := e.Unavoidable[a.Index]; asked || a.StandIn || a.IntegerOnly || r.Budget.dearToCall(a.Index) || residual*float64(min(len(m.Areas), mostTightened)) < sum {
 			return nil
 		}
 		r.noteUnavoidable(a.Index, 0)
@@ -24,15 +26,6 @@ func (b *branch) tightensBounds(m *market) bool {
 		}
 	})
 	return len(b.Calls) > 0
-}
-
-// narrowGap is the one that needs no tighter bounds, polishing or second settling. Among many areas those are too dear
-// for any gap that is good enough.
-func (r *Run) narrowGap() float64 {
-	if len(r.Names) > r.Settings.Offers.MostAreas {
-		return r.Settings.Improve.WideGap
-	}
-	return r.Settings.Improve.NarrowGap
 }
 
 // agreed ends a stage that has reached an agreement, unless its bounds are to be tightened first.

@@ -36,6 +36,10 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 		return m.lawfulPrices()
 	}
 	prices := m.prices()
+	if m.every(func(a *area) bool { return called(a) && len(a.Quotes) > max(a.Ties, mostQuotes)/2 }) {
+		quotes := func(area int) []table.Table { return m.Areas[area].Quotes }
+		prices, spread = m.coupling.FitToQuotes(prices, m.FlowsMW, quotes, quoteNoise*m.TypicalPrice), 0
+	}
 	tolls := m.coupling.Tolls(m.coupling.LimitPrices(prices))
 	for _, a := range m.Areas {
 		for i, end := range a.Ends {
@@ -58,6 +62,21 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 		}
 	}
 	return prices
+}
+
+// So many quotes show how an area's prices may differ, apart from this share of the typical price.
+const mostQuotes, quoteNoise = 9, 5e-4
+
+func (a *area) noteQuote() {
+	if !a.meshed() {
+		a.Quotes = append([]table.Table{a.Latest.Multipliers}, a.Quotes[:min(len(a.Quotes), mostQuotes-1)]...)
+	}
+}
+
+func (m *market) forgetQuotes() {
+	for _, a := range m.Areas {
+		a.Quotes = nil
+	}
 }
 
 // A zoning groups the ties of one period into zones, whose prices move together.
