@@ -12,3 +12,5 @@ We did not keep a cap. A fixed one depends on the currency, and an area with win
 The next thing to try is a cap that follows the multipliers, with a differential check of the bounds.
 
 **Test.** `test_free_units_agree_in_forty_rounds_although_shedding_costs_billions` is expected to fail. The study and five copies with demands moved by up to 0.1% were all still pricing after 50 rounds.
+
+**Later.** The test passes since the changes in [fitted-prices.md](fitted-prices.md). The solver's scale is as it was.

@@ -326,11 +326,6 @@ def test_engines_without_ties_have_no_mismatch_to_share(negotiator: Path, tmp_pa
     assert (run.result, run.reason) == (None, "deadline")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=RefusedError,
-    reason="known issue H34: an area without costs solves on the scale of its price of shedding",
-)
 def test_free_units_agree_in_forty_rounds_although_shedding_costs_billions(
     negotiator: Path,
 ) -> None:
