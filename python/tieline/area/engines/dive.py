@@ -224,7 +224,9 @@ class Diver:
         states, guided = rounder.at(0.5), bool(node.solution.unit_prices)
         thresholds = [None] * settings.rounding_tries if guided else [0.5]
         for threshold in (*thresholds, settings.least_rounded_up, 0):
-            suffices = best and not (best.has_shortfall or (not guided and self._strays(best)))
+            suffices: bool = best is not None and not (
+                best.has_shortfall or (not guided and self._strays(best))
+            )
             if suffices and threshold is not None and (guided or not threshold):
                 break
             states = rounder.improved(states) if threshold is None else rounder.at(threshold)

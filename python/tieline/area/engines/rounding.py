@@ -95,7 +95,7 @@ class Rounder:
         values = self._values(everyone, states)
         units = np.array([stretch.unit for stretch in doubts], np.int64)
         for _ in range(_SWEEPS):
-            leaning = (states - 0.5)[units]
+            leaning = np.where(states[units], 0.5, -0.5)
             for row, stretch in zip(leaning, doubts, strict=True):
                 row[stretch.periods] *= -len(row)
             others = self._lawful(units, leaning)

@@ -109,11 +109,13 @@ class _Search:
 
     def _cut_at(self, on: Bools, trial: _Trial) -> Floats:
         changed = np.flatnonzero((on != trial.on).any(axis=1))
-        return trial.penalties - self._reliefs(trial.on, changed, on[changed], trial).sum(axis=0)
+        reliefs = self._reliefs(trial.on, changed, on[changed], trial)
+        return np.asarray(trial.penalties - reliefs.sum(axis=0))
 
     def _reliefs(self, on: Bools, units: Ints, states: Bools, trial: _Trial) -> Floats:
         _, output_mw, reserve_mw = self._changes(on, units, states, trial.prices)
-        return (trial.prices[0][units] - self._calm) * output_mw + trial.prices[1] * reserve_mw
+        energy, reserve = trial.prices
+        return np.asarray((energy[units] - self._calm) * output_mw + reserve * reserve_mw)
 
     def _changes(
         self, on: Bools, units: Ints, states: Bools, prices: tuple[Floats, Floats]
