@@ -262,6 +262,10 @@ def _startups(
 
     (7) ignores the stops in a horizon's first periods. After a roll they count as before it.
     """
+    coldest, never = generator.startup[-1], np.zeros(len(period), dtype=bool)
+    cold = Startup(coldest.cost, coldest.lag, coldest.lag, ~never, never)
+    if len(generator.startup) == 1:
+        return (cold,)
     was_on = np.append(generator.unit_on_t0, past_on)
     lags = period[:, None] - np.flatnonzero(was_on[:-1] & ~was_on[1:])  # since each past stop
     startups = []
@@ -272,8 +276,7 @@ def _startups(
         still_warm = period + 1 + generator.time_down_t0 <= colder.lag
         always = by_stop & stopped | early & still_warm
         startups.append(Startup(category.cost, category.lag, colder.lag, always, by_stop))
-    coldest, always = generator.startup[-1], np.ones(len(period), dtype=bool)
-    return (*startups, Startup(coldest.cost, coldest.lag, coldest.lag, always, ~always))
+    return (*startups, cold)
 
 
 def _cost_curve(points: list[CurvePoint], low_mw: float, high_mw: float) -> tuple[Floats, Floats]:
@@ -291,7 +294,9 @@ def _cost_curve(points: list[CurvePoint], low_mw: float, high_mw: float) -> tupl
         mw.append(point.mw)
         cost.append(point.cost)
     # A first point above the minimum, by rounding or in an unavailable unit, stands for it.
-    above, span_mw = np.array(mw) - max(mw[0], low_mw), high_mw - low_mw
-    corners = np.unique([0, *above[(above > 1e-9) & (above < span_mw - 1e-9)], span_mw])
-    beyond = np.maximum(corners - above[-1], 0) * (slopes[-1] if slopes else 0.0)
-    return corners, np.interp(corners, above, cost) + beyond
+    above, span_mw = [each - max(mw[0], low_mw) for each in mw], high_mw - low_mw
+    corners = np.array(sorted({0.0, *(x for x in above if 1e-9 < x < span_mw - 1e-9), span_mw}))
+    costs = np.interp(corners, above, cost)
+    if slopes and span_mw > above[-1]:
+        costs += np.maximum(corners - above[-1], 0) * slopes[-1]
+    return corners, costs

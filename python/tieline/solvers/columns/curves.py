@@ -34,16 +34,12 @@ class Curves:
         kinks: Floats, slopes: ArrayLike, lower: ArrayLike, upper: ArrayLike, zero_at: ArrayLike
     ) -> "Curves":
         """Return curves from [variable, kink] and [variable, segment], cut to their limits."""
-        low, high, zero_at = (np.reshape(each, (-1, 1)) for each in (lower, upper, zero_at))
-        far = np.full((len(kinks), 1), np.inf)
-        left, right = np.hstack([-far, kinks]), np.hstack([kinks, far])
-        slope = np.broadcast_to(slopes, left.shape)
-        zero = np.clip(zero_at, left, right)
-        start, end = np.clip(left, low, high), np.clip(right, low, high)
-        kept = (start < end) | ((left <= low) & (low < right))
-        constant = (slope * (np.clip(low, left, right) - zero))[~kept].sum()
-        variable = np.nonzero(kept)[0]
-        return Curves(variable, start[kept], end[kept], slope[kept], zero[kept], float(constant))
+        slope, points = np.empty((len(kinks), kinks.shape[1] + 1)), np.empty((3, len(kinks)))
+        slope[:], points[0], points[1], points[2] = slopes, *map(np.ravel, (lower, upper, zero_at))
+        variable, segments = np.empty(slope.size, np.int64), np.empty((4, slope.size))
+        count, constant = _cut(np.array(kinks, float, order="C"), slope, points, variable, segments)
+        start, end, slope, zero = segments[:, :count]
+        return Curves(variable[:count], start, end, slope, zero, constant)
 
     @staticmethod
     def stack(*parts: "Curves") -> "Curves":
@@ -103,6 +99,27 @@ class Curves:
         old, new = (self.start, self.end, self.slope), (start, end, merged_slope)
         _merge(self.first, self.last, old, added, row, width, slope, below, new)
         return Curves(variable, start, end, merged_slope, start)
+
+
+@compiled
+def _cut(
+    kinks: Floats, slope: Floats, points: Floats, variable: Ints, segments: Floats
+) -> tuple[int, float]:
+    """List the segments within the limits. Return their number, and the cost of the others."""
+    count, constant = 0, 0.0
+    for j in range(len(kinks)):
+        low, high, right = points[0, j], points[1, j], -np.inf
+        for k in range(slope.shape[1]):
+            left, right = right, kinks[j, k] if k < kinks.shape[1] else np.inf
+            start, end = min(max(left, low), high), min(max(right, low), high)
+            zero = min(max(points[2, j], left), right)
+            if start < end or left <= low < right:
+                variable[count], segments[0, count], segments[1, count] = j, start, end
+                segments[2, count], segments[3, count] = slope[j, k], zero
+                count += 1
+            else:
+                constant += slope[j, k] * (min(max(low, left), right) - zero)
+    return count, constant
 
 
 @compiled

@@ -127,7 +127,7 @@ def minimise(
     factors = factoriser.factorise(variables.basic)
     _place(segments, variables, money_unit)
     _guess_weights(columns, programme.metric, variables.weight)
-    pivots_left, noise = _MOST_PIVOTS_A_ROW * size, _LEAST_NOISE
+    pivots_left, noise, work = _MOST_PIVOTS_A_ROW * size, _LEAST_NOISE, 0
     while pivots_left > 0 and noise <= _MOST_NOISE:
         _find_prices(columns, factors, segments, variables, by_row.dual, noise)
         _find_values(columns, factors, segments, variables, by_row, programme.rhs)
@@ -135,10 +135,11 @@ def minimise(
             columns, rows, factors, updates, segments, variables, by_row, search
         )
         if pivots == 0:
-            vertex = Vertex(variables.value, variables.basic, by_row.dual)
+            vertex = Vertex(variables.value, variables.basic, by_row.dual, work)
             if is_feasible and _is_sound(vertex, programme):
                 return vertex
             break
+        work += 2 * int(updates.start[updates.size[0]]) + int(factors.forward.start[-1]) // 2
         # Fresh factors must confirm an optimum. If they keep undoing it, rounding is to blame.
         pivots_left, noise = pivots_left - pivots, noise * (10 if is_feasible else 1)
         factors = factoriser.factorise(variables.basic)

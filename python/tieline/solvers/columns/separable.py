@@ -27,3 +27,4 @@ class Vertex:
     values: Floats
     basic: Bools
     duals: Floats
+    work: int = 0  # of the pivots that led to it, as a Solution counts it

@@ -49,6 +49,7 @@ class Dispatcher:
         self._units, self.origin = Commitment(problem, self._fleet), origin
         self._has_begun = False
         self._coupling: Coupling
+        self._terms: Terms
 
     @property
     def coupling(self) -> Coupling:
@@ -95,13 +96,14 @@ class Dispatcher:
         self._money = money_unit(self._own_price or terms.shortfall_price / 100)
         if self._has_begun:
             self._coupling = copy(self._coupling)  # a twin may share it
-            self._coupling.set_terms(terms)
+            if terms is not self._terms:
+                self._coupling.set_terms(terms)
         else:
             guess = np.full(self._problem.periods, self._own_price or 0.0)
             self._coupling = Coupling(self._problem, self._network, terms, guess)
             if self.origin:
                 self._coupling.resume(self.origin)
-        self._has_begun = True
+        self._has_begun, self._terms = True, terms
         self._coupling.forget_slack_lines()
 
     def _seek_moves(self, masks: Masks) -> None:
@@ -148,9 +150,7 @@ class Dispatcher:
         units.move_to(*step.ends)
         moved = units.moves.holds[units.moves.basic].sum() * (2 + self._coupling.watched_lines())
         moved += min(moved, len(sections[0].rhs))
-        self._work += (
-            _WORK_OF_A_PASS + units.outputs.on.size + step.entries + step.exchanges * moved
-        )
+        self._work += _WORK_OF_A_PASS + units.outputs.on.size + step.work + step.exchanges * moved
 
     def _watch(self) -> bool:
         """Watch the lines and the ramps that are exceeded. Return whether there were none."""

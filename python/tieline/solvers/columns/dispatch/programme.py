@@ -32,7 +32,7 @@ class Step(NamedTuple):
     """Where the sections ended, and how much it took."""
 
     ends: list[Vertex]
-    entries: int  # of the matrix
+    work: int  # on the matrix and its factors
     exchanges: int  # variables that entered the basis
 
 
@@ -54,7 +54,7 @@ def optimise(coupling: Coupling, supply_mw: Floats, sections: list[Section], mon
     parts = np.split(end.values, widths), np.split(end.basic, widths), np.split(end.duals, heights)
     shared, *own = map(Vertex, *parts)
     coupling.move_to(shared)
-    return Step(own, len(programme.matrix.value), int((end.basic > basic).sum()))
+    return Step(own, len(programme.matrix.value) + end.work, int((end.basic > basic).sum()))
 
 
 def _joined(base: Separable, feed: Sparse, sections: list[Section]) -> Separable:
