@@ -19,10 +19,11 @@ from tieline.common.arrays import Bools
 from tieline.solvers.backed import BackedRelaxation
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import TieEnd
-from tieline.solvers.relaxation import FREE, Fixings, Terms, prices_only
+from tieline.solvers.relaxation import FREE, Fixings, Solver, Terms, prices_only
 from tieline.v1.border_pb2 import ConfirmTask, Task
 
 _MARGIN_PERIODS = 2  # around those in which a dive did badly, and that are searched again
+_MOST_UNIT_PERIODS_BY_COLUMNS = 40_000  # Beyond this, a dive by column generation takes minutes.
 
 
 class DivingPlanner:
@@ -37,6 +38,10 @@ class DivingPlanner:
         self.terms = TermsReader.of(problem, settings)
         self._problem = replace(problem, ties=tuple(map(without_ramps, problem.ties)))
         self._solver = BackedRelaxation(self._problem)
+        self._dispatcher: Solver | None = None
+        if problem.size >= _MOST_UNIT_PERIODS_BY_COLUMNS:  # No round waits for an engine's call.
+            work = settings.work_of_smaller_areas * settings.patient_work
+            self._settings = replace(settings, patient_work=work)
 
     def plan(self, bids: Bids, time_limit_s: float, start: WholePlan | None = None) -> WholePlan:
         diver = self._diver(bids, time_limit_s)
@@ -51,7 +56,16 @@ class DivingPlanner:
 
     def _diver(self, bids: Bids, time_limit_s: float) -> Diver:
         terms = self._terms_of(bids)
-        return Diver(self._solver, self._problem, terms, 0, time_limit_s, self._settings)
+        return Diver(self._searcher(terms), self._problem, terms, 0, time_limit_s, self._settings)
+
+    def _searcher(self, terms: Terms) -> Solver:
+        if self._problem.size < _MOST_UNIT_PERIODS_BY_COLUMNS:
+            return self._solver
+        if not self._dispatcher:  # It starts from the relaxation's prices.
+            shape = len(self._problem.units), self._problem.periods
+            self._solver.solve(terms, np.full(shape, FREE, np.int8))
+            self._dispatcher = self._solver.searcher()
+        return self._dispatcher
 
     def _dive(self, diver: Diver, start: WholePlan | None) -> tuple[Node, Node]:
         """The relaxation, and the best commitment found."""
@@ -85,7 +99,7 @@ class DivingPlanner:
 
     def _whole_plan(self, terms: Terms, on: Bools, bound: float | None = None) -> WholePlan:
         """Like any engine, it ends by solving the dispatch of its commitment exactly."""
-        solution = self._solver.solve(replace(terms, exact_prices=True), on.astype(np.int8))
+        solution = self._searcher(terms).solve(replace(terms, exact_prices=True), on.astype(np.int8))
         plan = assemble_plan(self._inputs, self._problem, solution)
         short = solution.shortfall_mw > NOISE_MW
         return WholePlan(plan, solution.exports_mw, solution.marginal_cost, bound, short)
