@@ -26,7 +26,6 @@ type closing struct {
 	// AnchorMW are the flows on which the twins agreed after so many Approaches, or nil until then.
 	AnchorMW   table.Table
 	Approaches int
-	Again      bool
 	// Walls has all that are known, and FirmWalls those that had been found before the engines last redispatched.
 	Walls, FirmWalls walls
 	// Calls counts the times that the mismatch has stopped falling, and Afresh has the areas that are yet to plan again for that.
@@ -63,11 +62,6 @@ func (c *closing) step(b *branch) event {
 	}
 	if b.StageRounds > 0 {
 		if m.every(confirmed) && c.isClosed(m) && r.consider(b, m) {
-			if n := 8; !c.Again && !holding(b) && n > 0 {
-				b.Market, b.StageRounds = m.withCurvesOf(b.Attempt.Fixed), 0
-				*c = closing{Walls: c.Walls, FirmWalls: c.FirmWalls, LeastMW: math.Inf(1), Misses: c.Misses, Again: true, Approaches: mostApproaches - n, EngineRounds: 1}
-				return pending
-			}
 			return finished
 		}
 		if b.Stage == nil { // The run has started over.
@@ -179,7 +173,7 @@ func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if m := b.Market; task.GetSettle() != nil {
 		m.tighten(a, task.GetSettle().GetTerms(), answer)
 		m.rescale(a, func(t int) float64 {
-			if slices.ContainsFunc(a.OffMW, func(row []float64) bool { return math.Abs(row[t]) > m.noiseMW(a) }) && (!c.Again || c.Approaches > 16) {
+			if slices.ContainsFunc(a.OffMW, func(row []float64) bool { return math.Abs(row[t]) > m.noiseMW(a) }) {
 				return 2
 			}
 			return 1

@@ -86,11 +86,7 @@ class PlansOnlyTasks:
         start = None
         if state.plan.size and not task.confirm.exact:
             start = self._prices.as_start(self._remembered(state), state.planned_mw)
-        if task.HasField("confirm"):
-            return self._planned(task, self._reader.exact(task), state, start)
-        terms = self._reader.quadratic(task, task.settle.terms)
-        weights = terms.tie_weights + len(terms.tie_weights) * terms.net_weights
-        return self._planned(task, replace(terms, tie_weights=weights), state, start)
+        return self._planned(task, self._reader.exact(task), state, start)
 
     def _declined(self, state: PlanState) -> FinishJobRequest:
         price = float(f"{self._reader.own_price or 0:.1g}")
@@ -127,7 +123,7 @@ class PlansOnlyTasks:
             state = with_end_prices(state, self._prices.of_new_plan(task, bids, found))
             state = replace(state, planned_mw=found.exports_mw)
             return confirmed(state, answer, found.plan, remember=not task.plan.exploring)
-        if not task.HasField("plan"):  # Its unit commitment may yet be redispatched.
+        if task.HasField("confirm"):  # Its unit commitment may yet be redispatched.
             state = replace(state, plan=np.frombuffer(found.plan.to_json(), np.uint8))
         reply = solved(state, answer)
         # Other targets may cure a broken ramp or a shortfall. Anything else is the engine's fault.

@@ -73,10 +73,6 @@ class TwinnedTasks:
                 return self._probe(task, memory)
             if kind == "plan":
                 return _declined(Answer.STATUS_HAS_TWIN)
-            if kind == "settle" and memory.engine:
-                reply = self._by_engine(task, memory)
-                reply.answer.status = Answer.STATUS_SOLVED
-                return reply
             if kind == "keep":
                 return self._keep(task, memory)
             return (self._by_engine if kind == "confirm" else self._by_twin)(task, memory)
