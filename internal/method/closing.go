@@ -15,7 +15,7 @@ const (
 	// firmMW is how near an engine comes to a firm target. The narrow bids that show its prices take it that far off.
 	firmMW = 0.004
 	// After so many full calls to the engines the twins are given up.
-	mostFirmCalls = 3
+	mostFirmCalls = 4
 	// The twins have so many rounds, and so long, to come to their targets first.
 	mostApproaches, longestApproach = 20, 20 * time.Second
 )
@@ -26,8 +26,7 @@ type closing struct {
 	// AnchorMW are the flows on which the twins agreed after so many Approaches, or nil until then.
 	AnchorMW   table.Table
 	Approaches int
-	// Walls has all that are known, and FirmWalls those that had been found before the engines last redispatched.
-	Walls, FirmWalls walls
+	Walls      walls
 	// Calls counts the times that the mismatch has stopped falling, and Afresh has the areas that are yet to plan again for that.
 	Calls  int
 	Afresh map[int]bool
@@ -48,7 +47,7 @@ func closesByWalls(b *branch) bool {
 func startClosing(b *branch) stage {
 	none := make(walls, b.run.Coupling.Periods)
 	b.Attempt.SettledAgain = true // The twins would only come to the same flows.
-	return &closing{Walls: none, FirmWalls: none, LeastMW: math.Inf(1), Misses: make([]int, len(none))}
+	return &closing{Walls: none, LeastMW: math.Inf(1), Misses: make([]int, len(none))}
 }
 
 func (*closing) name() stageName { return confirmStage }
@@ -69,20 +68,20 @@ func (c *closing) step(b *branch) event {
 		}
 		flowsMW := c.Walls.nearest(m, c.AnchorMW)
 		if c.Waited == 0 && c.hasStalled(m, flowsMW) {
-			c.startAfresh(m)
-			flowsMW = c.Walls.nearest(m, c.AnchorMW)
+			flowsMW = c.startAfresh(b, flowsMW)
 		}
 		if c.Calls >= mostFirmCalls || holding(b) && (c.Calls > 1 || m.optimalityResidual() > r.allowedGap()) {
 			return stuck
 		}
 		m.setFlows(flowsMW)
 	}
+	taskFor := func(a *area) *pb.Task { return c.task(b, a) }
 	if c.Waited++; c.Waited <= m.settings.Confirm.ExactRounds { // The engines wait until the others have found their own walls.
-		b.ask(func(a *area) *pb.Task { return c.task(b, a, !r.twinned(a)) })
+		b.askOnly(func(a *area) bool { return !r.twinned(a) }, taskFor)
 	}
 	if len(b.Calls) == 0 {
 		c.EngineRounds, c.Waited = c.EngineRounds+1, 0
-		b.ask(func(a *area) *pb.Task { return c.task(b, a, true) })
+		b.ask(taskFor)
 	}
 	if len(b.Calls) == 0 { // Every plan is at its targets.
 		b.StageRounds++
@@ -127,15 +126,27 @@ func (c *closing) hasStalled(m *market, nextMW table.Table) bool {
 		c.LeastMW, c.Stalls = openMW(m), 0
 	}
 	movedMW := nextMW.Map(func(k, t int) float64 { return nextMW[k][t] - m.FlowsMW[k][t] }).Largest()
-	return c.Stalls >= mostStalls || c.EngineRounds > 1 && movedMW < leastMove*(mismatchesMW.Largest()-toleratedMW) || c.Walls.areBrokenBy(m, nextMW)
+	return c.Stalls >= mostStalls || c.EngineRounds > 1 && movedMW < leastMove*(mismatchesMW.Largest()-toleratedMW) || c.Walls.yielder(m, nextMW) != nil
 }
 
-// startAfresh lets every engine that has to move choose another unit commitment. The walls of the old ones go.
-func (c *closing) startAfresh(m *market) {
-	c.Calls, c.Walls, c.LeastMW, c.Afresh = c.Calls+1, c.FirmWalls, math.Inf(1), map[int]bool{}
+// startAfresh has as few areas choose other unit commitments as leave room between the walls. If that has been tried, or the
+// walls are not at fault, every area that has to move does. It returns the flows for that.
+func (c *closing) startAfresh(b *branch, flowsMW table.Table) table.Table {
+	m, priced := b.Market, b.run.Equilibrium.Market
+	c.Calls, c.LeastMW, c.Afresh = c.Calls+1, math.Inf(1), map[int]bool{}
+	for a := c.Walls.yielder(priced, flowsMW); a != nil; a = c.Walls.yielder(priced, flowsMW) {
+		c.Afresh[a.Index] = true
+		c.Walls = c.Walls.without(c.Afresh)
+		flowsMW = c.Walls.nearest(m, c.AnchorMW)
+	}
+	if len(c.Afresh) > 0 && c.Calls < mostFirmCalls-1 {
+		return flowsMW
+	}
 	for _, a := range m.Areas {
 		c.Afresh[a.Index] = true
 	}
+	c.Walls = c.Walls.without(c.Afresh)
+	return c.Walls.nearest(m, c.AnchorMW)
 }
 
 // openMW sums the mismatches that are more than the engines' noise.
@@ -146,8 +157,8 @@ func openMW(m *market) (sum float64) {
 	return sum
 }
 
-func (c *closing) task(b *branch, a *area, due bool) *pb.Task {
-	if !due || a.Confirmed && a.within(firmMW) {
+func (c *closing) task(b *branch, a *area) *pb.Task {
+	if a.Confirmed && a.within(firmMW) {
 		return nil
 	}
 	m, s, converged := b.Market, b.run.Settings.Confirm, b.run.Equilibrium.Market.Areas[a.Index].Curve.Multipliers
@@ -183,8 +194,5 @@ func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	multipliers := a.Latest.Multipliers // A solve under an exact penalty shows no true price.
 	b.Market.record(a, answer)
 	a.MarginalCosts, a.Latest.Multipliers, a.Confirmed = a.Latest.Multipliers, multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
-	c.Walls = c.Walls.with(a, task.GetConfirm(), 1)
-	if answer.GetSource() == pb.Answer_SOURCE_ENGINE {
-		c.FirmWalls = c.FirmWalls.with(a, task.GetConfirm(), 5)
-	}
+	c.Walls = c.Walls.with(a, task.GetConfirm(), answer.GetSource() == pb.Answer_SOURCE_ENGINE)
 }

@@ -27,8 +27,8 @@ const (
 	strainedGive, missedGive = 1e-2, 1e-5
 )
 
-// with returns these walls and those that the area's latest answer shows. The margins grow by the given factor.
-func (w walls) with(a *area, task *pb.ConfirmTask, caution float64) walls {
+// with returns these walls and those that the area's latest answer shows.
+func (w walls) with(a *area, task *pb.ConfirmTask, firm bool) walls {
 	w = slices.Clone(w)
 	offered, premiums := table.Unflatten(task.GetMultipliers(), a.Ties, len(w)), table.Unflatten(task.GetPremiums(), a.Ties, len(w))
 	for t := range w {
@@ -44,8 +44,8 @@ func (w walls) with(a *area, task *pb.ConfirmTask, caution float64) walls {
 			floats.Scale(1/floats.Norm(normal, math.Inf(1)), normal)
 			cut := coupling.Wall{Cut: coupling.Cut{Area: a.Index, Normal: normal, MostMW: floats.Dot(normal, exportsMW)}, Give: strainedGive}
 			if missedMW > 0 {
-				cut.Give = missedGive
-				cut.MostMW -= caution * min(wallMarginMW+wallShare*missedMW, mostWallMarginMW)
+				cut.Give, cut.Firm = missedGive, firm
+				cut.MostMW -= min(wallMarginMW+wallShare*missedMW, mostWallMarginMW)
 			}
 			w[t] = append(slices.Clip(w[t]), cut)
 		}
@@ -72,7 +72,26 @@ func (w walls) nearest(m *market, anchorMW table.Table) table.Table {
 	return m.coupling.Project(flowsMW)
 }
 
-// areBrokenBy reports whether some flows pass a wall by more than its margin.
-func (w walls) areBrokenBy(m *market, flowsMW table.Table) bool {
-	return slices.ContainsFunc(m.coupling.Within(w).ExcessesMW(flowsMW), func(row []float64) bool { return slices.Max(row) > mostWallMarginMW })
+// without returns the walls that stay if some areas choose other unit commitments.
+func (w walls) without(areas map[int]bool) walls {
+	w = slices.Clone(w)
+	for t := range w {
+		w[t] = slices.DeleteFunc(slices.Clone(w[t]), func(wall coupling.Wall) bool { return areas[wall.Area] && !wall.Firm })
+	}
+	return w
+}
+
+// yielder returns the area that is to choose another unit commitment because the flows pass walls, or nil. It is the one whose supply
+// was following the price best. If several shared a lack of one MW, each would start a unit for it.
+func (w walls) yielder(m *market, flowsMW table.Table) (yielder *area) {
+	excessesMW, leastWeight := m.coupling.Within(w).ExcessesMW(flowsMW)[len(m.coupling.Limits):], math.Inf(1)
+	for t := range w {
+		for n, wall := range w[t] {
+			a := m.Areas[wall.Area]
+			if weight := a.Penalty.Net[t] / excessesMW[n][t]; excessesMW[n][t] > toleratedMW && !wall.Firm && weight < leastWeight {
+				yielder, leastWeight = a, weight
+			}
+		}
+	}
+	return yielder
 }

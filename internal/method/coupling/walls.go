@@ -10,6 +10,8 @@ import (
 type Wall struct {
 	Cut
 	Give float64
+	// Firm says that the area has met it although it could choose its unit commitment freely.
+	Firm bool
 }
 
 // Within returns a coupling that also keeps each period's walls. The nth walls of all periods make one more limit.

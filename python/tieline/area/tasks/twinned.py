@@ -4,6 +4,7 @@ import logging
 from collections.abc import Iterator
 from contextlib import contextmanager
 from copy import deepcopy
+from dataclasses import replace
 from functools import cached_property
 from typing import NamedTuple, Self
 
@@ -12,8 +13,8 @@ import numpy as np
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.engines.twin import Correction, Twin, is_approximate
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.tasks.answers import Tasks
-from tieline.area.tasks.plans_only import PlansOnlyTasks
+from tieline.area.tasks.answers import Tasks, round_up, solved
+from tieline.area.tasks.plans_only import PlansOnlyTasks, PlanState
 from tieline.area.tasks.state import State
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
@@ -63,6 +64,8 @@ class TwinnedTasks:
 
     def do(self, job: Job) -> FinishJobRequest:
         task, kind, memory = job.task, job.task.WhichOneof("kind"), Memory.from_bytes(job.state)
+        if task.without_twin and kind == "bound" and self._proves_for_engine(task):
+            return self._bound_for_engine(task, memory)
         # An approximate twin cannot prove that there is no agreement.
         if task.without_twin or kind == "appraise" or (kind == "certify" and self._approximate):
             reply = self._engine.do(Job(task=task, state=memory.engine))
@@ -80,6 +83,19 @@ class TwinnedTasks:
             log.exception("the run goes on without the area's twin")
             return _declined(Answer.STATUS_TWIN_FAILED, f"the twin failed: {error.__cause__}")
 
+    def _proves_for_engine(self, task: Task) -> bool:
+        takes_bids = isinstance(self._engine, PlansOnlyTasks)
+        return takes_bids and not (self._approximate or task.bound.attained_residual)
+
+    def _bound_for_engine(self, task: Task, memory: Memory) -> FinishJobRequest:
+        """A relaxation still proves the gap of a run that has had the engine take the rounds."""
+        twin = State.from_bytes(self._twins_tasks.do(Job(task=task)).state)
+        state = PlanState.from_bytes(memory.engine)
+        state = replace(state, bound=twin.bound, bound_multipliers=twin.bound_multipliers)
+        reply = solved(state, Answer(residual=round_up(state.residual()), no_solver_call=True))
+        reply.answer.plans_only, reply.answer.unproven = True, _beats_bound(state)
+        return _remembering(reply, memory._replace(engine=reply.state))
+
     def _by_twin(self, task: Task, memory: Memory) -> FinishJobRequest:
         with self._corrected(memory):
             reply = self._twins_tasks.do(Job(task=task, state=memory.twin))
@@ -94,8 +110,7 @@ class TwinnedTasks:
         reply = self._engine.beside_twin(job, State.from_bytes(memory.twin))
         answer, state = reply.answer, State.from_bytes(reply.state)
         answer.source = answer.source or Answer.SOURCE_ENGINE
-        beats_bound = bool(reply.plan_json) and state.residual() < -_NOISE * abs(state.cost)
-        answer.unproven = self._approximate or bool(beats_bound)
+        answer.unproven = self._approximate or (bool(reply.plan_json) and _beats_bound(state))
         correction = Correction.from_bytes(memory.correction, state.exports_mw.shape)
         if (
             self._approximate and not correction.constant
@@ -152,6 +167,10 @@ class TwinnedTasks:
         published = None if self._approximate else self._inputs.as_published()
         prover = Twin(published, self._settings) if published else None
         return Tasks(self._inputs, self._twin, self._base_plan_json, prover)
+
+
+def _beats_bound(state: State) -> bool:
+    return bool(state.residual() < -_NOISE * abs(state.cost))
 
 
 def _remembering(reply: FinishJobRequest, memory: Memory) -> FinishJobRequest:
