@@ -37,11 +37,11 @@ const defaultImproving = 2 * time.Minute
 // trial is a fault run on this machine.
 type trial struct {
 	nemesis.Plan
-	areas, workers                             int
-	daemon                                     string
-	events, reactances, patient, bidsOnly      bool
-	storage                                    bool
-	hangingDisks, unmountedArchive, lateCopies bool
+	areas, workers                              int
+	daemon                                      string
+	events, reactances, patient, bidsOnly, twin bool
+	storage                                     bool
+	hangingDisks, unmountedArchive, lateCopies  bool
 	// slowSolves is the least time that each solver call of the first area takes.
 	slowSolves time.Duration
 }
@@ -102,6 +102,9 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	if t.bidsOnly {
 		workload.IntegerOnly = "northmarch"
 		options.Up = append(options.Up, "--bids-only="+workload.IntegerOnly)
+	}
+	if t.twin {
+		options.Up = append(options.Up, "--twin=northmarch")
 	}
 	if t.patient {
 		workload.Improving = defaultImproving
@@ -177,6 +180,7 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&t.storage, "storage", false, "give the areas stores, and the ties losses")
 	flags.BoolVar(&t.reactances, "reactances", false, "give the AC ties reactances")
 	flags.BoolVar(&t.patient, "patient", false, "let runs look for a cheaper agreement for the default time")
+	flags.BoolVar(&t.twin, "twin", false, "give the slow or bids-only area its relaxation as a twin")
 	flags.BoolVar(&t.bidsOnly, "bids-only", false, "let one area's solver return only complete plans")
 	flags.BoolVar(&t.hangingDisks, "hanging-disks", false, "start the replicas so that a story can make their disks hang")
 	flags.BoolVar(&t.unmountedArchive, "unmounted-archive", false, "start the replicas without their archive, which a story mounts")

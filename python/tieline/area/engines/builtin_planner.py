@@ -99,7 +99,9 @@ class DivingPlanner:
 
     def _whole_plan(self, terms: Terms, on: Bools, bound: float | None = None) -> WholePlan:
         """Like any engine, it ends by solving the dispatch of its commitment exactly."""
-        solution = self._searcher(terms).solve(replace(terms, exact_prices=True), on.astype(np.int8))
+        solution = self._searcher(terms).solve(
+            replace(terms, exact_prices=True), on.astype(np.int8)
+        )
         plan = assemble_plan(self._inputs, self._problem, solution)
         short = solution.shortfall_mw > NOISE_MW
         return WholePlan(plan, solution.exports_mw, solution.marginal_cost, bound, short)

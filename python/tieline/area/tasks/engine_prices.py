@@ -88,6 +88,14 @@ class EnginePrices:
     def as_start(self, plan: Plan, exports_mw: Floats) -> WholePlan:
         first, ties = self._inputs.brief.from_period, [tie.name for tie in self._planner.ties]
         series = {name: values[first:] for name, values in plan.series.items()}
+        series |= {f"renewable/{name}": mw[first:] for name, mw in plan.renewable_mw.items()}
+        for name, unit in plan.thermal.items():  # as a program answers for a pglib-uc file
+            fields = {
+                "on": unit.on.astype(float),
+                "mw": unit.output_mw,
+                "reserve_mw": unit.reserve_mw,
+            }
+            series |= {f"thermal/{name}/{field}": row[first:] for field, row in fields.items()}
         dispatch = Dispatch(dict(zip(ties, exports_mw, strict=True)), series)
         return WholePlan(plan, exports_mw, dispatch=dispatch)
 
