@@ -34,15 +34,18 @@ def test_runs_go_on_without_an_area_until_its_vote_is_revoked(tmp_path: Path) ->
         assert (status["absent"], [*status["standing_votes"]]) == ([NORTH], [NORTH])
         assert status["standing_votes"][NORTH]["versions_left"] == 95
 
-        what_if = rig.run("--allow-hold", "--what-if", "--scenario", "wind-forecast").json()
+        assert rig("load").status == 0
+        write_json(rig.study / f"scenarios/new/areas/{NORTH}.json", {"reserves": 0})
+        what_if = rig.run("--allow-hold", "--what-if", "--scenario", "new").json()
         assert (what_if["outcome"], what_if["absent"]) == ("evaluated", [NORTH])
 
         rig("revoke-vote", "nowhere").assert_bad_input("nowhere")
         assert rig("revoke-vote", NORTH, "--json").json()["revoked"]
         assert "revoked" in rig.run("--allow-hold", deadline=20).json(3)["reason"]
+        assert f"standing votes of {NORTH}" in rig("audit").stdout
 
         rig.up()
-        assert f"standing votes of {NORTH}" in rig("audit").stdout
+        assert "new" in rig("audit", "--area", NORTH, "--limit", 2).stdout
         assert rig.schedule("--version", 2, "--out", new)["absent"] == [NORTH]
         assert read(new, PLAN) == read(old, PLAN) | {"version": 2}
         rig.assert_right_prices(new)

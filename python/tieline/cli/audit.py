@@ -6,7 +6,7 @@ from typing import Annotated
 from typer import Option
 
 from tieline.cli import options
-from tieline.client import Access, group_client
+from tieline.client import Access, group_client, results
 from tieline.v1.audit_pb2 import AuditEntry
 
 
@@ -18,7 +18,7 @@ def audit(
 ) -> None:
     """List who changed the files, the outages, the timetable and the trusted certificates."""
     access = Access.open(folder)
-    owners: list[str | None] = [access.own_area(area)] if area else [*access.areas]
+    owners: list[str | None] = [access.own_area(area)] if area else [*results.in_reach(access)]
     if not area and not access.is_one_area():
         owners.append(None)
     found = [(entry, owner) for owner in owners for entry in _newest(access, owner, limit)]

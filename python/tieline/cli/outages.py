@@ -10,7 +10,7 @@ from typer import Argument, Option
 
 from tieline.cli import options
 from tieline.client import Access, BadRequestError, Coordinator, Gateway
-from tieline.client.results import ask_gateways
+from tieline.client.results import ask_gateways, in_reach
 from tieline.client.unit_outages import Outage, describe, without_marks
 
 # That module is slow to import, so the functions that need it import it themselves.
@@ -137,10 +137,11 @@ def _list(access: Access, area: str | None, *, as_json: bool) -> None:
     """With --area, that area's units. Otherwise the ties, and every area that the keys reach."""
     from tieline.client.outages import UnitOutages
 
-    areas = [access.own_area(area)] if area else access.areas
+    areas = [access.own_area(area)] if area else in_reach(access)
     held = ask_gateways(access, areas, lambda gateway, _: UnitOutages.read_current(gateway))
     by_area = {a: {"revision": h.revision, "outages": h.outages} for a, h in held.items()}
-    facts: dict[str, object] = {**by_area[areas[0]]} if len(areas) == 1 else {"areas": by_area}
+    is_one = area or len(access.areas) == 1
+    facts: dict[str, object] = {**by_area[areas[0]]} if is_one else {"areas": by_area}
     outages = {f"{unit} in {a}": own for a, h in held.items() for unit, own in h.outages.items()}
     if access.coordinator and not area:
         with Coordinator(access.endpoint()) as coordinator:

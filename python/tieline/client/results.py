@@ -4,6 +4,7 @@ import logging
 import math
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, TypeVar
@@ -22,6 +23,7 @@ log = logging.getLogger(__name__)
 _WARNING_PATIENCE_S = 3.0
 # An area that was absent from a run is most likely still out of reach.
 _ABSENT_PATIENCE_S = 3.0
+_FAILOVER_S = 15.0  # Any other gets as long as a run would give it.
 
 Reply = TypeVar("Reply")
 
@@ -77,6 +79,32 @@ def areas_in(access: Access, version: int) -> list[str]:
         return access.areas
     with ControlRoom(access.endpoint()) as room:
         return [area for area in room.detail(version).grid.areas if area in access.gateways]
+
+
+def absent_now(access: Access, areas: list[str]) -> list[str]:
+    """Those of several areas that have standing votes, and whose gateways do not answer."""
+
+    def is_silent(_: Gateway, area: str) -> bool:
+        patience_s = _ABSENT_PATIENCE_S if voters[area].absent else _FAILOVER_S
+        with suppress(UnavailableError), Gateway(access.endpoint(area), patience_s) as gateway:
+            gateway.scenarios()
+            return False
+        return True
+
+    if len(areas) < 2:
+        return []
+    with ControlRoom(access.endpoint()) as room:
+        voters = {area.name: area for area in room.health().areas if area.HasField("standing_vote")}
+    silent = ask_gateways(access, [area for area in areas if area in voters], is_silent)
+    return [area for area in silent if silent[area]]
+
+
+def in_reach(access: Access) -> list[str]:
+    """The areas that a listing of all should ask. It warns of the others."""
+    absent = absent_now(access, access.areas)
+    for area in absent:
+        log.warning("%s is out of reach, and is left out", area)
+    return [area for area in access.areas if area not in absent]
 
 
 def save_run(access: Access, run: Run, out: Path) -> None:
@@ -146,8 +174,8 @@ def failures(access: Access, run: Run) -> dict[str, str]:
             return f"its gateway gives no details ({error})"
 
     ours = [area for area in run.areas_at_fault if area in access.areas]
-    in_reach = [area for area in ours if not run.reason.startswith(f"{area} is out of reach")]
-    texts = ask_gateways(access, in_reach, failure)
+    asked = [area for area in ours if not run.reason.startswith(f"{area} is out of reach")]
+    texts = ask_gateways(access, asked, failure)
     return {area: text for area, text in texts.items() if text}
 
 

@@ -5,12 +5,13 @@ reading the study again, and from asking any gateway, while its files stay as th
 """
 
 import json
+import logging
 from collections.abc import Callable
-from dataclasses import asdict, dataclass, field, replace
+from dataclasses import asdict, dataclass, field, fields, replace
 from pathlib import Path
 from typing import Self
 
-from tieline.client import BadRequestError, Coordinator
+from tieline.client import BadRequestError, Coordinator, results
 from tieline.common import files
 from tieline.operations.cluster import leaving
 from tieline.operations.cluster.folder_load import (
@@ -25,6 +26,8 @@ from tieline.operations.cluster.layout import Cluster
 from tieline.operations.cluster.study_files import StudyFiles, digest_of
 from tieline.v1.coordinator_pb2 import CheckInputRequest
 
+log = logging.getLogger(__name__)
+
 
 @dataclass
 class _Loaded:
@@ -34,12 +37,14 @@ class _Loaded:
     scenarios: dict[str, str] = field(default_factory=dict)
     # False in a folder from before the groups kept a record of each load.
     recorded: bool = False
+    # An absent area has missed a load, so the digests do not vouch for its gateway.
+    partial: bool = False
 
     @classmethod
     def read(cls, cluster: Cluster) -> Self:
         path = cluster.folder / "loaded.json"
         saved = json.loads(path.read_bytes()) if path.exists() else {}
-        return cls(saved.get("study", ""), saved.get("scenarios", {}), saved.get("recorded", False))
+        return cls(**{each.name: saved[each.name] for each in fields(cls) if each.name in saved})
 
     def write(self, cluster: Cluster) -> None:
         files.write_json(cluster.folder / "loaded.json", asdict(self))
@@ -80,7 +85,8 @@ def is_due(cluster: Cluster) -> bool:
 
     folder, loaded = _folder(cluster), _Loaded.read(cluster)
     scenarios = {name: digest_of(folder / "scenarios" / name) for name in scenario_names(folder)}
-    return _has_study(cluster) and not (loaded.recorded and scenarios == loaded.scenarios)
+    is_whole = loaded.recorded and not loaded.partial
+    return _has_study(cluster) and not (is_whole and scenarios == loaded.scenarios)
 
 
 def new_areas(cluster: Cluster, study: StudyFiles) -> list[str]:
@@ -113,21 +119,36 @@ def _load(cluster: Cluster, study: StudyFiles, choices: Choices, skipped: list[s
     with files.locked(cluster.folder / ".load.lock"):
         loaded = _Loaded.read(cluster)
         settled = replace(choices, unchanged=loaded.unchanged_parts(study))
-        load = _ask(cluster, study, settled, lambda part: not covers(unusable, part.path))
+        absent = _absent(cluster, study)
+        load = _ask(cluster, study, absent, settled, lambda part: not covers(unusable, part.path))
         if load.groups[0].verdict(GRID) != Part.VERDICT_KEEP:
             check_grid(cluster, study)
         digests = {name: scenario.digest for name, scenario in study.scenarios.items()}
         if loaded.recorded:
             loaded.without_changes(study.digest, digests).write(cluster)
         _carry_out(cluster, study, load)
-        _Loaded(study.digest, dict.fromkeys(skipped, "") | digests, recorded=True).write(cluster)
+        scenarios = dict.fromkeys(skipped, "") | digests
+        _Loaded(study.digest, scenarios, recorded=True, partial=bool(absent)).write(cluster)
     return load
 
 
+def _absent(cluster: Cluster, study: StudyFiles) -> list[str]:
+    """They must not hold up the others' files, any more than their runs."""
+    absent = results.absent_now(cluster.access(), [*study.study.grid.areas])
+    for area in absent:
+        log.warning("%s is out of reach, and gets its files with the next `up` or `load`", area)
+    return absent
+
+
 def _ask(
-    cluster: Cluster, study: StudyFiles, choices: Choices, wanted: Callable[[Part], bool]
+    cluster: Cluster,
+    study: StudyFiles,
+    absent: list[str],
+    choices: Choices,
+    wanted: Callable[[Part], bool],
 ) -> FolderLoad:
-    return FolderLoad(cluster.access(), [None, *study.study.grid.areas], study, choices, wanted)
+    areas = [area for area in study.study.grid.areas if area not in absent]
+    return FolderLoad(cluster.access(), [None, *areas], study, choices, wanted)
 
 
 def _carry_out(cluster: Cluster, study: StudyFiles, load: FolderLoad) -> None:
@@ -178,7 +199,8 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
         return
     with Coordinator(cluster.endpoint()) as coordinator:
         is_known = name in coordinator.scenarios().scenarios
-    if is_known and _Loaded.read(cluster).scenarios.get(name) == digest_of(folder / path):
+    loaded = _Loaded.read(cluster)
+    if is_known and not loaded.partial and loaded.scenarios.get(name) == digest_of(folder / path):
         return
     with files.locked(cluster.folder / ".load.lock"):
         study, loaded = StudyFiles.read(folder), _Loaded.read(cluster)
@@ -190,9 +212,9 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
             )
         _check_unpatched(check, folder / path / "grid.json")
         # To ask for a scenario that has been deleted is to want it back.
-        load = _ask(
-            cluster, study, Choices(bring_back=not is_known), lambda part: covers([path], part.path)
-        )
+        absent, choices = _absent(cluster, study), Choices(bring_back=not is_known)
+        loaded.partial |= bool(absent)
+        load = _ask(cluster, study, absent, choices, lambda part: covers([path], part.path))
         loaded.scenarios[name] = ""
         loaded.write(cluster)
         load.at_gateways(GroupLoad.load)
