@@ -31,8 +31,7 @@ func absent(h *history, complain complain) {
 			if !slices.Contains(h.Setup.Voters, area) {
 				complain("%s went on without %s, which gives no standing vote", r, area)
 			}
-			felt := record.Span{Start: r.known.Start.Add(-aftermath), End: r.known.End}
-			if !h.faulty(felt, func(f record.Fault) bool { return slices.Contains(f.Disables, area) }) {
+			if !h.wasOutOfReach(area, r) {
 				complain("%s went on without %s, which was never out of reach", r, area)
 			}
 			if r.Outcome == record.Committed && !h.keepsPlan(area, r, h.byVersion[r.Version-1]) {
@@ -77,6 +76,28 @@ func voteEnds(h *history, complain complain) {
 			complain("the audit log lacks the %s", describe(call))
 		}
 	}
+}
+
+// noVoteCovers reports whether a refused run names an area that was out of reach, and whose standing vote cannot have served.
+func (h *history) noVoteCovers(r *run) bool {
+	area, _, _ := strings.Cut(r.Reason, " is out of reach")
+	given, base := h.lastVote(area, r.Latest), h.byVersion[r.Latest]
+	if given == nil || !r.request.AllowHold || !slices.Contains(h.Setup.Voters, area) || !h.wasOutOfReach(area, r) {
+		return false
+	}
+	revoked := slices.ContainsFunc(h.Calls, func(c record.Call) bool {
+		return c.Op == record.RevokeVote && c.Absent == area && c.Overlaps(record.Span{Start: given.known.Start, End: r.known.End})
+	})
+	unfit := r.Refusal == "no agreement"
+	for tie, mw := range h.share(h.flows(base.Flows), area) {
+		unfit = unfit || strings.Contains(r.Reason, " "+tie+" ") && slices.ContainsFunc(mw, func(mw float64) bool { return mw != 0 })
+	}
+	return revoked || r.Latest >= given.Version+record.VoteLasts || unfit && r.request.Scenario != base.request.Scenario
+}
+
+func (h *history) wasOutOfReach(area string, r *run) bool {
+	felt := record.Span{Start: r.known.Start.Add(-aftermath), End: r.known.End}
+	return h.faulty(felt, func(f record.Fault) bool { return slices.Contains(f.Disables, area) })
 }
 
 // inForce: the flows that an area serves as in force are its share of a version that was the latest during the call.

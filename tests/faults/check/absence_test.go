@@ -28,6 +28,10 @@ func TestDoctoredAbsencesBreakExactlyTheirPromises(t *testing.T) {
 			s.add(record.Call{Span: span(30, 31), Op: record.ReadInForce, Node: "n", Version: 1, Body: body})
 		}
 	}
+	refuse := func(s *story) {
+		s.run(record.Request{Key: "3", Deadline: record.Patient, AllowHold: true}, 30, refused("area failed", 2))
+		s.Calls[len(s.Calls)-1].Run.Reason = "north is out of reach, and cannot be held"
+	}
 	absent := []string{"absent"}
 	expect(t, lacking, []doctoring{
 		{"nothing", func(*story) {}, nil},
@@ -39,6 +43,8 @@ func TestDoctoredAbsencesBreakExactlyTheirPromises(t *testing.T) {
 		{"its flows move", func(s *story) { s.Bodies["flows 2"] = []byte(`{"ns": [10.1, 5]}`) }, absent},
 		{"its vote was revoked", revoke(16), []string{"vote ends"}},
 		{"it voted again after a revocation", revoke(5), nil},
+		{"a run is refused although its vote stands", refuse, []string{"survives"}},
+		{"a run is refused after a revocation", func(s *story) { revoke(26)(s); refuse(s) }, nil},
 		{"its flows in force have an old number", serve("flows 1"), nil},
 		{"they are older flows", serve("flows 0"), []string{"in force"}},
 	})

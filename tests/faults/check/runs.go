@@ -156,7 +156,7 @@ func survives(h *history, complain complain) {
 		// Across a roll even period 0 has a past.
 		case r.Refusal == "no agreement" && h.byVersion[1] != nil && r.Start.After(h.byVersion[1].Start):
 		case r.Refusal == "horizon moved" && h.Setup.Day != nil && h.rolledPast(r):
-		case h.refusedForARestore(r):
+		case h.refusedForARestore(r), h.noVoteCovers(r):
 		default:
 			complain("%s was refused at %s (%s): %s", r, clock(r.Decided), r.Refusal, r.Reason)
 		}
