@@ -32,14 +32,23 @@ type downArea struct {
 	silent bool
 }
 
+const tooLateClause, flowsFixedClause = " is too late", "with its flows fixed, "
+
 func outOfReach(area string) string  { return area + " is out of reach" }
 func lacksWorker(area string) string { return area + " has no worker" }
-func tooLate(area string) string     { return "the solver of " + area + " is too late" }
+func tooLate(area string) string     { return "the solver of " + area + tooLateClause }
 
-// WhyNotHeld returns the end of a missed deadline's reason if that says why this very area could not be held.
+// IsLateness reports whether an area is down only in that it is still solving, which other areas are not told.
+func IsLateness(cause string) bool { return strings.HasSuffix(cause, tooLateClause) }
+
+// WhyNotHeld returns the end of a missed deadline's reason if that says why this very area could not be held. It leaves out
+// a proof that no agreement exists, which says who else is short.
 func WhyNotHeld(reason, area string) string {
 	for _, cause := range []string{outOfReach(area), lacksWorker(area), tooLate(area)} {
 		if i := strings.Index(reason, "; "+cause+CannotHoldClause); i >= 0 {
+			if why, _, proven := strings.Cut(reason[i:], flowsFixedClause); proven {
+				return why + flowsFixedClause + "no agreement exists"
+			}
 			return reason[i:]
 		}
 	}

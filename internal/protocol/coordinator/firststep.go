@@ -17,6 +17,9 @@ import (
 // period 0 the ends and the method lack that period's limits, and go by those of period 0. So they would take any
 // narrowing that the ramp cannot follow for a trip, and the coordinator must tell the two apart.
 
+// TakenForTripped begins a warning. The rest gives a tie's flow away, so operators are not shown it.
+const TakenForTripped = "the run takes a tie for tripped, since its first step can no longer be avoided"
+
 var errBeyondRamp = errors.New("a tie cannot ramp into its limits")
 
 // tiesBefore returns the limits in the period before a placed grid's horizon. It leaves out a tie for which the
@@ -69,7 +72,7 @@ func judgeFirstSteps(run *pb.Run, grid *pb.Grid, before []*pb.Tie, starting []*p
 	if !hasBegun && checkFirstSteps(withCommittedSteps(grid, starting, past), before, starting) != nil {
 		return err
 	}
-	warn(run, "the run takes a tie for tripped, since its first step can no longer be avoided: %v", err)
+	warn(run, "%s: %v", TakenForTripped, err)
 	return nil
 }
 

@@ -101,7 +101,7 @@ func (l *Leader) reviewObstacles(r *run, failure *method.Failure) {
 			thawed, r.tried = r.held, r.absent
 		}
 		for _, area := range thawed {
-			r.noteObstacle(area, failure.Refusal, "with its flows fixed, "+failure.Reason)
+			r.noteObstacle(area, failure.Refusal, flowsFixedClause+failure.Reason)
 		}
 	} else if slices.ContainsFunc(r.tried, func(area string) bool { return !l.isOutOfReach(area) }) { // With its flows free, the others' may do.
 		maps.DeleteFunc(r.obstacles, func(area string, _ publish.Refusal) bool { return slices.Contains(r.tried, area) })

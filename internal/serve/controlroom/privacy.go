@@ -43,9 +43,7 @@ func redact(area string, response proto.Message) {
 			// The area that answers first and least, or last, is the one with no schedule or a hard one.
 			m.WaitingFor = slices.DeleteFunc(m.WaitingFor, isOther)
 			maps.DeleteFunc(m.Solves, func(name string, _ uint32) bool { return isOther(name) })
-			if cause, _, stuck := strings.Cut(m.Stuck, coordinator.CannotHoldClause); stuck && coordinator.WhyNotHeld("; "+m.Stuck, area) == "" {
-				m.Stuck = cause + coordinator.CannotHoldClause
-			}
+			m.Stuck = whyStuck(area, m.Stuck)
 		case *pb.Progress_Sample:
 			if isOther(m.WaitedFor) {
 				m.WaitedFor = ""
@@ -57,6 +55,11 @@ func redact(area string, response proto.Message) {
 			m.Redacted = true
 		case *pb.Run:
 			redactReason(area, m)
+			for i, warning := range m.Warnings {
+				if strings.HasPrefix(warning, coordinator.TakenForTripped) {
+					m.Warnings[i] = coordinator.TakenForTripped
+				}
+			}
 			if m.OperatorOf != "" && isOther(m.OperatorOf) { // Names can say what that operator fears or plans.
 				m.Request.Scenario, m.Request.Key, m.SubmittedBy, m.CancelledBy = "", "", "", ""
 				m.PrivateScenario, m.Warnings = false, nil
@@ -138,6 +141,17 @@ func weighed(weights []*pb.Limit_Weight) map[string]bool {
 		names[weight.Name] = true
 	}
 	return names
+}
+
+// whyStuck tells an area no more of an open run than it would be told of that run's refusal.
+func whyStuck(area, stuck string) string {
+	if own := coordinator.WhyNotHeld("; "+stuck, area); own != "" {
+		return strings.TrimPrefix(own, "; ")
+	}
+	if cause, _, found := strings.Cut(stuck, coordinator.CannotHoldClause); found && !coordinator.IsLateness(cause) {
+		return cause + coordinator.CannotHoldClause
+	}
+	return ""
 }
 
 // redactReason keeps the refusals that say an area is out of order, which is public. It takes out who

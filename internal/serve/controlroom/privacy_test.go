@@ -59,6 +59,22 @@ func TestOnlyAnAreaItselfIsToldWhyItWasNotHeldBeforeADeadline(t *testing.T) {
 	}
 }
 
+func TestNoTextOfARunSaysWhoElseIsShortOrSlowOrWhatFlowsElsewhere(t *testing.T) {
+	for stuck, kept := range map[string]string{
+		"north has no worker" + coordinator.CannotHoldClause + ": with its flows fixed, no agreement exists: east is short": "no agreement exists",
+		"the solver of east is too late" + coordinator.CannotHoldClause + ": other files":                                   "",
+		"south is out of reach" + coordinator.CannotHoldClause + ": its flow of 46 MW on south-east":                        "south is out of reach",
+	} {
+		run := &pb.Run{
+			Refusal: pb.Run_REFUSAL_DEADLINE, Reason: "the deadline passed" + coordinator.WaitingForClause + "east; " + stuck,
+			Progress: &pb.Progress{Stuck: stuck}, Warnings: []string{coordinator.TakenForTripped + ": south-east would have to move by 46 MW"},
+		}
+		if redact("north", run); strings.Contains(prototext.Format(run), "east") || !strings.Contains(run.Progress.Stuck, kept) {
+			t.Errorf("the north is told: %v", run)
+		}
+	}
+}
+
 func TestAnAreaSeesNoSumOverTheAreasInATrace(t *testing.T) {
 	gap := float32(3)
 	line := &pb.Progress_Sample{Round: 7, MismatchMw: 1, PrimalResidual: 3, DualResidual: 3, GapBound: &gap, NetWeight: 3, TieWeight: 3, WaitedFor: "north"}
