@@ -24,6 +24,7 @@ import (
 func maintenanceCommands() []*cobra.Command {
 	return []*cobra.Command{
 		nodeCommand("init CONFIG", "Create an empty store. Do this only once, before a new group's first start", found),
+		nodeCommand("check CONFIG", "Check a replica's configuration and certificate", func(*cobra.Command, *config.Node, []string) error { return nil }),
 		withKeepFlag(withArchiveFlag(nodeCommand("backup CONFIG FILE", "Write a backup of the running group to a file, and keep the earlier ones beside it", backup))),
 		withArchiveFlag(restoreCommand()),
 		nodeCommand("override CONFIG", "Let waiting replicas continue without members that are permanently lost", override),

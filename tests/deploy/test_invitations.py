@@ -201,3 +201,60 @@ def test_a_machine_takes_nothing_from_a_caller_without_its_code(tmp_path):
         assert invitation.call(party, right) == ["coordinator-0"]
         assert machine.wait() == 0
         assert (tmp_path / host / "coordinator-0" / "data").exists()
+
+
+def test_setting_up_can_be_repeated_after_an_interruption_or_a_misspelt_setting(tmp_path):
+    service, host = Party.found(tmp_path / "service", None, [new_host()]), new_host()
+    card = "--card", service.folder / "card.json", "--fingerprint", service.card.fingerprint
+    with closing(Organisation(tmp_path, "zürich")) as who:
+        setup = "party", "setup", who.folder, "--area", who.area, *card, "--replica"
+        invitations(interrupted := launch(who, *setup, host), 1)
+        interrupted.kill()
+        assert b"already belongs" in launch(who, *setup, new_host()).communicate()[1]
+        administrator = launch(who, *setup, host)
+        ((_, code),) = invitations(administrator, 1)
+        (tmp_path / host / "z_rich-gateway-0/data").mkdir(parents=True)  # as `init` begins
+        command = "enrol", "join", code, "--listen", host, "--dir", tmp_path / host
+        for option in ("--set", "--set-workers"):
+            machine = launch(who, *command, option, "monitr={}")
+            assert b"monitr: is an unknown field" in machine.communicate()[1]
+        start_nodes(who, launch(who, *command))
+        assert administrator.wait() == 0
+        who.await_ready()
+
+
+def test_an_authority_is_not_retired_before_each_node_has_its_renewal(tmp_path):
+    service = Party.found(tmp_path / "service", None, [new_host()])
+    with closing(Organisation(tmp_path, "zürich")) as area:
+        area.found(3)
+        Party(area.folder).admit(service.card)
+        area.open_for_business()
+        area.stop(away := area.replicas[2])
+        usual = json.loads(area.config("worker").read_bytes())
+        gateways = [replica.api for replica in Party(area.folder).trust.own.replicas]
+        restart_worker(area, {"gateways": gateways, "tls": usual["tls"] | {"trust": None}})
+        area.party("rotate")
+        eventually(lambda: area.party("renew") and Party(area.folder).register.of("worker")[1:])
+        eventually(lambda: objection_to_retiring(area).endswith(f"them: worker, {away}"))
+        restart_worker(area, usual)
+        renewed = Party(area.folder).register.of("worker")[-1].certificate
+        eventually(lambda: held(area.machines["worker"] / "node.pem") == renewed)
+        eventually(lambda: objection_to_retiring(area).endswith(f"them: {away}"))
+        area.start(away)
+        eventually(lambda: not objection_to_retiring(area))
+        area.await_ready()
+        eventually(lambda: workers(area))
+
+
+def restart_worker(area, config):
+    area.stop("worker")
+    area.config("worker").write_text(json.dumps(config))
+    area.start("worker")
+
+
+def objection_to_retiring(who):
+    try:
+        who.party("retire")
+    except BadRequestError as error:
+        return str(error)
+    return ""

@@ -13,6 +13,7 @@ from typer import Argument, Option
 from tieline.cli import options, parties
 from tieline.cli.exits import tell
 from tieline.client import BadRequestError
+from tieline.client.trust import FILE, Trust
 
 Workers = Annotated[
     list[str] | None,
@@ -48,7 +49,11 @@ def setup(
         if coordination.area:
             raise BadRequestError(f"--card: is {coordination.area}'s, and not the service's")
         cards.check_admissible(coordination, (), ())
-    party = Party.found(folder, area or None, replica)
+    party = Party(folder)
+    if not _is_founded(folder, area, replica):
+        Party.found(folder, area or None, replica)
+    elif party.trust.partner(None) not in (None, coordination):
+        raise BadRequestError(f"--card: {folder} has admitted another: see `tieline party admit`")
     if coordination:
         party.admit(coordination)
     typer.echo(parties.card_line(party), err=True)
@@ -57,7 +62,7 @@ def setup(
     except BadRequestError as error:
         command = shlex.join(machine.renewal_command(folder))
         typer.echo(f"No timer could be set ({error}). Have this run daily: {command}", err=True)
-    invite(folder, [replica.name for replica in party.trust.own.replicas], workers_on, as_json)
+    invite(folder, party.replicas_to_join(), workers_on, as_json)
 
 
 def invite(
@@ -70,7 +75,7 @@ def invite(
     as_json: options.Json = False,
 ) -> None:
     """Print a command for each machine, and wait until all have joined with it."""
-    from tieline.operations.party.invitation import Invitation, call
+    from tieline.operations.party.invitation import Invitation, OtherEndError, call
     from tieline.operations.party.party import Party, check_replica
 
     party = Party(folder)
@@ -78,7 +83,7 @@ def invite(
     if own.area and not party.trust.partner(None):
         raise BadRequestError(f"{folder}: first admit the coordination service's card")
     if not names and not workers_on:
-        names = [r.name for r in own.replicas if not party.register.may_be_in_use(r.name)]
+        names = party.replicas_to_join()
     for name in names or ():
         check_replica(own, name)
     waiting = [Invitation.to(r.api, r.name) for r in own.replicas if r.name in (names or ())]
@@ -89,12 +94,18 @@ def invite(
     while waiting:
         time.sleep(_RETRY_S)
         for each in waiting.copy():
-            if (nodes := call(party, each)) is not None:
+            try:
+                nodes = call(party, each)
+            except OtherEndError as error:  # To give up would void the other machines' codes.
+                typer.echo(f"{each.host} must try its code again, after this {error}", err=True)
+                continue
+            if nodes is not None:
                 typer.echo(f"{each.host} has joined.", err=True)
                 joined += nodes
                 waiting.remove(each)
     text = f"Enrolled {', '.join(joined)}. Now back up {folder}."
-    tell(text if joined else "Every replica has joined.", {"nodes": joined}, as_json=as_json)
+    idle = "Every replica has joined. If one has not started, give `tieline party invite` its name."
+    tell(text if joined else idle, {"nodes": joined}, as_json=as_json)
 
 
 def join(
@@ -142,6 +153,16 @@ def join(
         machine.start_units(folders)
         text = f"Started {', '.join(folder.name for folder in folders)}."
     tell(text, {"commands": commands}, as_json=as_json)
+
+
+def _is_founded(folder: Path, area: str, addresses: list[str]) -> bool:
+    """Whether the same `setup` has founded the party already, and is now being repeated."""
+    from tieline.operations.party.party import replica_at
+
+    if not all((folder / name).exists() for name in (FILE, "ca.key")):
+        return False
+    own, wanted = Trust.read(folder).own, [replica_at("", at).api for at in addresses]
+    return own.area == (area or None) and [replica.api for replica in own.replicas] == wanted
 
 
 def _listen(host: str, port: int) -> socket.socket:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -14,7 +15,7 @@ from typer import Argument, Exit, Option
 from tieline.cli import options
 from tieline.cli.exits import Status, tell
 from tieline.client import Access, BadRequestError, exchange
-from tieline.client.trust import Card, Trust
+from tieline.client.trust import Card, Renewal, Trust
 from tieline.common import files
 
 # These are slow to import, so the functions that need them import them themselves.
@@ -250,7 +251,7 @@ def rotate(folder: Own, as_json: options.Json = False) -> None:
 def retire(folder: Own, as_json: options.Json = False) -> None:
     """Finish replacing your authority: delete the old key, and distrust its certificates."""
     with _changing(folder) as party:
-        _check_renewed(party, party.register.names())
+        _check_renewals_arrived(party, _check_renewed(party, party.register.names()))
         party.retire()
     _publish(party, as_json, "The old authority is retired.", card_line(party))
 
@@ -412,14 +413,34 @@ def _check_sender(party: Party, card: Card, area: str) -> None:
         )
 
 
-def _check_renewed(party: Party, names: list[str]) -> None:
+def _check_renewed(party: Party, names: list[str]) -> exchange.Replies:
     """Keeps an operator from cutting off a replica that has not taken up its new certificate."""
-    for name, reply in exchange.publish(party.folder).items():
+    replies = exchange.publish(party.folder)
+    for name, reply in replies.items():
         issued = party.register.of(name)
         if name in names and reply.certificate and reply.certificate != issued[-1].serial:
             raise BadRequestError(
                 f"{name} still uses an older certificate: run `tieline enrol accept` there"
             )
+    return replies
+
+
+def _check_renewals_arrived(party: Party, replies: exchange.Replies) -> None:
+    """A node fetches its renewal with its old certificate, which must still be trusted."""
+    in_use = [each for reply in replies.values() for each in reply.expiries]
+
+    def is_awaited(renewal: Renewal) -> bool:
+        name, newest = renewal.name, party.register.of(renewal.name)[-1]
+        ends = {e.at.ToDatetime(UTC) for e in in_use if e.holder == name and not e.of_authority}
+        is_away = name in replies and not replies[name].certificate
+        is_behind = bool(ends) and newest.certificate.not_valid_after_utc not in ends
+        return renewal.generation == newest.generation and (is_away or is_behind)
+
+    if late := sorted(renewal.name for renewal in party.trust.renewals if is_awaited(renewal)):
+        raise BadRequestError(
+            "these have not been seen with their renewals, and would be shut out. "
+            f"Let them run for a few seconds, or revoke them: {', '.join(late)}"
+        )
 
 
 def card_line(party: Party) -> str:

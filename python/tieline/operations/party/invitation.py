@@ -36,6 +36,10 @@ _GREETING_S = 3.0
 _PATIENCE_S = 120.0
 
 
+class OtherEndError(BadRequestError):
+    """The command at the other end has failed, and has said why."""
+
+
 @dataclass(frozen=True)
 class Code:
     """What is typed on the machine."""
@@ -87,7 +91,7 @@ class _Line:
         try:
             message = json.loads(self._cipher.decrypt(self._lines.readline(longest)))
             if "failure" in message:
-                raise BadRequestError(message["failure"]["reason"])
+                raise OtherEndError(message["failure"]["reason"])
             return dict(message[kind])
         except (InvalidToken, KeyError):
             raise ConnectionError("the other end does not have the code") from None
@@ -169,12 +173,14 @@ def answer(
     with suppress(ConnectionError, TimeoutError), _Line(connection, code) as line:
         invited = line.receive("invited", _GREETING_S, _LONGEST_GREETING)
         folders = [machine.folder_of(name) for _, name in _holders(workers, **invited)]
+        if not folders:
+            raise BadRequestError("--workers: must be at least 1 on a machine without a replica")
         requests = [enrolment.request(folder).read_text() for folder in folders]
         line.send("requests", requests=requests, workers=workers)
         granted = line.receive("grants")
         for folder, fields in zip(folders, granted["grants"], strict=True):
             own = worker_settings if fields["role"] == "worker" else settings
-            enrolment.accept(folder, Grant(**fields), **own)
+            machine.install(folder, Grant(**fields), own)
         if granted["founds"]:
             machine.found_store(folders[0])
         line.send("installed")

@@ -13,9 +13,10 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from tieline.area.worker.config import WorkerConfig
 from tieline.client import BadRequestError
 from tieline.common import files
-from tieline.operations.party.enrolment import UNITS_FOLDER
+from tieline.operations.party.enrolment import UNITS_FOLDER, Grant, accept
 from tieline.operations.programs import program
 
 _USER = "tieline"
@@ -34,8 +35,25 @@ class Machine:
         """Its name is also the unit's instance, so it must need no escaping."""
         return self.root / re.sub(r"[^A-Za-z0-9_.-]", "_", node)
 
+    def install(self, folder: Path, grant: Grant, settings: dict[str, object]) -> None:
+        """Keeps no settings with which the node could not start, or a misspelt one would stay."""
+        config = folder / "node.json"
+        before = config.read_bytes() if config.exists() else None
+        accept(folder, grant, **settings)
+        try:
+            if grant.role == "worker":
+                WorkerConfig.read(config)
+            else:
+                _run(program("tielined"), "check", config)
+        except BaseException:
+            if before is None:
+                config.unlink()
+            else:
+                files.write(config, before)
+            raise
+
     def found_store(self, folder: Path) -> None:
-        if not (folder / "data").exists():  # An interrupted enrolment may have left it.
+        if not (folder / "data/member").exists():  # An interrupted enrolment may have left it.
             _run(program("tielined"), "init", folder / "node.json")
 
 
@@ -54,6 +72,10 @@ def under_systemd() -> Iterator[Machine]:
             files.write(installed, text.encode())
     _run("systemctl", "daemon-reload")
     user = pwd.getpwnam(_USER)
+    # useradd leaves a folder that it finds, such as a disk's mount point, to its owner.
+    UNITS_FOLDER.mkdir(exist_ok=True)
+    if UNITS_FOLDER.stat().st_uid == 0:
+        os.chown(UNITS_FOLDER, user.pw_uid, user.pw_gid)
     os.setegid(user.pw_gid)
     os.seteuid(user.pw_uid)
     try:

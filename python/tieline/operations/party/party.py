@@ -105,6 +105,9 @@ class Party:
         """Whether any has been enrolled, and so may be running."""
         return any(self.register.of(replica.name) for replica in self.trust.own.replicas)
 
+    def replicas_to_join(self) -> list[str]:
+        return [r.name for r in self.trust.own.replicas if not self.register.may_be_in_use(r.name)]
+
     def publishes_as(self, name: str) -> bool:
         """Whether this folder's own calls are made with one of a holder's certificates."""
         own = self.folder / ("operator.pem" if self.trust.own.area else "dispatcher.pem")
