@@ -56,7 +56,7 @@ func (c *Coupling) FitToQuotes(prices, flowsMW table.Table, quotes func(area int
 }
 
 func scatterOf(quotes []table.Table, offered table.Table, t int, noise float64) scatter {
-	const roundingShare = 1e-10 // It keeps the matrices well enough conditioned.
+	const blurShare = 1e-5 // Without it, a slight conflict between two areas is resolved by a vast move along some line.
 	ends := len(offered)
 	if ends == 0 {
 		return scatter{}
@@ -74,7 +74,7 @@ func scatterOf(quotes []table.Table, offered table.Table, t int, noise float64) 
 		}
 		s.spread.SymRankOne(s.spread, (1-spreadFading)*math.Pow(spreadFading, float64(age)), change)
 	}
-	least := noise*noise + roundingShare*s.spread.Trace()
+	least := noise*noise + blurShare*s.spread.Trace()
 	for i := range ends {
 		s.spread.SetSym(i, i, s.spread.At(i, i)+least)
 	}
