@@ -13,7 +13,7 @@ from tieline.reference.audit import audit
 from tieline.reference.prices import wrong_prices
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.relaxation import prices_only
-from tieline.study import InputError, load_study
+from tieline.study import load_study
 
 from bench.rehearsal import Setting, build_negotiator, rehearse
 from tests.adapter.example import patch_file
@@ -91,7 +91,7 @@ def test_an_outage_overrules_ramps_times_and_set_points(tmp_path, series):
     assert not check_same_optimum(later, dear[1:]).series[series][2:].any()
 
 
-def test_a_translated_network_supplies_its_losses(tmp_path):
+def test_a_network_supplies_its_losses_on_either_route(tmp_path):
     folder = study(tmp_path / "study", translatable(0))
     patch_file(folder / "grid.json", {"ties": {"tie": {"loss_factor": 0.1}}})
     there = {"demand": 90, "reserves": 0, "thermal_generators": {"g": unit_document(0, 200, 20)}}
@@ -103,8 +103,9 @@ def test_a_translated_network_supplies_its_losses(tmp_path):
     assert audit(loaded, run.result, also=wrong_prices).violations == ()
 
     patch_file(folder / "areas/here.json", {"generators": {"coal": {"shut_down_cost": 1}}})
-    with pytest.raises(InputError, match=r"losses .* generators\.coal has a shut_down_cost"):
-        engine_for_own_file(inputs_of(folder), DEFAULT_SETTINGS)
+    run = rehearse(untranslated := load_study(folder), setting)
+    assert run.result, run.reason
+    assert audit(untranslated, run.result, also=wrong_prices).violations == ()
 
 
 def test_a_solved_network_with_a_phase_shift_keeps_pypsas_optimum(tmp_path):

@@ -38,8 +38,8 @@ def conform(
         reason = f"is missing, and there is no --engine {area}=COMMAND"
         raise BadRequestError(f"{study / 'areas' / area}.json: solver: {reason}")
     inputs = AreaInputs.from_study(loaded, area)
-    for tie in inputs.brief.ties if inputs.own else ():
-        tie.ClearField("loss_factor")  # The built-in solver takes the runs that have any.
+    for tie in inputs.brief.ties:
+        tie.ClearField("loss_factor")  # An engine is told nothing of losses.
     if inputs.program:
         check_bids_suffice(inputs)
     examination, findings = examine(inputs), []

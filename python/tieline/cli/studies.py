@@ -187,7 +187,7 @@ def validate(
 def _slow_solvers(study: "Study") -> tuple[list[str], dict[str, str]]:
     """The files of the areas whose own solver is anything but a linear programme, and why the
     built-in solver cannot stand in for some that it otherwise would."""
-    from tieline.area.model.translation import Translates, UntranslatableError, check_may_fall_back
+    from tieline.area.model.translation import Translates, UntranslatableError
     from tieline.common.solver_interface import Solver
     from tieline.study import OwnFile
 
@@ -200,7 +200,6 @@ def _slow_solvers(study: "Study") -> tuple[list[str], dict[str, str]]:
                     engine.translation()
                     continue
                 except UntranslatableError as error:
-                    check_may_fall_back(name, study.brief(name), error)
                     reasons[f"areas/{name}.json"] = str(error)
             if not (isinstance(engine, Solver) and engine.can_relax and not engine.decisions):
                 files.append(f"areas/{name}.json")

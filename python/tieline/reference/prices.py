@@ -43,7 +43,7 @@ def wrong_prices(inputs: AreaInputs, plan: Plan, result: Result) -> Iterator[Vio
         return
     exports_mw = np.array([plan.flows_mw[tie][first:] for tie in ends])
     exports_mw *= [[1 if end == "from" else -1] for end in ends.values()]
-    trade = _trade_at_own_buses if inputs.own else _trade_by_plain_model
+    trade = _trade_by_own_solver if inputs.own else _trade_by_plain_model
     moved_mw = trade(inputs, plan, exports_mw, per_mwh * brief.period_ms / 3_600_000) - exports_mw
     for row, period in np.argwhere(np.abs(moved_mw) > REACH_MW + _NOISE_MW).tolist():
         side = "above" if moved_mw[row, period] > 0 else "below"
@@ -94,23 +94,12 @@ def _trade_by_plain_model(
     return np.asarray(traded_mw / draws(traded_mw[..., None])[..., 0])
 
 
-def _trade_at_own_buses(
+def _trade_by_own_solver(
     inputs: AreaInputs, plan: Plan, exports_mw: Floats, prices: Floats
 ) -> Floats:
-    """An own solver knows only what its buses give. An idle lossy tie's price does not show theirs,
-    so that tie stays as it is."""
-    shares = np.array([[tie.loss_factor / 2] for tie in inputs.brief.ties])
-    draws = 1 + shares * np.sign(exports_mw)
-    is_idle = (shares > 0) & (np.abs(exports_mw) < REACH_MW + _BEYOND_MW)
-    reaches = np.where(is_idle, 0, draws)
-    drawn_mw = _trade_by_own_solver(inputs, plan, draws * exports_mw, prices / draws, reaches)
-    return np.asarray(drawn_mw / draws)
-
-
-def _trade_by_own_solver(
-    inputs: AreaInputs, plan: Plan, exports_mw: Floats, prices: Floats, reaches: Floats
-) -> Floats:
+    """At a negative price it pays to turn a lossy tie round, so a nearly idle one stays."""
     model = OwnModel(inputs)
+    reaches = (loss_shares(model.ties) * prices >= 0) | (np.abs(exports_mw) > REACH_MW + _BEYOND_MW)
     terms = prices_only(np.zeros(model.terms.shape), 0)
     charges = [without_limits(charge) for charge in model.curves(terms)]
     losses = _tolerances(prices, model.solver.typical_price)

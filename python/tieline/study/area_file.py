@@ -35,7 +35,7 @@ from tieline.study.network import Network
 from tieline.study.own_file import OwnFile, Start, closed_ties
 from tieline.study.own_network import own_network
 from tieline.study.patch_start import check_same_start
-from tieline.study.plannable import check_curve, check_no_losses, check_zero_limits
+from tieline.study.plannable import check_curve, check_zero_limits
 from tieline.study.series import all_series
 from tieline.study.store import Store
 from tieline.study.twin_file import RELAXATION, twins_document
@@ -289,8 +289,6 @@ def parse_area_sources(
             own = OwnFile(document)
             if only_solver is not None:
                 own.check_solver(only_solver)
-            if not stored and own.solver != "pypsa":  # The built-in solver may stand in for that.
-                check_no_losses(brief)
             if own_network(engine := own.check(brief), brief) is None:
                 check_single_bus(brief, document)
             if twin == RELAXATION and not own.has_relaxation(engine):

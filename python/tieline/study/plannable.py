@@ -11,7 +11,6 @@ from tieline.common.arrays import Bools
 from tieline.common.power_flow import topologies
 from tieline.study.errors import FieldError
 from tieline.study.network import Network
-from tieline.v1.border_pb2 import Brief
 
 CURVE_TOLERANCE_MW = 0.01
 
@@ -24,14 +23,6 @@ def check_curve(unit: str, first_mw: float, minimum_mw: float) -> None:
             f"add a point for {minimum_mw:.10g} MW"
         )
         raise FieldError(reason, "thermal_generators", unit, "piecewise_production")
-
-
-def check_no_losses(brief: Brief) -> None:
-    """An operator's own engine is told nothing of losses, so it would not supply its half."""
-    for tie in brief.ties:
-        if tie.loss_factor:
-            reason = f"cannot supply the losses of tie {tie.name!r}: remove its loss_factor from"
-            raise FieldError(f"{reason} grid.json, or use the built-in solver", "solver")
 
 
 def check_zero_limits(network: Network, meshed_ties: Collection[str]) -> None:

@@ -242,7 +242,5 @@ def test_a_transit_supplies_its_own_losses():
 
 
 def test_an_engine_is_refused_what_it_would_ignore():
-    with pytest.raises(InputError, match="cannot supply the losses of tie 't0'"):
-        inputs(losses=[0.1], solver="model-file")
     with pytest.raises(InputError, match=r"storage\.s: needs the built-in solver"):
         PglibView(inputs())

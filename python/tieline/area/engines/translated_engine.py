@@ -17,7 +17,6 @@ from tieline.area.model.translation import (
     Translates,
     Translation,
     UntranslatableError,
-    check_may_fall_back,
 )
 from tieline.common import solver_interface
 from tieline.common.arrays import Bools
@@ -37,7 +36,6 @@ def engine_for_own_file(inputs: AreaInputs, settings: SearchSettings) -> Engine:
         try:
             return TranslatedEngine(inputs, own, own.translation(), settings)
         except UntranslatableError as error:
-            check_may_fall_back(inputs.name, inputs.brief, error)
             log.info("the area's own solver takes this run, because %s", error)
     return OwnEngine(inputs)
 

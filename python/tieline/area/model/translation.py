@@ -6,8 +6,6 @@ from typing import Protocol, runtime_checkable
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import AreaProblem, TieEnd
 from tieline.solvers.relaxation import Solution
-from tieline.study import InputError
-from tieline.v1.border_pb2 import Brief
 
 
 class UntranslatableError(Exception):
@@ -43,10 +41,3 @@ class Translates(Protocol):
     def translation(self) -> Translation:
         """Raise UntranslatableError if there is none for this run."""
         ...
-
-
-def check_may_fall_back(area: str, brief: Brief, error: UntranslatableError) -> None:
-    """Only the built-in solver supplies losses."""
-    for tie in (tie for tie in brief.ties if tie.loss_factor):
-        reason = f"cannot supply the losses of tie {tie.name!r}, because {error}"
-        raise InputError(f"areas/{area}.json", "solver", reason)

@@ -262,6 +262,8 @@ class Tasks:
         if verdict.violations or verdict.cost is None:
             reply = solved(state, _answer(optimum))
             reply.answer.status = self._engine.status_if_rejected
+            if {violation.rule for violation in verdict.violations} == {"tie_ramp"}:
+                reply.answer.status = Answer.STATUS_NOT_CONFIRMED  # Losses blur an engine's ramps.
             reply.failure = "\n".join(map(str, verdict.violations))
             return reply
         # The validator's cost, not the solver's: the bound must hold for the plan as published.

@@ -103,7 +103,8 @@ class OwnEngine:
         solver, fixings = self._model.solver, self._model.nothing_fixed()
 
         def least(price: float, answer: OwnAnswer) -> float:
-            return float(np.vdot(direction, answer.exports_mw)) - answer.gap / price
+            gap = answer.gap / price + self._model.losses.undercharged(direction, answer.exports_mw)
+            return float(np.vdot(direction, answer.exports_mw)) - gap
 
         if self.can_ignore_costs:
             terms = prices_only((price := solver.typical_price) * direction, 0)
@@ -166,7 +167,8 @@ class OwnEngine:
         terms, fixings = prices_only(multipliers, 0), self._model.nothing_fixed()
         solve = partial(self._ask, integral=True) if integral else self._solve
         answer = solve(terms, fixings)
-        return answer.cost + float(np.vdot(multipliers, answer.exports_mw)), answer.gap
+        gap = answer.gap + self._model.losses.undercharged(multipliers, answer.exports_mw)
+        return answer.cost + float(np.vdot(multipliers, answer.exports_mw)), gap
 
     def _dive(self, terms: Terms, fixings: Fixings, share: float) -> tuple[Fixings, OwnAnswer]:
         """Fix the most doubtful share of what is fractional, as the best integral solution does."""

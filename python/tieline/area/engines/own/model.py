@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from tieline.area.engines.own.bid_curves import amount_due, bid_curves_for, breaches
+from tieline.area.engines.own.losses import Losses
 from tieline.area.engines.own.market_flows import market_flow_sums
 from tieline.area.engines.terms import TermsReader
 from tieline.area.model.assemble import join_flows, join_series
@@ -16,7 +17,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
 from tieline.common.arrays import Floats
 from tieline.common.engine_error import EngineError
-from tieline.common.solver_interface import Charge, Dispatch, Request, Solver
+from tieline.common.solver_interface import Charge, Request, Solver
 from tieline.common.time_limit import interrupted_if_hung
 from tieline.solvers.relaxation import FREE, Fixings, Terms
 from tieline.study.times import start_of
@@ -62,6 +63,7 @@ class OwnModel:
         self.solver = solver
         self.periods = inputs.brief.periods - inputs.brief.from_period
         self.ties = [tie_end(inputs, tie) for tie in inputs.brief.ties]
+        self.losses = Losses(self.ties)
         self.first_limit_s = min(solver.time_limit_s, solver.search_limit_s)
         price = self.solver.typical_price
         self._market_flows = market_flow_sums(inputs)
@@ -95,9 +97,12 @@ class OwnModel:
         whole = integral and len(fixed) < fixings.size
         limit_s, warm_start = limit_s or self.first_limit_s, None
         if start:
-            warm_start = Dispatch(dict(zip(ties, start.exports_mw, strict=False)), start.plan)
+            warm_start = self.losses.dispatch(
+                dict(zip(ties, start.exports_mw, strict=False)), start.plan
+            )
+        charges = self.losses.charges(curves)
         request = Request(
-            curves, fixed, whole, self._market_flows, ignore_costs, limit_s, warm_start
+            charges, fixed, whole, self._market_flows, ignore_costs, limit_s, warm_start
         )
         with interrupted_if_hung(max(self.solver.time_limit_s, limit_s)):
             solution = self.solver.solve(request)
@@ -106,19 +111,20 @@ class OwnModel:
         has_gap = solution.gap < np.inf or solution.timed_out
         if not (np.isfinite(solution.cost) and solution.gap >= 0 and has_gap):
             raise FaultySolutionError("cost and gap must be finite, and gap not negative")
-        exports_mw = table_of("exports_mw", solution.exports_mw, ties, self.periods)
+        drawn_mw = table_of("exports_mw", solution.exports_mw, ties, self.periods)
         series = table_of("plan", solution.plan, list(solution.plan), self.periods)
         on = table_of("plan", solution.plan, decisions, self.periods)
         by_tie, plan = (
-            dict(zip(ties, exports_mw, strict=True)),
+            dict(zip(ties, drawn_mw, strict=True)),
             dict(zip(solution.plan, series, strict=True)),
         )
         for name, weights in self._market_flows.items():
             lines_mw = table_of("plan", plan, list(weights.series), self.periods)
             by_tie[name] = np.dot(list(weights.series.values()), lines_mw)
             by_tie[name] += sum(weight * by_tie[tie] for tie, weight in weights.exports.items())
-        for breach in breaches(curves, by_tie):
+        for breach in breaches(charges, by_tie):
             raise FaultySolutionError(f"{breach}, so not every charge is obeyed")
+        by_tie |= zip(ties, self.losses.exports_mw(drawn_mw), strict=True)
         self._check_decisions(on, fixings, integral=integral)
         return OwnAnswer(
             exports_mw=np.reshape(list(by_tie.values()), self.terms.shape),

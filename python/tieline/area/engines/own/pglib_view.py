@@ -155,7 +155,6 @@ def _check_expressible(inputs: AreaInputs) -> None:
         *((source, f"storage.{name}") for name in inputs.file.storage),
         *((source, field) for field, _ in all_series(units, "thermal_generators")),
         *((source, f"network.{field}") for field in _beyond_plain(inputs.file.network)),
-        *(("grid.json", f"ties.{t.name}.loss_factor") for t in inputs.brief.ties if t.loss_factor),
     ]
     for file, field in beyond:
         raise InputError(file, field, "needs the built-in solver, but the worker names a program")

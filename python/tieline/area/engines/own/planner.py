@@ -6,6 +6,7 @@ from functools import partial
 
 import numpy as np
 
+from tieline.area.engines.own.losses import Losses
 from tieline.area.engines.own.model import (
     DEAREST_IN_TYPICAL_PRICES,
     INTEGER_TOLERANCE,
@@ -66,17 +67,21 @@ class OwnPlanner:
         self, bids: Bids, time_limit_s: float, start: WholePlan | None, *, may_redispatch: bool
     ) -> WholePlan:
         limit_s = time_limit_s if time_limit_s < np.inf else self.first_limit_s
-        call = bids.call(self.ties, limit_s, start.dispatch if start else None)
+        losses, earlier = Losses(self.ties), start.dispatch if start else None
+        on_draws, underpaid = losses.bids(bids)
+        warm_start = earlier and losses.dispatch(earlier.exports_mw, earlier.plan)
+        call = on_draws.call(self.ties, limit_s, warm_start)
         with interrupted_if_hung(max(self._engine.time_limit_s, limit_s)):
             result = self._engine.plan(replace(call, may_redispatch=may_redispatch))
         if result is None:
             raise NoSolutionError("the engine finds no plan within the bids' limits")
         ties, periods, prices = [tie.name for tie in self.ties], self._periods, None
-        exports_mw = table_of("exports_mw", result.exports_mw, ties, periods)
+        exports_mw = losses.exports_mw(table_of("exports_mw", result.exports_mw, ties, periods))
         self._check_limits(bids, exports_mw)
         rows = table_of("plan", result.plan, list(result.plan), periods)
         if result.prices is not None:
             prices = table_of("prices", result.prices, ties, periods)
+            prices = losses.end_prices(prices, exports_mw, bids)
         if result.bound is not None and not np.isfinite(result.bound):
             raise FaultySolutionError("bound must be a finite number, or be left out")
         series = dict(zip(result.plan, rows, strict=True))
@@ -84,7 +89,7 @@ class OwnPlanner:
             whole = series[name].round()
             near = np.abs(series[name] - whole) <= INTEGER_TOLERANCE
             series[name] = np.where(near, whole, series[name])
-        bound = None if result.bound is None else result.bound - self._overcharge
+        bound = None if result.bound is None else result.bound - self._overcharge - underpaid
         return WholePlan(
             self._to_plan(exports_mw, series),
             exports_mw,
