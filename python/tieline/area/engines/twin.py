@@ -18,8 +18,8 @@ from tieline.study import AreaFile
 from tieline.v1.border_pb2 import ConfirmTask, FixTask, Task
 
 _STIFFER = 4  # than a probe's bids are the terms that hold the twin near the engine's exports
-_MOST_SCALE = 1.5  # Costs that differ by more count different things, such as fixed costs.
-_TRUST = 0.5  # A plan's prices are those of one unit commitment, and so are noisy.
+_SCALINGS = 3  # The twin gives way a little, so each solve shows only most of its error.
+_TRUST = 0.7  # A plan's prices are those of one unit commitment, and so are noisy.
 
 
 def is_approximate(inputs: AreaInputs) -> bool:
@@ -94,16 +94,13 @@ class Twin:
             rest = np.vdot(found.multipliers + multipliers, found.exports_mw - exports_mw) / 2
             return found.cost + float(rest), found.multipliers
 
-        was = self.correction
-        if (
-            cost
-            and not was.constant
-            and 1 / _MOST_SCALE < (share := foretold()[0] / cost) < _MOST_SCALE
-        ):
-            was = self.correction = replace(was, scale=was.scale / share)
-        was = self.correction = replace(
-            was, prices=was.prices + _TRUST * (foretold()[1] - multipliers)
-        )
+        for _ in range(_SCALINGS):
+            engines, own = multipliers.sum(axis=0), foretold()[1].sum(axis=0)
+            if (priced := (engines < 0) & (own < 0)).any():
+                factor = np.median(engines[priced] / own[priced]).clip(0.5, 2)
+                self.correction = replace(self.correction, scale=factor * self.correction.scale)
+        shifts = _TRUST * (foretold()[1] - multipliers)
+        was = self.correction = replace(self.correction, prices=self.correction.prices + shifts)
         if cost is not None:
             self.correction = replace(was, constant=was.constant + cost - foretold()[0])
 
