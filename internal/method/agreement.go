@@ -1,7 +1,6 @@
 package method
 
 import (
-	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -37,7 +36,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 	mismatchCost := r.Settings.Improve.MismatchPrices * m.TypicalPrice * m.totalMismatchMW()
 	found.Score = m.refinedGap() + mismatchCost
 	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
-	if b.Stage.name() != keepStage && !(m.keepRamps(found.FlowsMW) && m.keepLimits(found.FlowsMW)) {
+	if b.Stage.name() != keepStage && !m.keepRampsAndLimits(found.FlowsMW) {
 		return false
 	}
 	for _, a := range m.Areas {
@@ -51,7 +50,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 		}
 		baseMW := r.Base.FlowsMW[:len(r.Coupling.RealTies())]
 		// They stay if no plan is further from them than it may be from the mean.
-		driftMW := baseMW.Map(func(k, t int) float64 { return found.FlowsMW[k][t] - baseMW[k][t] }).Largest()
+		driftMW := baseMW.Minus(found.FlowsMW).Largest()
 		if b.Stage.name() == keepStage || driftMW <= max(exactMW, (toleratedMW-found.MismatchMW)/2) {
 			found.FlowsMW = slices.Concat(baseMW, found.FlowsMW[len(baseMW):])
 		}
@@ -79,41 +78,20 @@ func (r *Run) consider(b *branch, m *market) bool {
 	return true
 }
 
-// keepRamps replaces a mean of two ends that breaks a ramp by their target, and reports whether they are near
-// enough to that. An end may keep only the ramp from its own past, which may differ from the published one.
-func (m *market) keepRamps(meansMW table.Table) bool {
+// keepRampsAndLimits replaces means that break any by the nearest flows that do not, and reports whether the ends are near enough to those.
+// An end may keep only the ramp from its own past, which may differ from the published one, and knows nothing of shared limits.
+func (m *market) keepRampsAndLimits(meansMW table.Table) bool {
+	kept := m.coupling.KeepsLimits(meansMW)
 	for k, tie := range m.coupling.RealTies() {
-		if !tie.KeepsRamps(meansMW[k]) && !m.replaceMean(meansMW, k, m.FlowsMW[k]) {
-			return false
-		}
+		kept = kept && tie.KeepsRamps(meansMW[k])
 	}
-	return true
-}
-
-// keepLimits does the same for the shared limits, of which the areas know nothing, with the nearest flows that keep them.
-func (m *market) keepLimits(meansMW table.Table) bool {
-	if m.coupling.KeepsLimits(meansMW) {
+	if kept {
 		return true
 	}
-	for k, flowsMW := range m.coupling.Project(meansMW)[:len(m.coupling.RealTies())] {
-		if !m.replaceMean(meansMW, k, flowsMW) {
-			return false
-		}
-	}
-	return m.coupling.KeepsLimits(meansMW)
-}
-
-func (m *market) replaceMean(meansMW table.Table, k int, flowsMW []float64) (near bool) {
-	for _, side := range m.coupling.Ties[k].Sides {
-		a := m.Areas[side.Area]
-		for t, mw := range flowsMW {
-			if math.Abs(a.Ends[side.End].Sign*a.Latest.ExportsMW[side.End][t]-mw) > toleratedMW {
-				return false
-			}
-		}
-	}
-	meansMW[k] = flowsMW
-	return true
+	copy(meansMW, m.coupling.Project(meansMW))
+	return m.coupling.KeepsLimits(meansMW) && m.every(func(a *area) bool {
+		return m.coupling.Exports(a.Index, meansMW).Minus(a.Latest.ExportsMW).Largest() <= toleratedMW
+	})
 }
 
 // canPublish reports whether the run has an agreement, and prices that have passed the stopping test.
@@ -135,6 +113,6 @@ func (r *Run) publishable() *Agreement {
 	for k, tie := range r.Coupling.RealTies() {
 		result.Flows = append(result.Flows, &pb.Flow{Tie: tie.Name, Mw: slices.Concat(r.PastMW[k], r.Best.FlowsMW[k])})
 	}
-	result.PhysicalFlows, result.ShadowPrices = r.physicalFlows(), r.shadowPrices()
+	result.PhysicalFlows, result.ShadowPrices = r.physicalFlows(), r.shadowPrices(result.Prices)
 	return result
 }

@@ -18,7 +18,7 @@ func TestTheScheduleKeepsTheRampFromThePublishedFlow(t *testing.T) {
 	for mw, want := range map[float64]bool{150.2: true, 150.3: false} {
 		meansMW := table.Table{{mw}}
 		m.Areas[0].Latest.ExportsMW, m.Areas[1].Latest.ExportsMW = table.Table{{mw}}, table.Table{{-mw}}
-		if kept := m.keepRamps(meansMW); kept != want || kept && meansMW[0][0] != 150 {
+		if kept := m.keepRampsAndLimits(meansMW); kept != want || kept && meansMW[0][0] != 150 {
 			t.Errorf("with both ends at %v MW: %v, %v", mw, kept, meansMW)
 		}
 	}

@@ -228,15 +228,8 @@ func (r *Run) zones(free []bool) (zones [][]int) {
 func (r *Run) tiePrices() map[string]TiePrices {
 	ties, prices := r.Coupling.RealTies(), map[string]TiePrices{}
 	for _, tie := range ties {
-		own := TiePrices{Agreed: make([]bool, r.Coupling.Periods)}
-		for _, side := range tie.Sides {
-			if stated := r.Best.EndPrices[side.Area][side.End]; r.Coupling.Ends[side.Area][side.End].Sign > 0 {
-				own.From = stated
-			} else {
-				own.To = stated
-			}
-		}
-		prices[tie.Name] = own
+		from, to := tie.Sides[0], tie.Sides[1]
+		prices[tie.Name] = TiePrices{r.Best.EndPrices[from.Area][from.End], r.Best.EndPrices[to.Area][to.End], make([]bool, r.Coupling.Periods)}
 	}
 	for t, isFree := range r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW) {
 		for _, zone := range r.zones(isFree) {
@@ -256,12 +249,9 @@ func (r *Run) tiePrices() map[string]TiePrices {
 }
 
 // shadowPrices are read off the end prices, so that the two fit each other.
-func (r *Run) shadowPrices() map[string][]float64 {
+func (r *Run) shadowPrices(ends map[string]TiePrices) map[string][]float64 {
 	ties, prices := r.Coupling.RealTies(), map[string][]float64{}
-	differences := table.Of(len(ties), r.Coupling.Periods, func(k, t int) float64 {
-		from, to := ties[k].Sides[0], ties[k].Sides[1]
-		return r.Best.EndPrices[to.Area][to.End][t] - r.Best.EndPrices[from.Area][from.End][t]
-	})
+	differences := table.Of(len(ties), r.Coupling.Periods, func(k, t int) float64 { return ends[ties[k].Name].To[t] - ends[ties[k].Name].From[t] })
 	for l, own := range r.Coupling.ShadowPrices(r.Best.FlowsMW, differences) {
 		prices[r.Coupling.Limits[l].Name] = own
 	}

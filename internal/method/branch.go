@@ -2,7 +2,6 @@ package method
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -27,10 +26,6 @@ type branch struct {
 	Attempt attempt
 	// Certificate is set while the areas are answering for one.
 	Certificate *certificate
-	// With reactances: the areas' latest verdicts on their lines, by area, and the periods for which the
-	// latest confirmed plans broke the physical tolerances.
-	LineChecks    map[int]lineCheck
-	Undeliverable []bool
 }
 
 // A call is a task that an area has yet to answer.
@@ -107,12 +102,18 @@ func (b *branch) stop() {
 	b.Stage = nil
 }
 
+func stopAll(branches []*branch) {
+	for _, b := range branches {
+		b.stop()
+	}
+}
+
 // withdrawOverdueCalls stops waiting for an area that is plainly slow, wherever the run can go on without its answer.
 func (b *branch) withdrawOverdueCalls() {
 	r := b.run
 	for i, open := range b.Calls {
 		task, taken := open.Task.task, open.Left-r.Budget.Left
-		pricing := (task.GetQuote() != nil || task.GetPrice() != nil) && r.standInsAllowed()
+		pricing := (task.GetQuote() != nil || task.GetPrice() != nil)
 		switch {
 		case pricing && r.Budget.overdue(i, taken): // It will be asked for a plan instead.
 			r.Budget.record(i, task, 2*taken) // It would have taken longer still.
@@ -186,7 +187,7 @@ func (b *branch) askOnly(chosen func(*area) bool, taskFor func(*area) *pb.Task) 
 
 // askMeanwhile adds the slow areas to the open round, which does not wait for them.
 func (b *branch) askMeanwhile(taskFor func(*area) *pb.Task) {
-	for _, a := range slices.DeleteFunc(slices.Clone(b.Market.Areas), called) {
+	for _, a := range b.Market.chosen(standIn) {
 		if task := taskFor(a); task != nil {
 			b.open(a, task, b.Round)
 			b.Calls[a.Index].Late = true

@@ -10,8 +10,6 @@ import (
 // depends on the clock is one of its methods.
 type budget struct {
 	settings *Settings
-	// integerOnly tells whether an area is left out of the rounds, whatever its pace.
-	integerOnly func(area int) bool
 	// Left and Span are the time until the deadline: now, and when the run was first told.
 	Left, Span time.Duration
 	Paces      []pace
@@ -27,40 +25,29 @@ type budget struct {
 
 func (b *budget) setClock(left time.Duration) { b.Left, b.Span = left, max(b.Span, left) }
 
-// roundTime is what a round takes among the areas that are waited for.
-func (b *budget) roundTime() time.Duration {
-	longest := time.Millisecond
+// longest is the greatest of some time over the areas whose calls are dear, or over the others.
+func (b *budget) longest(dear bool, of func(pace) time.Duration) (longest time.Duration) {
 	for area, p := range b.Paces {
-		if !b.dearToCall(area) {
-			longest = max(longest, p.usual())
+		if of(p) > longest && b.dearToCall(area) == dear {
+			longest = of(p)
 		}
 	}
 	return longest
 }
 
-// lastRound is what the latest round took among those areas. Unlike roundTime it is known after one call.
-func (b *budget) lastRound() (longest time.Duration) {
-	for area, p := range b.Paces {
-		if !b.dearToCall(area) {
-			longest = max(longest, p.Last)
-		}
-	}
-	return longest
+// roundTime is what a round takes among the areas that are waited for. lastRound is known after one call.
+func (b *budget) roundTime() time.Duration {
+	return max(b.longest(false, pace.usual), time.Millisecond)
 }
+func (b *budget) lastRound() time.Duration { return b.longest(false, pace.last) }
+
+// dearCall is zero if there is none.
+func (b *budget) dearCall() time.Duration    { return b.longest(true, pace.last) }
+func (b *budget) anySlow() bool              { return b.dearCall() > 0 }
+func (b *budget) slowestCall() time.Duration { return max(b.dearCall(), b.roundTime()) }
 
 // roundsAreLong reports whether even the areas that are waited for take as long as a slow one.
 func (b *budget) roundsAreLong() bool { return b.lastRound() > b.settings.SlowAreas.LongCall }
-
-// freeRounds is how many rounds the others can play in a small share of an integer-only area's call. Its bids
-// describe them better for each, and that saves calls.
-func (b *budget) freeRounds() (rounds int) {
-	for area, p := range b.Paces {
-		if b.integerOnly(area) {
-			rounds = max(rounds, int(b.settings.IntegerOnly.RestShare*float64(p.Last)/float64(b.roundTime())))
-		}
-	}
-	return rounds
-}
 
 // dear reports whether calls take long enough for a user to care how many there are.
 func (b *budget) dear() bool { return b.roundTime() >= b.settings.Time.DearRound || b.anySlow() }
@@ -78,29 +65,13 @@ func (b *budget) elapsed() time.Duration { return b.Span - b.Left }
 // part is a share of the run's time.
 func (b *budget) part(share float64) time.Duration { return time.Duration(share * float64(b.Span)) }
 
-func (b *budget) reserve() time.Duration { return b.part(b.settings.Time.Reserve) }
-
 // spare is the time left, less the reserve.
-func (b *budget) spare() time.Duration { return b.Left - b.reserve() }
+func (b *budget) spare() time.Duration { return b.Left - b.part(b.settings.Time.Reserve) }
 
 // affords reports whether there is time for so many more rounds.
 func (b *budget) affords(rounds int) bool { return b.rounds() >= rounds }
 
 func (b *budget) rounds() int { return int(b.spare() / b.roundTime()) }
-
-// affordsWaiting reports whether there is time for a run's remaining rounds at the pace of its slowest area.
-func (b *budget) affordsWaiting() bool {
-	return b.spare() >= time.Duration(b.settings.SlowAreas.WaitingRounds)*b.slowestCall()
-}
-
-func (b *budget) slowestCall() (longest time.Duration) {
-	for area, p := range b.Paces {
-		if longest = max(longest, p.usual()); b.dearToCall(area) {
-			longest = max(longest, p.Last)
-		}
-	}
-	return longest
-}
 
 // late reports whether the run must now do without what it can, because much of its time has gone.
 func (b *budget) late() bool { return b.Left < b.part(b.settings.Time.LateShare) }
@@ -114,7 +85,7 @@ func (b *budget) hurried() bool {
 // searchSeconds limits a search so that an orderly end still fits after it. It is 0 if any would do.
 func (b *budget) searchSeconds(area int) float64 {
 	s := b.settings.Time
-	if b.integerOnly(area) { // Its engine may use all the time that it is given.
+	if b.Paces[area].Engine { // Its engine may use all the time that it is given.
 		return (max(b.spare(), b.part(s.LateShare)) / time.Duration(s.SearchesToEnd)).Seconds()
 	}
 	allowed := max(b.spare()/time.Duration(s.SearchesToEnd), b.Paces[area].usual(), time.Millisecond)
@@ -176,7 +147,7 @@ func (b *budget) mayImprove() bool {
 func (b *budget) improvedLongEnough() bool { return b.elapsed() >= b.improvingEnds() }
 
 // mustPublish reports whether it must stop looking.
-func (b *budget) mustPublish() bool { return b.spare() < b.reserve() }
+func (b *budget) mustPublish() bool { return b.spare() < b.part(b.settings.Time.Reserve) }
 
 // median returns the lower middle value, or zero if there is none.
 func median[T ~float64 | ~int64](values []T) T {

@@ -99,7 +99,7 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 	case !solved && status != pb.Answer_STATUS_NOT_CONFIRMED:
 		b.retry(a, open)
 	case task.GetCheck() != nil:
-		b.learnLineCheck(a, answer)
+		a.Lines.Overloaded = answer.GetShortfall()
 	case task.GetCertify() != nil: // The area's plan stays as it is.
 		b.Certificate.learn(a, answer)
 	default:
@@ -107,8 +107,17 @@ func (b *branch) receive(a *area, open *call, answer *pb.Answer) {
 		r.noteRise(a, task, answer)
 		a.noteResidual(task, answer)
 		b.noteKind(a, task, answer)
-		b.Stage.learn(b, a, task, answer)
+		b.learn(a, task, answer)
 	}
+}
+
+// learn leaves a stand-in's plan to the plan stage, in whatever stage it was made.
+func (b *branch) learn(a *area, task *pb.Task, answer *pb.Answer) {
+	s := b.Stage
+	if a.StandIn && task.GetPlan() != nil {
+		s = &planning{}
+	}
+	s.learn(b, a, task, answer)
 }
 
 // find returns the branch and the area that have the call open, or nil.
@@ -146,7 +155,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		if task.GetPlan() != nil || task.GetConfirm() != nil || task.GetBound() != nil || task.GetCertify() != nil {
 			return errors.New("status: every area can answer this task")
 		}
-		return checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1)
+		return checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1, true)
 	case pb.Answer_STATUS_SOLVED:
 	case pb.Answer_STATUS_NOT_CONFIRMED:
 		if task.GetConfirm() == nil && task.GetKeep() == nil && task.GetPlan() == nil && task.GetTransit() == nil {
@@ -156,51 +165,31 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 		return errors.New("status: unknown")
 	}
 
-	periods := m.coupling.Periods
-	size := len(a.Ends) * periods
-	if task.GetBound() != nil || task.GetCertify() != nil || task.GetSurvey() != nil || task.GetCheck() != nil || task.GetOffer() != nil || task.GetAppraise() != nil {
-		size = 0
+	periods, marketFlows := m.coupling.Periods, len(a.Ends)-a.Ties
+	size, kind, thevenin := len(a.Ends)*periods, KindOf(task), marketFlows*marketFlows
+	if len(answer.GetThevenin()) > thevenin { // Its lines go in or out of service.
+		thevenin *= periods
 	}
-	theveninSize := 0
-	if task.GetSurvey() != nil && len(answer.GetThevenin()) > 0 {
-		theveninSize = (len(a.Ends) - a.Ties) * (len(a.Ends) - a.Ties)
-		if len(answer.GetThevenin()) > theveninSize { // Its lines go in or out of service.
-			theveninSize *= periods
-		}
-	}
-	offeredSize := 0
-	if len(answer.GetOfferedMw()) > 0 {
-		offeredSize = len(task.GetOffer().GetShifts())
-	}
-	multipliersSize, relaxedSize := size, 0
-	if task.GetTransit() != nil {
-		multipliersSize = 0
-	}
-	if task.GetPlan() != nil || task.GetKeep().GetTerms() != nil {
-		relaxedSize = size
-	}
+	hasExports := !slices.Contains([]string{"bound", "certify", "survey", "check", "offer", "appraise"}, kind)
 	if entries := len(answer.GetShortfall()); entries != 0 && entries != periods {
 		return fmt.Errorf("shortfall: has %d entries for %d periods", entries, periods)
-	}
-	if prices := answer.GetEndPrices(); len(prices) != 0 && len(prices) != len(a.Ends)*periods {
-		return fmt.Errorf("end_prices: has %d numbers instead of %d", len(prices), len(a.Ends)*periods)
-	}
-	if slices.ContainsFunc(answer.GetEndPrices(), func(price float64) bool { return math.Abs(price) >= largestNumber }) {
-		return errors.New("end_prices: is not finite") // NaN is one that the area does not know.
 	}
 	if answer.GetResidual() < 0 {
 		return errors.New("residual: is negative")
 	}
+	knownPrices := slices.DeleteFunc(slices.Clone(answer.GetEndPrices()), math.IsNaN) // The area need not know them all.
+	unknown := make([]float64, len(answer.GetEndPrices())-len(knownPrices))
 	if err := errors.Join(
-		checkNumbers("exports_mw", answer.GetExportsMw(), size),
-		checkNumbers("relaxed_exports_mw", answer.GetRelaxedExportsMw(), relaxedSize),
-		checkNumbers("multipliers", answer.GetMultipliers(), multipliersSize),
-		checkNumbers("thevenin", answer.GetThevenin(), theveninSize),
-		checkNumbers("offered_mw", answer.GetOfferedMw(), offeredSize),
-		checkNumbers("residual_change", []float64{answer.GetResidualChange()}, 1),
-		checkNumbers("residual", []float64{answer.GetResidual()}, 1),
-		checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1),
-		checkNumbers("excess_mw", []float64{answer.GetExcessMw()}, 1),
+		checkNumbers("end_prices", append(knownPrices, unknown...), size, len(answer.GetEndPrices()) > 0),
+		checkNumbers("exports_mw", answer.GetExportsMw(), size, hasExports),
+		checkNumbers("relaxed_exports_mw", answer.GetRelaxedExportsMw(), size, kind == "plan" || task.GetKeep().GetTerms() != nil),
+		checkNumbers("multipliers", answer.GetMultipliers(), size, hasExports && kind != "transit"),
+		checkNumbers("thevenin", answer.GetThevenin(), thevenin, kind == "survey" && len(answer.GetThevenin()) > 0),
+		checkNumbers("offered_mw", answer.GetOfferedMw(), len(task.GetOffer().GetShifts()), len(answer.GetOfferedMw()) > 0),
+		checkNumbers("residual_change", []float64{answer.GetResidualChange()}, 1, true),
+		checkNumbers("residual", []float64{answer.GetResidual()}, 1, true),
+		checkNumbers("typical_price", []float64{answer.GetTypicalPrice()}, 1, true),
+		checkNumbers("excess_mw", []float64{answer.GetExcessMw()}, 1, true),
 	); err != nil {
 		return err
 	}
@@ -226,7 +215,10 @@ func (m *market) checkLimits(a *area, exportsMW []float64) error {
 	return nil
 }
 
-func checkNumbers(field string, values []float64, size int) error {
+func checkNumbers(field string, values []float64, size int, due bool) error {
+	if !due {
+		size = 0
+	}
 	if len(values) != size {
 		return fmt.Errorf("%s: has %d numbers instead of %d", field, len(values), size)
 	}

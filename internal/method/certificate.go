@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -88,7 +89,7 @@ func (b *branch) concludeProof() {
 
 // mayBeInfeasible reports whether an area has a shortfall, or a multiplier is running away.
 func (m *market) mayBeInfeasible() bool {
-	return m.anywhere((*area).shortIn) || m.pricesExceed(m.settings.Price.RunawayPrices)
+	return m.short() || m.pricesExceed(m.settings.Price.RunawayPrices)
 }
 
 // hopelessPrices rises tenfold with each proof that a slow area has been called for in vain.
@@ -116,4 +117,73 @@ func askForCertificate(b *branch) {
 		}
 		return 0
 	}))
+}
+
+// Pricing stops on money, so a lack of a few MW in a large system can pass unseen. It shows when the pump cannot close it.
+
+// noteMiss counts the rounds in a row in which every area has had its say, and that have closed nothing.
+func (c *confirming) noteMiss(b *branch) {
+	if mw := b.Market.totalMismatchMW(); c.PinnedRound == b.StageRounds || b.Market.every(called) {
+		if c.Stalls++; c.MissedMW == 0 || mw < c.MissedMW-toleratedMW/2 {
+			c.Stalls = 0
+		}
+		c.MissedMW = mw
+	}
+}
+
+// triesAProof opens a certificate, once in each attempt of a run that has no agreement, when the pump stalls or is given up.
+func (c *confirming) triesAProof(b *branch) bool {
+	r, enough := b.run, b.run.Settings.Confirm.ExactRounds
+	if r.Budget.anySlow() || r.Budget.roundsAreLong() {
+		enough = 2
+	}
+	if c.Stalls < enough && !c.Pump.inVain(b) || c.TriedAProof || r.Best != nil || holding(b) {
+		return false
+	}
+	c.TriedAProof = true
+	askAlong(b, c.Pump.unbalancedZones(b))
+	return true
+}
+
+// unbalancedZones guesses the direction in which the multipliers would run away, from the periods that the pump could
+// not close. It is the same on every tie of the areas that could still have passed the mismatch among themselves.
+// Where a shared limit stops them, its toll brings the direction down to zero at the far end.
+func (p *pump) unbalancedZones(b *branch) table.Table {
+	m := b.Market
+	direction, mismatchesMW := table.Zeros(len(m.coupling.Ties), m.coupling.Periods), m.mismatchesMW()
+	free, tolls := m.coupling.FreeTies(m.FlowsMW, exactMW/10), table.Zeros(len(direction), m.coupling.Periods)
+	excessesMW := m.coupling.ExcessesMW(m.FlowsMW)
+	blocked := m.coupling.Tolls(excessesMW.Map(func(l, t int) float64 { return max(excessesMW[l][t]+toleratedMW, 0) }))
+	for t, misses := range p.Misses {
+		closed := m.every(confirmed) && !slices.ContainsFunc(mismatchesMW, func(row []float64) bool { return math.Abs(row[t]) > exactMW })
+		if closed || 2*misses < slices.Max(p.Misses) {
+			continue
+		}
+		sign, passable := math.Copysign(1, p.Pushes.Net(t)), free[t]
+		if slices.ContainsFunc(m.Areas, func(a *area) bool { return a.shortIn(t) }) {
+			sign = -1
+		}
+		if b.Attempt.Number%2 == 1 { // Every other attempt allows for networks that cannot pass it.
+			passable = make([]bool, len(passable))
+		}
+		pushed := func(end coupling.End) bool {
+			return p.Pushes[end.Tie][t] != 0 && m.isFree(end.Tie, t) && (passable[end.Tie] || sign*end.Sign*blocked[end.Tie][t] > 0)
+		}
+		zone := m.chosen(func(a *area) bool { return a.shortIn(t) || slices.ContainsFunc(a.Ends, pushed) })
+		for k, pushes := range p.Pushes {
+			direction[k][t] = sign * min(math.Abs(pushes[t]), 1)
+		}
+		for n := 0; n < len(zone); n++ {
+			for i, end := range zone[n].Ends[:zone[n].Ties] {
+				if direction[end.Tie][t] = sign; m.isFree(end.Tie, t) {
+					tolls[end.Tie][t] += end.Sign * sign
+				}
+				if other, _ := m.neighbour(zone[n], i); passable[end.Tie] && !slices.Contains(zone, other) {
+					zone = append(zone, other)
+				}
+			}
+		}
+	}
+	middles := direction.Map(func(k, t int) float64 { return direction[k][t] * (1 - math.Abs(tolls[k][t])/2) })
+	return append(middles, m.coupling.ShadowPrices(m.FlowsMW, tolls)...)
 }

@@ -14,7 +14,7 @@ import (
 
 // checkpointFormat begins every checkpoint. Change it when a field changes its meaning: gob would
 // otherwise read an old checkpoint as far as the names match.
-const checkpointFormat = "tieline method 6\n"
+const checkpointFormat = "tieline method 7\n"
 
 func init() {
 	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &appraising{}} {
@@ -27,8 +27,6 @@ const (
 	mostWholeBytes = 3 << 20
 	// A market's tables take at least this much for each row and period, once the areas have answered.
 	marketCellBytes = 60
-
-	wholeTag, essentialsTag = "whole\n", "thinned\n"
 )
 
 // Checkpoint returns the whole state if that is small, and otherwise its essentials.
@@ -38,38 +36,34 @@ func (r *Run) Checkpoint() []byte {
 		cells += len(ends) * r.Coupling.Periods
 	}
 	if (len(r.Branches)+1)*cells*marketCellBytes <= mostWholeBytes {
-		if whole := encode(r.shared); len(whole) <= mostWholeBytes {
-			return append([]byte(checkpointFormat+wholeTag), whole...)
+		if whole := encode(essentials{Run: *r, Whole: true}); len(whole) <= mostWholeBytes {
+			return compressed(whole, flate.NoCompression)
 		}
 	}
 	return r.smallCheckpoint()
 }
 
-func (r *Run) smallCheckpoint() []byte {
-	checkpoint := bytes.NewBufferString(checkpointFormat + essentialsTag)
-	compressor, _ := flate.NewWriter(checkpoint, flate.BestSpeed) // The level is valid.
-	_, _ = compressor.Write(encode(r.essentials()))               // A buffer takes everything.
+func (r *Run) smallCheckpoint() []byte { return compressed(encode(r.essentials()), flate.BestSpeed) }
+
+func compressed(encoded []byte, level int) []byte {
+	checkpoint := bytes.NewBufferString(checkpointFormat)
+	compressor, _ := flate.NewWriter(checkpoint, level) // The level is valid.
+	_, _ = compressor.Write(encoded)                    // A buffer takes everything.
 	_ = compressor.Close()
 	return checkpoint.Bytes()
 }
 
 // Restore continues from a Checkpoint. After a whole one, the calls that were open then are open again.
-func Restore(checkpoint []byte) (r *Run, err error) {
-	if encoded, whole := bytes.CutPrefix(checkpoint, []byte(checkpointFormat+wholeTag)); whole {
-		r = &Run{}
-		if err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&r.shared); err == nil {
-			r.link()
-		}
-	} else if compressed, small := bytes.CutPrefix(checkpoint, []byte(checkpointFormat+essentialsTag)); small {
-		var e essentials
-		if err = gob.NewDecoder(flate.NewReader(bytes.NewReader(compressed))).Decode(&e); err == nil {
-			r = e.resume()
-		}
-	} else {
-		err = errors.New("it was written by another release")
-	}
-	if err != nil {
+func Restore(checkpoint []byte) (*Run, error) {
+	var e essentials
+	if rest, known := bytes.CutPrefix(checkpoint, []byte(checkpointFormat)); !known {
+		return nil, errors.New("reading a checkpoint: it was written by another release")
+	} else if err := gob.NewDecoder(flate.NewReader(bytes.NewReader(rest))).Decode(&e); err != nil {
 		return nil, fmt.Errorf("reading a checkpoint: %w", err)
+	}
+	r := &e.Run
+	if r.link(); !e.Whole {
+		r.resume()
 	}
 	for _, b := range r.Branches {
 		for _, open := range b.Calls {
@@ -81,8 +75,11 @@ func Restore(checkpoint []byte) (r *Run, err error) {
 
 // link sets the pointers that a checkpoint leaves out.
 func (r *Run) link() {
-	r.Budget.settings, r.Budget.integerOnly = r.Settings, r.isIntegerOnly
+	r.Budget.settings = r.Settings
 	for _, b := range r.Branches {
+		if b.Market == nil { // It could not be resumed.
+			b.Market = r.Equilibrium.Market.copy()
+		}
 		b.run, b.Market.coupling, b.Market.settings = r, r.Coupling, r.Settings
 		if b.Calls == nil {
 			b.Calls = map[int]*call{}

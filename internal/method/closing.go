@@ -52,8 +52,6 @@ func startClosing(b *branch) stage {
 
 func (*closing) name() stageName { return confirmStage }
 
-func (c *closing) withoutOpenRound() stage { return c }
-
 func (c *closing) step(b *branch) event {
 	r, m := b.run, b.Market
 	if c.AnchorMW == nil && c.approach(b) {
@@ -191,8 +189,6 @@ func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		})
 		return
 	}
-	multipliers := a.Latest.Multipliers // A solve under an exact penalty shows no true price.
-	b.Market.record(a, answer)
-	a.MarginalCosts, a.Latest.Multipliers, a.Confirmed = a.Latest.Multipliers, multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
+	b.Market.recordPlan(a, answer)
 	c.Walls = c.Walls.with(a, task.GetConfirm(), answer.GetSource() == pb.Answer_SOURCE_ENGINE)
 }

@@ -31,7 +31,7 @@ type confirming struct {
 	// MissedMW is the mismatch that the last round of such calls left.
 	MissedMW    float64
 	PinnedRound int
-	// Stalls counts such rounds in a row that have closed nothing: see feasibility.go.
+	// Stalls counts such rounds in a row that have closed nothing: see certificate.go.
 	Stalls      int
 	TriedAProof bool
 	// Strains has, by area, what its dearest MW cost the first time that these flows were confirmed: see relief.go.
@@ -59,8 +59,6 @@ func (c *confirming) step(b *branch) event {
 			return b.agreed(m)
 		case b.waiting() || b.Stage == nil: // The areas are checking their lines, or the run has started over.
 			return pending
-		case worthResuming(b):
-			return unsettled
 		}
 		if c.noteMiss(b); c.triesAProof(b) {
 			return pending
@@ -91,12 +89,12 @@ func (c *confirming) step(b *branch) event {
 	return pending
 }
 
-// nearlyClosedRoundSlowArea reports whether little more than a call to a slow network on a loop is lacking. The
-// last kilowatts take the others dozens of rounds there, and that call would move the flows again anyway.
+// nearlyClosedRoundSlowArea reports whether little more than a call to a slow area is lacking. The
+// last kilowatts can take the others dozens of rounds, and that call would move the flows again anyway.
 func (c *confirming) nearlyClosedRoundSlowArea(b *branch) bool {
 	m := b.Market
 	waiting := func(a *area) bool {
-		return a.StandIn && m.steers(a) && !a.Confirmed && c.PinnedCalls[a.Index] < m.settings.Kirchhoff.MostSlowConfirmations
+		return a.Pinned && !a.Confirmed && c.PinnedCalls[a.Index] < m.settings.Time.LaterCalls
 	}
 	return b.run.Best == nil && slices.ContainsFunc(m.Areas, waiting) && m.mismatchMW() <= 2*toleratedMW
 }
@@ -112,7 +110,7 @@ func closeEnough(b *branch) bool {
 
 // task returns nil if the area's plan is already at its targets.
 func (c *confirming) task(b *branch, a *area) *pb.Task {
-	if a.Confirmed && (a.within(exactMW/2) || a.Pinned && a.within(toleratedMW/2)) {
+	if a.Confirmed && (a.within(exactMW/2) || a.StandIn && a.within(toleratedMW/2)) {
 		return nil
 	}
 	s := b.run.Settings.Confirm
@@ -155,7 +153,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	beyond := func(i, t int) float64 {
 		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(max(c.Pump.Misses[t], c.Pump.LeastMisses))), least)
 		if i >= a.Ties { // A market flow need only be near its target, but must stay in a closed period or a slow area's second call.
-			if c.PinnedCalls[a.Index] == 0 && (!a.Confirmed || !a.meets(t)) {
+			if c.PinnedCalls[a.Index] == 0 && (!a.Confirmed || !a.meets(len(a.Ends), t)) {
 				premium = r.Settings.Kirchhoff.PremiumShare * min(math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), most)
 			}
 		} else if other, _ := b.Market.neighbour(a, i); pinned(other) && !a.Pinned {
@@ -178,11 +176,16 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	return multipliers, premiums
 }
 
-func (c *confirming) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
-	multipliers := a.Latest.Multipliers // A solve under an exact penalty shows no true price.
-	if b.Market.record(a, answer); b.Market.steers(a) {
-		c.Pump.Rerouting.learnCuts(b.Market, a, multipliers, c.Pump.Misses)
+func (c *confirming) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	// A miss under a soft premium shows no wall.
+	if b.Market.recordPlan(a, answer); c.Pump.Walls != nil && (c.PinnedCalls[a.Index] > 1 || !a.Pinned && b.StageRounds+1 >= c.Pump.HeldUntil) {
+		c.Pump.Walls = c.Pump.Walls.with(a, task.GetConfirm(), true)
 	}
-	a.MarginalCosts = a.Latest.Multipliers
-	a.Latest.Multipliers, a.Confirmed = multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
+}
+
+// recordPlan leaves the area's prices as they were, since a solve under an exact penalty shows no true ones.
+func (m *market) recordPlan(a *area, answer *pb.Answer) {
+	multipliers := a.Latest.Multipliers
+	m.record(a, answer)
+	a.MarginalCosts, a.Latest.Multipliers, a.Confirmed = a.Latest.Multipliers, multipliers, answer.GetStatus() == pb.Answer_STATUS_SOLVED
 }

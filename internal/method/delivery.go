@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -32,23 +33,23 @@ func (b *branch) deliverable(m *market, scheduleMW table.Table) bool {
 		return true
 	}
 	flowsMW, doubtsMW := c.Physical(scheduleMW), m.doubtsMW(scheduleMW)
-	b.Undeliverable = make([]bool, c.Periods)
-	for t := range b.Undeliverable {
-		b.Undeliverable[t] = doubtsMW[t] >= overloadMW || !m.tiesDeliver(scheduleMW, flowsMW, t, physicalMW-doubtsMW[t], doubtsMW[t])
+	fails := func(in func(t int) bool) (some bool) {
+		for t := range c.Periods {
+			if in(t) {
+				b.Attempt.Undeliverable[t], some = true, true
+			}
+		}
+		return some
 	}
-	if slices.Contains(b.Undeliverable, true) {
+	if fails(func(t int) bool {
+		return doubtsMW[t] >= overloadMW || !m.tiesDeliver(scheduleMW, flowsMW, t, physicalMW-doubtsMW[t], doubtsMW[t])
+	}) {
 		return false
 	}
 	b.askToCheckLines(m, flowsMW, doubtsMW)
-	if len(b.Calls) > 0 {
-		return false
-	}
-	for _, check := range b.LineChecks {
-		for t, overloaded := range check.Overloaded {
-			b.Undeliverable[t] = b.Undeliverable[t] || overloaded
-		}
-	}
-	return !slices.Contains(b.Undeliverable, true)
+	return len(b.Calls) == 0 && !fails(func(t int) bool {
+		return !b.Market.every(func(a *area) bool { return len(a.Lines.Overloaded) == 0 || !a.Lines.Overloaded[t] })
+	})
 }
 
 // physicalFlows returns those of the best agreement, on the ties that have a reactance.
@@ -97,25 +98,58 @@ func (m *market) tiesDeliver(scheduleMW, flowsMW table.Table, t int, nearMW, mar
 // askToCheckLines asks the areas whose verdict is missing or out of date. A circulation does not touch the
 // lines of an area whose ties meet at one bus.
 func (b *branch) askToCheckLines(m *market, flowsMW table.Table, doubtsMW []float64) {
-	if b.LineChecks == nil {
-		b.LineChecks = map[int]lineCheck{}
-	}
 	b.askAside(func(a *area) *pb.Task {
 		exportsMW, state := m.coupling.Exports(a.Index, flowsMW)[:a.Ties], m.Areas[a.Index].confirmedState()
-		was := b.LineChecks[a.Index]
+		was := a.Lines
 		if !a.meshed() || m.coupling.Meshes[a.Index].OneBus || was.State == state && slices.EqualFunc(was.ExportsMW, exportsMW, slices.Equal) {
 			return nil
 		}
-		b.LineChecks[a.Index] = lineCheck{State: state, ExportsMW: exportsMW}
+		a.Lines = lineCheck{State: state, ExportsMW: exportsMW}
 		return &pb.Task{Kind: &pb.Task_Check{Check: &pb.CheckTask{ExportsMw: exportsMW.Flatten(), MarginsMw: doubtsMW}}}
 	})
 	for i, open := range b.Calls {
-		open.Task.task.FromState = b.LineChecks[i].State
+		open.Task.task.FromState = b.Market.Areas[i].Lines.State
 	}
 }
 
-func (b *branch) learnLineCheck(a *area, answer *pb.Answer) {
-	check := b.LineChecks[a.Index]
-	check.Overloaded = answer.GetShortfall()
-	b.LineChecks[a.Index] = check
+// reroute is for ties with a reactance. The pump takes market flows as they came, so its flows may be too far from the loop law. Mostly
+// a circulation mends that, which changes no area's dispatch. Where a tie or a line is full, net exports and market flows must give way too.
+func (p *pump) reroute(b *branch) {
+	m, wantedMW := b.Market, b.Market.FlowsMW
+	lawfulMW, curves := m.coupling.Physical(wantedMW), make([]coupling.Curve, len(m.Areas))
+	for t := range p.Astray {
+		nearMW := float64(physicalMW - overloadMW)
+		if b.Attempt.Undeliverable[t] {
+			nearMW = exactMW / 10
+		}
+		p.Astray[t] = !m.tiesDeliver(wantedMW, lawfulMW, t, nearMW, overloadMW/4)
+	}
+	if slices.Contains(p.Astray, true) {
+		for i, a := range m.Areas {
+			curves[i] = p.reluctance(m, a)
+		}
+		m.setFlows(m.coupling.Project(m.coupling.ClearApart(curves, wantedMW, p.Astray)))
+	}
+}
+
+// reluctance is a curve without prices, whose slopes say how unwilling the area is to leave its targets.
+func (p *pump) reluctance(m *market, a *area) coupling.Curve {
+	const free, vertical = 1e-6, 1e6
+	slope := 1.0
+	if pinned(a) {
+		slope = vertical
+	}
+	own := a.Terms.ExportsMW.Map(func(i, t int) float64 {
+		switch tie := m.coupling.Ties[a.Ends[i].Tie]; {
+		case tie.Market && !m.steers(a):
+			return vertical * vertical
+		case tie.Reactance != 0 && p.FullLines[a.Index][t] == 0:
+			return free
+		}
+		return slope
+	})
+	return coupling.Curve{
+		ExportsMW: a.Terms.ExportsMW, Multipliers: table.Zeros(len(a.Ends), len(p.Astray)),
+		Net: slices.Repeat([]float64{slope}, len(p.Astray)), Own: own, MarketFlows: len(a.Ends) - a.Ties,
+	}
 }

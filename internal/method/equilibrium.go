@@ -15,7 +15,7 @@ type equilibrium struct {
 	// SlowGap is the part of any gap that the slow areas' plans and tangents leave, and no attempt mends.
 	// Where ties are many, it is the part that pricing has left, since that stops early there.
 	SlowGap float64
-	// Unavoidable has the residual that every plan of an area must have, if it has been asked: see tighten.go.
+	// Unavoidable has the residual that every plan of an area must have, if it has been asked: see gap.go.
 	Unavoidable map[int]float64
 	// LooseBound says that the bound is too wide to tell how good any flows are: see onlyTheBoundIsLoose.
 	LooseBound bool
@@ -75,7 +75,7 @@ func (m *market) continueFrom(later *market) {
 // prices that had not converged is dropped.
 func returnToPricing(b *branch) stage {
 	b.returnToEquilibrium()
-	b.run.stopSideBranches()
+	stopAll(b.run.Branches[1:])
 	if !pricesHaveConverged(b) {
 		b.run.Equilibrium, b.run.Best = nil, nil
 	}

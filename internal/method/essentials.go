@@ -16,13 +16,13 @@ import (
 // essentials is what such a checkpoint holds.
 type essentials struct {
 	// Run has at most its main branch, which has no stage if that cannot be resumed.
-	Run shared
-	// Over says that the run has its outcome.
-	Over bool
+	Run Run
+	// Whole says that nothing had to be left out after all.
+	Whole bool
 }
 
 func (r *Run) essentials() essentials {
-	e := essentials{Run: r.shared, Over: len(r.Branches) == 0}
+	e := essentials{Run: *r}
 	run := &e.Run
 	run.Branches = nil
 	if r.Equilibrium != nil {
@@ -33,7 +33,7 @@ func (r *Run) essentials() essentials {
 		run.Best = new(*r.Best)
 		run.Best.Areas = nil
 	}
-	if e.Over {
+	if len(r.Branches) == 0 {
 		return e
 	}
 	main := r.Branches[0].interrupted()
@@ -48,16 +48,15 @@ func (r *Run) essentials() essentials {
 // interrupted returns a thin copy of the branch, in which only the slow areas' plans are still awaited.
 func (b *branch) interrupted() *branch {
 	r, thin := b.run, &branch{Round: b.Round}
-	if s, ok := b.Stage.(resumable); ok && b.Attempt.Move == nil && !b.Attempt.Traded {
-		thin.Stage = s.withoutOpenRound()
-	} else {
+	if thin.Stage = withoutOpenRound(b.Stage); thin.Stage == nil || b.Attempt.Move != nil || b.Attempt.Traded {
+		thin.Stage = nil
 		if r.Equilibrium == nil {
 			thin.Market = b.Market.thinned(false)
 		}
 		return thin
 	}
 	thin.StageRounds, thin.Attempt, thin.Calls = b.StageRounds, b.Attempt, map[int]*call{}
-	thin.Attempt.Fixed, thin.Attempt.Settled, thin.Attempt.FromBase = nil, nil, maps.Clone(b.Attempt.FromBase)
+	thin.Attempt.Fixed, thin.Attempt.FromBase = nil, maps.Clone(b.Attempt.FromBase)
 	m := b.Market.copy()
 	for i, open := range b.Calls {
 		if a, task := m.Areas[i], open.Task.task; a.StandIn && searches(task) {
@@ -72,30 +71,24 @@ func (b *branch) interrupted() *branch {
 	return thin
 }
 
-// A resumable stage can go on although only some areas have answered its open round.
-type resumable interface{ withoutOpenRound() stage }
-
-func (p *pricing) withoutOpenRound() stage {
-	p = new(*p)
-	p.Heard, p.Test = nil, nil
-	return p
-}
-
-// An area that has already taken a rung has nothing more to fix when it is asked again.
-func (f *fixing) withoutOpenRound() stage {
-	f = new(*f)
-	if f.Repriced == 0 || f.Turns.Taken > 0 {
-		f.Rung = f.RungBelow
+// withoutOpenRound returns a stage that can go on although only some areas have answered, or nil.
+func withoutOpenRound(s stage) stage {
+	switch s := s.(type) {
+	case *pricing:
+		p := *s
+		p.Heard, p.Test = nil, nil
+		return &p
+	case *fixing:
+		f := *s
+		if f.Below, f.Turns = nil, (turns{Failed: true}); f.Repriced == 0 || s.Turns.Taken > 0 {
+			f.Rung = f.RungBelow // An area that has already taken a rung has nothing more to fix when it is asked again.
+		}
+		return &f
+	case *planning, *settling, *confirming, *closing:
+		return s
 	}
-	f.Below, f.Turns = nil, turns{Failed: true}
-	return f
+	return nil
 }
-
-func (c *confirming) withoutOpenRound() stage { return c }
-
-func (p *planning) withoutOpenRound() stage { return p }
-
-func (s *settling) withoutOpenRound() stage { return s }
 
 // thinned leaves out the tables that the next round replaces, or that can be worked out from the curves. Plans
 // are kept, if at all, by their distances from the targets, since nearly all of those are zero.
@@ -113,7 +106,7 @@ func (m *market) thinned(withPlans bool) *market {
 			a.Latest, a.Stated, a.BoundMultipliers = point{}, statement{}, nil
 		}
 		a.Curve = point{rounded(a.Curve.ExportsMW), rounded(a.Curve.Multipliers)}
-		a.Terms, a.Firmness, a.MarginalCosts = point{}, rounded(a.Firmness), nil
+		a.Lines, a.Terms, a.Firmness, a.MarginalCosts = lineCheck{}, point{}, rounded(a.Firmness), nil
 		if a.Penalty.Net != nil {
 			weights := rounded(table.Table{a.Penalty.Net, a.Penalty.Split})
 			a.Penalty = penalty{weights[0], weights[1]}
@@ -148,21 +141,14 @@ func (r *Run) refill(m *market, withPlans bool) {
 	}
 }
 
-func (e essentials) resume() *Run {
-	r := &Run{shared: e.Run}
-	if e.Over {
-		if r.link(); r.Equilibrium != nil {
-			r.refill(r.Equilibrium.Market, false)
-		}
-		return r
-	}
-	main := r.Branches[0]
-	if main.Market == nil {
-		main.Market = r.Equilibrium.Market.copy()
-	}
-	if r.link(); r.Equilibrium != nil {
+func (r *Run) resume() {
+	if r.Equilibrium != nil {
 		r.refill(r.Equilibrium.Market, false)
 	}
+	if len(r.Branches) == 0 {
+		return
+	}
+	main := r.Branches[0]
 	r.refill(main.Market, main.Stage != nil && main.Stage.name() == confirmStage)
 	switch {
 	case main.Stage != nil:
@@ -170,14 +156,13 @@ func (e essentials) resume() *Run {
 	case r.Best != nil && r.Best.Appraised, r.canPublish() && !worthAnotherAttempt(main):
 		r.Branches, r.Best.Appraised = nil, false
 		r.appraise(main)
-		return r
+		return
 	case r.canPublish():
 		main.Stage = startMoreAttempts(main)
 	default:
 		r.Equilibrium, r.Best, r.Attempts = nil, nil, 0
 		main.Market.forgetStates()
-		main.follow(stateLost)
+		main.follow(started)
 	}
 	r.advance()
-	return r
 }

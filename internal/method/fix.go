@@ -41,7 +41,7 @@ func (f *fixing) step(b *branch) event {
 	case b.StageRounds == 0 && b.Attempt.Move != nil: // The first round only makes that move.
 	case b.StageRounds == 0:
 		f.climb(b)
-	case (!again || f.Repriced > 1 && !b.Market.anywhere((*area).shortIn)) && outdone(b):
+	case (!again || f.Repriced > 1 && !b.Market.short()) && outdone(b):
 		return stuck
 	case again:
 		f.Repriced++
@@ -92,7 +92,7 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 	if b.Attempt.Move != nil {
 		most = r.Settings.Improve.MostRepricing
 	}
-	calm := unrest <= tolerance && (f.Repriced > 0 && hasRoom(b) || !b.Market.anywhere((*area).shortIn))
+	calm := unrest <= tolerance && (f.Repriced > 0 && hasRoom(b) || !b.Market.short())
 	return f.Rung <= len(s.RungsMW) && !calm && f.Repriced < most && r.Budget.affords(s.RoundsPerRepricing*(f.Repriced+1))
 }
 
@@ -132,8 +132,9 @@ func (f *fixing) stiffness(s FixSettings) float64 {
 
 func (f *fixing) task(b *branch, a *area) *pb.Task {
 	s, deciding, move := b.run.Settings.Fix, f.Repriced == 0 && f.Polished == 0, b.Attempt.Move
-	if a.StandIn && b.StageRounds == 0 && move != nil {
-		return move.Plans[a.Index].task
+	if b.replans(a) {
+		a.ByRounds, a.Pinned = true, false
+		return b.Market.planTask(a)
 	} else if a.StandIn {
 		return b.Market.transitTask(a)
 	}
@@ -170,10 +171,6 @@ func (m *market) unitScale() float64 {
 
 func (f *fixing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	m := b.Market
-	if task.GetPlan() != nil {
-		m.learnPlan(a, answer)
-		return
-	}
 	earlier, asked := a.Latest, m.asked(a, task.GetFix().GetTerms())
 	m.record(a, answer)
 	a.Latest.Multipliers = b.tempered(a)

@@ -37,7 +37,7 @@ func (b *branch) answerForHeldAreas() {
 			multipliers := make([]float64, len(exportsMW))
 			copy(multipliers, a.Curve.Multipliers.Flatten())
 			a.Residual = 0
-			b.Stage.learn(b, a, open.Task.task, &pb.Answer{
+			b.learn(a, open.Task.task, &pb.Answer{
 				Status: pb.Answer_STATUS_SOLVED, ExportsMw: exportsMW, RelaxedExportsMw: exportsMW, Multipliers: multipliers, Bounded: true,
 			})
 		}
@@ -75,9 +75,7 @@ func (r *Run) SettleForBest() bool {
 	if !r.hasAgreed() {
 		return false
 	}
-	for _, b := range r.Branches {
-		b.stop()
-	}
+	stopAll(r.Branches)
 	r.Branches, r.Failure = nil, nil
 	return true
 }

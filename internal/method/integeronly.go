@@ -15,19 +15,12 @@ import (
 
 func integerOnly(a *area) bool { return a.IntegerOnly }
 
-// isIntegerOnly asks the main branch, or the equilibrium once the run is over.
-func (r *Run) isIntegerOnly(area int) bool {
-	if len(r.Branches) > 0 {
-		return r.Branches[0].Market.Areas[area].IntegerOnly
-	}
-	return r.Equilibrium != nil && r.Equilibrium.Market.Areas[area].IntegerOnly
-}
-
 // noteKind takes in what an answer says of the area's solver. It reports whether the run must start over,
 // because the area cannot do a task that the run has counted on.
 func (b *branch) noteKind(a *area, task *pb.Task, answer *pb.Answer) (startOver bool) {
 	declined := answer.GetStatus() == pb.Answer_STATUS_PLANS_ONLY
 	a.IntegerOnly = declined || answer.GetPlansOnly()
+	b.run.Budget.Paces[a.Index].Engine = a.IntegerOnly
 	if declined && task.GetQuote() != nil {
 		zeros := table.Zeros(len(a.Ends), b.run.Coupling.Periods)
 		a.Latest = point{zeros, zeros.Map(func(int, int) float64 { return -answer.GetTypicalPrice() })}
@@ -93,36 +86,15 @@ func (c *confirming) enginePremium(b *branch, a *area) float64 {
 	return min(max(harmless, math.Pow(s.Confirm.PremiumGrowth, float64(calls))), s.IntegerOnly.MostPremium*math.Pow(s.Confirm.PremiumGrowth, float64(calls-1)))
 }
 
-// replans reports whether the area is an engine that can be asked for another plan.
-func (r *Run) replans(a *area) bool { return a.IntegerOnly && a.StandIn && !r.isHeld(a.Index) }
-
-// plansAgain reports whether an attempt is to begin with new plans, because the same targets would only lead
-// an engine to the same plan. Where other areas can search without them, only quick calls are spent on it.
-func plansAgain(b *branch) bool {
-	r, n := b.run, b.Attempt.Number
-	return n > 0 && slices.ContainsFunc(b.Market.Areas, r.replans) && (r.Best == nil || nobodyFixes(b) || !r.Budget.anySlow() && n%r.Settings.IntegerOnly.ReplanEvery == 1)
-}
-
-// startReplanning has the integer-only areas take some more rounds, under other weights in each attempt.
-func startReplanning(b *branch) stage {
-	stiffness := b.run.Settings.IntegerOnly.Stiffness
-	for _, a := range b.Market.Areas {
-		if a.IntegerOnly {
-			a.ByRounds, b.Attempt.Replanned = true, true
-			b.Market.stiffenArea(a, stiffness[b.Attempt.Number%len(stiffness)])
-		}
-	}
-	return &planning{Again: true}
+// replans reports whether an engine plans in each round of an attempt's fix stage, because the same targets would only lead it
+// to the same plan. Dear calls are spent on that only if no area is quick.
+func (b *branch) replans(a *area) bool {
+	return b.Attempt.Number > 0 && a.IntegerOnly && (!b.run.Budget.dearToCall(a.Index) || b.run.Budget.lastRound() == 0)
 }
 
 // noGapBound says why the best agreement's gap is only an estimate, or returns "" if it is proven.
 func (r *Run) noGapBound() string {
-	var names []string
-	for _, a := range r.Equilibrium.Market.Areas {
-		if a.Unproven {
-			names = append(names, r.Names[a.Index])
-		}
-	}
+	names := r.namesOf(func(i int) bool { return r.Equilibrium.Market.Areas[i].Unproven })
 	if len(names) == 0 {
 		return ""
 	}

@@ -54,7 +54,7 @@ func worthHolding(b *branch, m *market) bool {
 // lossAt estimates the area's residual at other exports than those of its latest relaxed answer, by its
 // price and its slope there.
 func (a *area) lossAt(exportsMW table.Table) float64 {
-	movedMW := exportsMW.Map(func(i, t int) float64 { return exportsMW[i][t] - a.Latest.ExportsMW[i][t] })
+	movedMW := exportsMW.Minus(a.Latest.ExportsMW)
 	loss := a.Residual + a.BoundMultipliers.Dot(movedMW) - a.Latest.Multipliers.Dot(movedMW)
 	for t, weight := range a.Penalty.Net {
 		loss += weight * math.Pow(movedMW[:a.Ties].Net(t), 2) / 2
@@ -70,6 +70,8 @@ func baseMayStand(b *branch) bool {
 	return r.Base.FlowsMW != nil && provable && !awaitsPrices(b) && (!r.Base.Fell || !r.Budget.dear() && worthHolding(b, b.Market))
 }
 
+func opensWithBase(b *branch) bool { return !b.run.Base.Tried && baseMayStand(b) }
+
 func startKeeping(b *branch) stage {
 	r, m := b.run, b.Market
 	if !pricesHaveConverged(b) {
@@ -78,7 +80,8 @@ func startKeeping(b *branch) stage {
 		}
 		r.Equilibrium = newEquilibrium(m, r.Base.Prices)
 	}
-	b.Attempt = attempt{Holding: true}
+	r.Base.Tried = true
+	b.begin(attempt{Holding: true})
 	k := &keeping{Plans: m.copy().Areas, Asked: make([]bool, len(m.Areas))}
 	for _, a := range k.Plans {
 		a.Residual, a.Confirmed, a.StandIn = 0, true, false
@@ -121,10 +124,7 @@ func (k *keeping) giveUpPlans(b *branch) event {
 }
 
 func (k *keeping) ask(b *branch, chosen func(*area) bool) {
-	b.ask(func(a *area) *pb.Task {
-		if !chosen(a) {
-			return nil
-		}
+	b.askOnly(chosen, func(a *area) *pb.Task {
 		k.Asked[a.Index] = true
 		task := &pb.KeepTask{TargetsMw: b.run.Coupling.Exports(a.Index, b.run.Base.FlowsMW).Flatten(), Multipliers: a.BoundMultipliers.Flatten()}
 		if !pricesHaveConverged(b) && b.StageRounds == 0 { // So this is also the first round of pricing.
@@ -154,14 +154,8 @@ func (k *keeping) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 func startHolding(b *branch) stage {
 	r, k := b.run, b.Stage.(*keeping)
 	r.Base.Held = true
-	standing, fallen := 0.0, 0
-	for _, plan := range k.Plans {
-		if plan.Confirmed {
-			standing += plan.Residual
-		} else {
-			fallen++
-		}
-	}
+	stand := b.Market.with(b.Market.with(k.Plans).chosen(confirmed))
+	standing, fallen := stand.optimalityResidual(), len(k.Plans)-len(stand.Areas)
 	// The fewer areas have to change, the more each can pay for its last MW so that no flow moves.
 	b.Attempt.FirstPremium = r.Settings.Warm.HoldingPremium * float64(len(k.Plans)) / float64(max(fallen, 1))
 	for i, a := range b.Market.Areas {
@@ -196,22 +190,14 @@ func startFromBase(b *branch, a *area, task *pb.ConfirmTask) {
 
 func holding(b *branch) bool { return b.Attempt.Holding }
 
-// holdingInVain reports whether the plans so far are too dear, or too slow to agree. If calls are cheap, plans
-// that are somewhat too dear to end the run are still finished, because a new schedule may be no better.
+// holdingInVain reports whether the plans so far are too dear, or too slow to agree.
 func holdingInVain(b *branch) bool {
-	r, s := b.run, b.run.Settings.Warm
-	if r.Budget.dear() {
-		s.HopelessFactor = 1
-	}
-	return b.StageRounds >= s.HoldingRounds || b.Market.optimalityResidual() > s.HopelessFactor*r.allowedGap()
+	return b.StageRounds >= b.run.Settings.Warm.HoldingRounds || b.Market.optimalityResidual() > b.run.allowedGap()
 }
 
 // negotiate goes on to look for new flows. Those that were held remain to be compared with them.
 func negotiate(b *branch) stage {
 	r := b.run
-	if b.Stage.name() == confirmStage && r.Best != nil && r.Best.GapBound > r.Settings.Warm.HopelessFactor*r.allowedGap() {
-		r.Best = nil
-	}
 	if pricesHaveConverged(b) {
 		return startAttempt(b)
 	}
@@ -244,4 +230,21 @@ func (r *Run) standingFlows(base []*pb.Flow) table.Table {
 		return nil
 	}
 	return flowsMW
+}
+
+// To repair the base version is the way out for a run whose first attempt found no agreement. Some days
+// allow only a few unit commitments, such as a solar noon after a given morning, and the base version
+// has one that fitted until the last update. So the areas return to its flows and its commitments, as
+// above, and confirm from there for as long as any attempt may.
+
+func mayRepairBase(b *branch) bool {
+	r := b.run
+	return r.Best == nil && b.isMain() && r.Base.FlowsMW != nil && !r.Base.Repaired
+}
+
+func startRepairing(b *branch) stage {
+	b.run.Base.Repaired = true
+	b.returnToEquilibrium()
+	b.begin(attempt{SettledAgain: true}) // Nothing has settled, so there is nothing to go back to.
+	return confirmBaseFlows(b)
 }

@@ -2,7 +2,6 @@ package method
 
 import (
 	"math"
-	"slices"
 
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
@@ -24,7 +23,7 @@ func (m *market) quotesAlike(a *area, i, j, t int) bool {
 
 // junction returns the first of the area's ends at which it has always quoted the same price as at this one.
 func (a *area) junction(end, t int) int {
-	if a.Junctions == nil {
+	if a.Junctions == nil || len(a.Junctions[t]) == 0 {
 		return end
 	}
 	return a.Junctions[t][end]
@@ -68,7 +67,7 @@ func (m *market) withoutLoops(chosen func(*area) bool) table.Table {
 // moved answers are just as good.
 func (m *market) removeLoops(chosen func(*area) bool) {
 	flowsMW := m.withoutLoops(chosen)
-	shiftMW := flowsMW.Map(func(k, t int) float64 { return flowsMW[k][t] - m.FlowsMW[k][t] })
+	shiftMW := flowsMW.Minus(m.FlowsMW)
 	if shiftMW.Largest() == 0 {
 		return
 	}
@@ -84,47 +83,13 @@ func (m *market) removeLoops(chosen func(*area) bool) {
 // movable is false for an area whose latest answer has a validated plan behind it.
 func movable(a *area) bool { return !a.Pinned && !a.Confirmed }
 
-// forcedMW adds up, for each period, the least flows that the ties' limits and ramps allow.
-func (r *Run) forcedMW() (forcedMW []float64) {
-	leastMW := r.Coupling.Project(table.Zeros(len(r.Coupling.Ties), r.Coupling.Periods))
-	sizesMW := leastMW.Map(func(k, t int) float64 { return math.Abs(leastMW[k][t]) })
-	for t := range r.Coupling.Periods {
-		forcedMW = append(forcedMW, sizesMW.Net(t))
+// forcedMW adds up, for each period, the least flows that the ties allow. Those may have sent power round a loop. Since that costs
+// nothing, it would be kept for ever, so a version's flows are given up once less is forced.
+func (r *Run) forcedMW(withRamps bool) []float64 {
+	c := r.Coupling
+	leastMW := table.Of(len(c.Ties), c.Periods, func(k, t int) float64 { return table.Clamp(0, c.Ties[k].LowMW[t], c.Ties[k].HighMW[t]) })
+	if withRamps {
+		leastMW = c.Project(leastMW)
 	}
-	return forcedMW
-}
-
-// lastingForcedMW is what a later run is told of that. It leaves out the ramps from a past that this run has
-// only kept, or a run that opens those periods again would take the version's flows for forced ones.
-func (r *Run) lastingForcedMW() []float64 {
-	if r.FromPeriod == 0 {
-		return r.forcedMW()
-	}
-	forcedMW := make([]float64, r.Coupling.Periods)
-	for _, tie := range r.Coupling.Ties {
-		for t := range forcedMW {
-			forcedMW[t] += math.Abs(table.Clamp(0, tie.LowMW[t], tie.HighMW[t]))
-		}
-	}
-	return forcedMW
-}
-
-// loopsWereForced reports whether the base version has a loop in a period in which more flow was forced
-// than is today. Such a loop costs nothing, so its flows would otherwise be kept for ever.
-func (r *Run) loopsWereForced(wasMW []float64) bool {
-	c, baseMW, byArea := r.Coupling, r.Base.FlowsMW, coupling.Junctions{}
-	if baseMW == nil {
-		return false
-	}
-	for _, tie := range c.RealTies() {
-		byArea = append(byArea, [2]int{tie.Sides[0].Area, tie.Sides[1].Area})
-	}
-	withoutMW := c.WithoutLoops(baseMW, slices.Repeat([]coupling.Junctions{byArea}, c.Periods))
-	loopsMW := baseMW.Map(func(k, t int) float64 { return math.Abs(baseMW[k][t] - withoutMW[k][t]) })
-	for t, mw := range r.forcedMW() {
-		if min(wasMW[t]-mw, loopsMW.Net(t)) > toleratedMW {
-			return true
-		}
-	}
-	return false
+	return table.Row(c.Periods, leastMW.Map(func(k, t int) float64 { return math.Abs(leastMW[k][t]) }).Net)
 }

@@ -37,8 +37,6 @@ type area struct {
 	Ends       []coupling.End
 	Ties       int
 	CapacityMW float64
-	// Unlimited projects onto the ways in which it might pass any amount of power between its ties: see zones.go.
-	Unlimited table.Table
 	// Quotes has the multipliers of its last few answers while pricing, latest first.
 	Quotes []table.Table
 	// Junctions groups its ends in each period by the prices that it has quoted there: see loops.go.
@@ -47,7 +45,7 @@ type area struct {
 	Penalty penalty
 	// Steering is, for each period, the weight on its market flows over that on its net export.
 	Steering []float64
-	// Firmness, unless it is nil, multiplies the weight on each row: see firmness.go.
+	// Firmness, unless it is nil, multiplies the weight on each row: see marketflows.go.
 	Firmness table.Table
 	// Straining says that a row is still stuck although it has been made much firmer.
 	Straining bool
@@ -68,6 +66,7 @@ type area struct {
 	BoundMultipliers table.Table
 	// Stated has the last end prices that it has stated: see appraisal.go.
 	Stated statement
+	Lines  lineCheck
 	// Confirmed says that Latest has a validated plan behind it.
 	Confirmed bool
 	// MarginalCosts are the multipliers of the last plan that it was asked to confirm: see relief.go.
@@ -102,7 +101,7 @@ func newMarket(c *coupling.Coupling) *market {
 	m := &market{coupling: c, FlowsMW: c.Project(table.Zeros(len(c.Ties), c.Periods))}
 	for index, ends := range c.Ends {
 		ties := len(ends) - len(c.Meshes[index].Ends)
-		m.Areas = append(m.Areas, &area{Index: index, Ends: ends, Ties: ties, CapacityMW: c.CapacityMW(index), Unlimited: unlimitedTransits(c, index)})
+		m.Areas = append(m.Areas, &area{Index: index, Ends: ends, Ties: ties, CapacityMW: c.CapacityMW(index)})
 	}
 	return m
 }
@@ -134,7 +133,7 @@ func (m *market) clear() {
 	for i, a := range m.Areas {
 		curves[i] = m.curve(a)
 	}
-	m.FlowsMW, m.RampRents = m.coupling.ClearAgain(curves, m.FlowsMW, m.RampRents)
+	m.FlowsMW, m.RampRents = m.coupling.Clear(curves, m.FlowsMW, m.RampRents)
 	m.setFlows(m.FlowsMW)
 	for i, a := range m.Areas {
 		a.Terms.Multipliers = m.capped(curves[i].MultipliersAt(a.Terms.ExportsMW))
@@ -148,29 +147,32 @@ const mostPrices = 1e9
 
 func (m *market) capped(multipliers table.Table) table.Table {
 	most := mostPrices * m.TypicalPrice
-	if most == 0 || multipliers.Largest() <= most || !m.anywhere((*area).shortIn) {
+	if most == 0 || multipliers.Largest() <= most || !m.short() {
 		return multipliers
 	}
 	return multipliers.Map(func(i, t int) float64 { return table.Clamp(multipliers[i][t], -most, most) })
 }
 
-// curve is the area's supply curve. A pinned area's is vertical at its latest exports.
+// curve is the area's supply curve. A pinned area's is vertical at its latest exports, or only at their sum
+// if transits or the loop law divide that between its ties.
 func (m *market) curve(a *area) coupling.Curve {
-	if a.meshed() {
-		return m.meshedCurve(a)
+	c := coupling.Curve{ExportsMW: a.Curve.ExportsMW, Multipliers: a.Curve.Multipliers, Net: a.Penalty.Net, Own: a.weights(), MarketFlows: len(a.Ends) - a.Ties}
+	vertical := slices.Repeat([]float64{m.settings.Penalty.Stiffest * m.openingWeight(a)}, m.coupling.Periods)
+	for i := a.Ties; i < len(a.Ends) && !m.steers(a); i++ {
+		c.Own[i] = vertical
 	}
-	if !a.Pinned {
-		return coupling.Curve{ExportsMW: a.Curve.ExportsMW, Multipliers: a.Curve.Multipliers, Net: a.Penalty.Net, Split: a.Penalty.Split}
-	}
-	periods, vertical := m.coupling.Periods, 10*m.settings.Penalty.Stiffest*m.openingWeight(a)
-	curve := coupling.Curve{Multipliers: a.Curve.Multipliers, Net: make([]float64, periods), Split: slices.Repeat([]float64{vertical}, periods)}
-	curve.ExportsMW = m.dividedLikeTargets(a, a.Latest.ExportsMW)
-	for t := range periods {
-		if m.passesTransit(a, t) {
-			curve.Net[t], curve.Split[t] = m.nearlyVertical(t), min(a.Penalty.Split[t], m.openingWeight(a))
+	if a.Pinned && a.meshed() {
+		c.ExportsMW, c.Net = a.withNetOf(a.Curve.ExportsMW, a.Latest.ExportsMW.Net), vertical
+	} else if a.Pinned {
+		c.ExportsMW, c.Net = m.dividedLikeTargets(a, a.Latest.ExportsMW), make([]float64, len(vertical))
+		for t := range vertical {
+			if vertical[t] *= 10; m.passesTransit(a, t) {
+				c.Net[t], vertical[t] = m.nearlyVertical(t), min(a.Penalty.Split[t], m.openingWeight(a))
+			}
 		}
+		c.Own = slices.Repeat(table.Table{vertical}, a.Ties)
 	}
-	return curve
+	return c
 }
 
 // setFlows makes the flows the areas' targets.
@@ -199,7 +201,6 @@ func (m *market) record(a *area, answer *pb.Answer) {
 	a.Latest = m.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
 	a.Shortfall, a.Confirmed = answer.GetShortfall(), false
 	m.learnJunctions(a)
-	m.learnUnlimited(a)
 }
 
 func (m *market) readPoint(a *area, exportsMW, multipliers []float64) point {
@@ -214,16 +215,9 @@ func (m *market) every(holds func(*area) bool) bool {
 	return !slices.ContainsFunc(m.Areas, func(a *area) bool { return !holds(a) })
 }
 
-// anywhere reports whether something holds for some area in some period.
-func (m *market) anywhere(holds func(a *area, t int) bool) bool {
-	for _, a := range m.Areas {
-		for t := range m.coupling.Periods {
-			if holds(a, t) {
-				return true
-			}
-		}
-	}
-	return false
+// short reports whether some area has a shortfall.
+func (m *market) short() bool {
+	return slices.ContainsFunc(m.Areas, func(a *area) bool { return slices.Contains(a.Shortfall, true) })
 }
 
 // neighbour returns the area at the other end of one of an area's ties, and which of its ends that is.

@@ -4,13 +4,13 @@ import (
 	"math"
 	"slices"
 
+	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
 // An area that loops pass through answers with its market flows as well as its exports. They are further
-// rows of the same tables, so every stage treats them as it does exports. This file, firmness.go and
-// meshedplan.go have what differs.
+// rows of the same tables, so every stage treats them as it does exports. This file has what differs.
 
 // weights has the weight on each row of the area's tables, apart from that on its net export.
 func (a *area) weights() table.Table {
@@ -20,23 +20,6 @@ func (a *area) weights() table.Table {
 		}
 		return a.firmness(i, t) * a.Steering[t] * a.Penalty.Net[t]
 	})
-}
-
-// meshedCurve is the supply curve of such an area. Pinning it holds only its net export, because the law
-// decides how that divides between its ties.
-func (m *market) meshedCurve(a *area) coupling.Curve {
-	curve := coupling.Curve{
-		ExportsMW: a.Curve.ExportsMW, Multipliers: a.Curve.Multipliers, Net: a.Penalty.Net, Split: a.Penalty.Split,
-		Own: a.weights(), MarketFlows: len(a.Ends) - a.Ties,
-	}
-	vertical := slices.Repeat([]float64{m.settings.Penalty.Stiffest * m.openingWeight(a)}, m.coupling.Periods)
-	if a.Pinned {
-		curve.ExportsMW, curve.Net = a.withNetOf(a.Curve.ExportsMW, a.Latest.ExportsMW.Net), vertical
-	}
-	for i := a.Ties; i < len(a.Ends) && !m.steers(a); i++ {
-		curve.Own[i] = vertical
-	}
-	return curve
 }
 
 // withNetOf shifts the exports on all of the area's ties alike, to another net export.
@@ -90,19 +73,92 @@ func (m *market) tradedMW(a *area, t int) float64 {
 
 // stillSteering reports whether settling should go on for the sake of the networks on loops. They can be held
 // back by many lines at once, and ADMM finds a way between those in quicker rounds than the pump does.
-// Each time that settling has been resumed, they must come nearer.
-func (m *market) stillSteering(rounds, resumed int) bool {
+// After each attempt that has failed, they must come nearer.
+func (m *market) stillSteering(rounds, failed int) bool {
 	s := m.settings.Kirchhoff
-	nearMW := s.StuckMW / math.Pow(4, float64(resumed))
+	nearMW := s.StuckMW / math.Pow(4, float64(failed))
 	return rounds < s.SettleRounds && !m.every(func(a *area) bool { return a.StandIn || !m.steers(a) || a.within(nearMW) })
 }
 
-// meets reports whether the area's latest answer is at all of a period's targets.
-func (a *area) meets(t int) bool {
-	for i := range a.Ends {
+// meets reports whether the area's latest answer is at a period's targets in its first rows.
+func (a *area) meets(rows, t int) bool {
+	for i := range rows {
 		if math.Abs(a.offTargetMW(i, t)) > exactMW {
 			return false
 		}
 	}
 	return true
 }
+
+// firmness is the factor on the weight of one of the area's rows.
+func (a *area) firmness(i, t int) float64 {
+	if a.Firmness == nil {
+		return 1
+	}
+	return a.Firmness[i][t]
+}
+
+// firmWhereStuck is stiffenWhereStuck for each row by itself. One full line often holds back a single tie
+// among dozens, and to stiffen them all for its sake would stop the others from moving.
+func (m *market) firmWhereStuck(a *area, wasMW, movedMW table.Table) {
+	s := m.settings.Kirchhoff
+	a.Straining = false
+	a.Firmness = wasMW.Map(func(i, t int) float64 {
+		nowMW, beforeMW, firmness := a.OffMW[i][t], wasMW[i][t], a.firmness(i, t)
+		switch {
+		case math.Abs(beforeMW) > s.StuckMW && nowMW/beforeMW > m.settings.Penalty.StuckShare && math.Abs(movedMW[i][t]) < math.Abs(nowMW)/2:
+			a.Straining = a.Straining || firmness > s.StrainingFirmness && math.Abs(nowMW) > s.StrainingMW
+			return min(firmness*s.StuckGrowth, s.MostFirmness)
+		case nowMW*beforeMW < 0:
+			return max(firmness/s.StuckGrowth, 1)
+		}
+		return firmness
+	})
+}
+
+// straining is a reason to go on pricing. A few MW that are worth little at the present prices may have a true
+// price a hundred times as high, and units that are fixed without it leave no way to close them.
+func (p *pricing) straining(b *branch) bool {
+	return p.Rounds < b.run.Settings.Kirchhoff.StrainingRounds && !b.run.Budget.hurried() &&
+		!b.Market.every(func(a *area) bool { return a.StandIn || !a.Straining })
+}
+
+// surveying comes first in a run whose ties have reactances. Each area that a loop may pass through tells
+// the reactances between its own ties. That takes no solver, so even a slow area is waited for.
+type surveying struct{}
+
+func needsSurvey(b *branch) bool { return b.run.Coupling.Meshed() && !b.run.Surveyed }
+
+func startSurveying(*branch) stage { return &surveying{} }
+
+func (*surveying) name() stageName { return surveyStage }
+
+func (*surveying) step(b *branch) event {
+	r, m := b.run, b.Market
+	if b.StageRounds == 0 {
+		b.ask(func(a *area) *pb.Task {
+			if !a.meshed() {
+				return nil
+			}
+			return &pb.Task{Kind: &pb.Task_Survey{Survey: &pb.SurveyTask{}}}
+		})
+		return pending
+	}
+	if r.Surveyed = true; r.Base.Warm {
+		m.clear()
+	}
+	if r.Base.FlowsMW != nil { // A version has no market flows, so today's stand in until the areas have answered.
+		r.Base.FlowsMW = slices.Concat(r.Base.FlowsMW, m.FlowsMW[len(r.Base.FlowsMW):])
+	}
+	return started
+}
+
+func (*surveying) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
+	a.State = 0
+	if name := b.run.Names[a.Index]; b.run.Coupling.Describe(a.Index, answer.GetThevenin()) != nil {
+		b.run.Failure = &Failure{pb.Run_REFUSAL_BAD_INPUT, "the reactances of " + name + " cancel, so no power flow exists", []string{name}}
+	}
+}
+
+// meshed reports whether the area has rows of market flows, after those of its ties.
+func (a *area) meshed() bool { return a.Ties < len(a.Ends) }

@@ -31,6 +31,7 @@ func twoNetworks(t *testing.T) (*branch, *area) {
 		a.Curve, a.Terms = a.Latest, a.Latest
 	}
 	m.openPenalties()
+	b.begin(attempt{})
 	b.run.Equilibrium = newEquilibrium(m, m.prices())
 	return b, m.Areas[0]
 }
@@ -40,6 +41,7 @@ func rows(values ...float64) table.Table { return table.Unflatten(values, len(va
 
 func TestAStuckRowGrowsFirmerHoldsUpPricingAndEasesOnceItOvershoots(t *testing.T) {
 	b, a := twoNetworks(t)
+	b.run.Tick(trialDeadline)
 	answer := func(offMW float64) {
 		earlier := a.Latest
 		a.Latest.ExportsMW = rows(offMW, 0, 0, 0)
@@ -68,30 +70,17 @@ func TestTheHighPriceOfAFullLineIsBelievedWhileUnitsAreFixed(t *testing.T) {
 	}
 }
 
-func TestSettlingGoesOnUntilTheNetworksAreNearAndNearerOnceResumed(t *testing.T) {
+func TestSettlingGoesOnUntilTheNetworksAreNearAndNearerAfterAFailedAttempt(t *testing.T) {
 	b, a := twoNetworks(t)
 	rounds := b.run.Settings.Settle.MostRounds
 	for _, c := range []struct {
-		offMW   float64
-		resumed int
-		goesOn  bool
+		offMW  float64
+		failed int
+		goesOn bool
 	}{{2, 0, true}, {0.5, 0, false}, {0.5, 1, true}} {
-		if a.Latest.ExportsMW = rows(0, 0, c.offMW, -c.offMW); b.Market.stillSteering(rounds, c.resumed) != c.goesOn {
+		if a.Latest.ExportsMW = rows(0, 0, c.offMW, -c.offMW); b.Market.stillSteering(rounds, c.failed) != c.goesOn {
 			t.Errorf("%+v does not hold", c)
 		}
-	}
-}
-
-func TestConfirmingThatIsSlowToCloseReturnsToTheCurvesOfSettling(t *testing.T) {
-	b, a := twoNetworks(t)
-	b.run.Tick(trialDeadline)
-	b.Attempt.Settled, b.Stage = b.Market.copy().Areas, startConfirming(b)
-	settled := a.Penalty.Net[0]
-	b.Market.stiffen(2)
-	clear(b.Calls)
-	b.StageRounds = b.run.Settings.Confirm.StrictRounds
-	if e := b.Stage.step(b); e != unsettled || next(b, e).name() != settleStage || b.Market.Areas[0].Penalty.Net[0] != settled {
-		t.Errorf("the event is %d", e)
 	}
 }
 
@@ -107,26 +96,15 @@ func TestAMarketFlowHasALowPremiumUntilItsPeriodIsClosed(t *testing.T) {
 	}
 }
 
-func TestFlowsAreReroutedAwayFromWhatAnAreaCouldNotDo(t *testing.T) {
+func TestReroutedFlowsObeyTheLawAndLeaveAPinnedAreaAlone(t *testing.T) {
 	b, a := twoNetworks(t)
 	m := b.Market
-	// These market flows would drive a large flow round the loop, and both ties are at their limits.
-	wantedMW := rows(100, 100, 40, -40, 0, 0)
-	movedMW := func(prepare func(*rerouting)) float64 {
-		r := startRerouting(m)
-		prepare(r)
-		return math.Abs(m.coupling.Exports(a.Index, r.reroute(m, wantedMW))[2][0] - 40)
-	}
-	usualMW := movedMW(func(*rerouting) {})
-	missed := func(r *rerouting) { r.Market[a.Index][0] = 3 }
-	cut := func(r *rerouting) {
-		a.Latest = point{m.coupling.Exports(a.Index, wantedMW), rows(-10, -10, 50, -50)}
-		r.learnCuts(m, a, a.Terms.Multipliers, []int{5})
-	}
-	for name, prepare := range map[string]func(*rerouting){"a count of misses": missed, "a cut": cut} {
-		if mw := movedMW(prepare); mw > usualMW/4 {
-			t.Errorf("with %s the market flow moved %g MW, and without it %g", name, mw, usualMW)
-		}
+	p := startPump(b)
+	a.Pinned, a.Confirmed = true, true
+	m.setFlows(rows(100, 100, 40, -40, 0, 0)) // These market flows would drive a large flow round the loop, and both ties are full.
+	p.reroute(b)
+	if errorMW := m.coupling.Physical(m.FlowsMW).Minus(m.FlowsMW).Largest(); errorMW > exactMW || math.Abs(a.Terms.ExportsMW[2][0]-40) > 0.1 {
+		t.Errorf("the flows %v are %g MW from the law", m.FlowsMW, errorMW)
 	}
 }
 
@@ -139,16 +117,6 @@ func TestThePricesForABoundDifferLittleBetweenTiesThatWereQuotedAlike(t *testing
 		if own := b.Market.coupling.Rows(each.Index, prices); math.Abs(own[0][0]-own[1][0]) > 0.01 {
 			t.Errorf("area %d has the prices %v", each.Index, own)
 		}
-	}
-}
-
-func TestASlowNetworksStandInKeepsNearItsPlan(t *testing.T) {
-	b, a := twoNetworks(t)
-	was := a.Penalty.Net[0]
-	a.Plan = &plan{}
-	a.Plan.ExportsMW = rows(30, 10, 0, 0)
-	if b.Market.followPlan(a); a.Curve.ExportsMW.Net(0) != 40 || a.Penalty.Net[0] < 2*was {
-		t.Errorf("its curve passes through %v, and its weight went from %g to %g", a.Curve.ExportsMW, was, a.Penalty.Net[0])
 	}
 }
 

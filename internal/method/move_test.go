@@ -71,10 +71,10 @@ func TestWindowsLieWhereTheBestAgreementDepartsFromTheRelaxation(t *testing.T) {
 	m := wasteful(t, 0)
 	m.version()
 	m.run.Best.Areas[0].Latest.ExportsMW[0][1] += 100
-	m.run.Settings.Improve.WholeShare, m.run.Settings.Improve.LongestWindow = 0, 0
+	m.run.Settings.Improve.LongestWindow = 0.5
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 20 {
-		if from, until := m.run.drawWindow(random); from != 1 || until != 2 {
+		if from, until := m.run.drawWindow(random, 1); from != 1 || until != 2 {
 			t.Fatalf("a window went from period %d until %d", from, until)
 		}
 	}
@@ -91,21 +91,5 @@ func TestASolverThatFailsDuringAMoveDoesNotCostTheAgreement(t *testing.T) {
 	}
 	if m.version(); len(m.run.Calls()) > 0 || m.run.Attempts < 2 {
 		t.Errorf("it ended after %d attempts", m.run.Attempts)
-	}
-}
-
-func TestASlowAreaPlansAgainIfTheGapIsWideAndTheBetterPlanIsPublished(t *testing.T) {
-	m := slowTrial(t, "east")
-	east := m.traders["east"]
-	east.lumpLoss, m.traders["west"].lumpLoss = 200, 1e4
-	m.watch = func() {
-		if m.run.Best != nil {
-			east.lumpLoss = 0
-		}
-	}
-	m.run.Settings.Improve.WideGap = 1e-3
-	state := m.version().States["east"]
-	if last := east.tasks[state-1]; !last.GetPlan().GetSameBound() {
-		t.Errorf("the published plan answered %v", KindOf(last))
 	}
 }

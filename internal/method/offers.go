@@ -70,7 +70,8 @@ func (r *Run) stepped(a *area, offeredMW table.Table, t int) (offer book.Offer) 
 	return offer
 }
 
-// clearedBook starts from the market's flows, and moves each within its range. Those of a slow area stay as they are.
+// clearedBook starts from the market's flows, and moves each within its range. Those of a slow area stay as they are,
+// and so do those that a shared limit holds.
 func (b *branch) clearedBook(offeredMW []table.Table, t int, rangeMW func(k int) (low, high float64)) *book.Book {
 	m, trades := b.Market, &book.Book{Offers: make([]book.Offer, len(offeredMW))}
 	for i, a := range m.Areas {
@@ -78,19 +79,17 @@ func (b *branch) clearedBook(offeredMW []table.Table, t int, rangeMW func(k int)
 			trades.Offers[i] = b.run.stepped(a, offeredMW[i], t)
 		}
 	}
+	excessesMW := m.coupling.ExcessesMW(b.run.Best.FlowsMW)
 	for k, tie := range m.coupling.Ties {
 		flowMW, from, to := m.FlowsMW[k][t], m.Areas[tie.Sides[0].Area], m.Areas[tie.Sides[1].Area]
 		reachMW := 2 * from.CapacityMW // This binds only on a tie without a practical limit.
-		if from.StandIn || to.StandIn {
+		if from.StandIn || to.StandIn || m.coupling.IsLimited(k, t, excessesMW) {
 			reachMW = 0
 		}
 		lowMW, highMW := rangeMW(k)
 		trades.Ties = append(trades.Ties, book.Tie{
 			From: from.Index, To: to.Index, FlowMW: flowMW, LowMW: max(lowMW, flowMW-reachMW), HighMW: min(highMW, flowMW+reachMW),
 		})
-	}
-	for l, limit := range m.coupling.Limits {
-		trades.Limits = append(trades.Limits, book.Limit{Weights: m.coupling.Weights(l, t), MostMW: limit.MostMW[t]})
 	}
 	trades.Clear()
 	return trades

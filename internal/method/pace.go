@@ -18,7 +18,11 @@ type pace struct {
 	// Last is how long its last call took. Counted is what its last two count for, or zero for one that it has not had.
 	Last    time.Duration
 	Counted [2]time.Duration
+	// Engine says that the area is integer-only.
+	Engine bool
 }
+
+func (p pace) last() time.Duration { return p.Last }
 
 // usual discounts a single long call, such as a cold start or one that met a failover.
 func (p pace) usual() time.Duration { return min(p.Counted[0], p.Counted[1]) }
@@ -45,18 +49,9 @@ func (b *budget) wasSlow(area int) bool {
 	return telling && b.holdsOthersUp(area, p.Counted[0]) || b.slow(area)
 }
 
-func (b *budget) anySlow() bool {
-	for area := range b.Paces {
-		if b.dearToCall(area) {
-			return true
-		}
-	}
-	return false
-}
-
 // dearToCall also holds for an integer-only area that is no slower than the others, if all of them are slow.
 func (b *budget) dearToCall(area int) bool {
-	return b.wasSlow(area) || b.integerOnly(area) && b.Paces[area].Last > b.settings.SlowAreas.BriefCall
+	return b.wasSlow(area) || b.Paces[area].Engine && b.Paces[area].Last > b.settings.SlowAreas.BriefCall
 }
 
 // overdue reports whether a call has been open for too long to be waited for. An area whose last call was quick has longer.
@@ -77,8 +72,7 @@ func (b *budget) holdsOthersUp(area int, taken time.Duration) bool {
 	if taken > s.LongCall {
 		return b.standsApart(area, taken, s.LongFactor) && float64(taken) > s.Factor*float64(median(b.lastCalls(area, taken)))
 	}
-	brief := taken <= s.BriefCall && (b.Span == 0 || taken <= b.Span/time.Duration(s.BriefCallsInRun))
-	return !brief && !b.ManyTies && b.standsApart(area, taken, s.Factor)
+	return taken > s.BriefCall && !b.ManyTies && b.standsApart(area, taken, s.Factor)
 }
 
 // standsApart reports whether there is a gap of such a factor among the calls between the median one and this one.

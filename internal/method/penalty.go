@@ -63,11 +63,11 @@ func (m *market) noiseMW(a *area) float64 {
 // is off, it is sliding along a full line. Then the flows have far to go, and the weight is multiplied by ifSliding.
 func (m *market) stiffenWhereStuck(a *area, earlier, asked point, ifSliding float64) {
 	s, was := m.settings.Penalty, a.OffMW
-	a.OffMW = asked.ExportsMW.Map(func(i, t int) float64 { return a.Latest.ExportsMW[i][t] - asked.ExportsMW[i][t] })
+	a.OffMW = a.Latest.ExportsMW.Minus(asked.ExportsMW)
 	if was == nil {
 		return
 	}
-	movedMW := was.Map(func(i, t int) float64 { return a.Latest.ExportsMW[i][t] - earlier.ExportsMW[i][t] })
+	movedMW := a.Latest.ExportsMW.Minus(earlier.ExportsMW)
 	if m.steers(a) {
 		m.firmWhereStuck(a, was, movedMW)
 		return

@@ -2,6 +2,7 @@ package method
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -16,8 +17,6 @@ import (
 type planning struct {
 	// Blind says that no area has answered yet, so that the money scale is only a guess.
 	Blind bool
-	// Again says that the prices have converged, and that an attempt begins with new plans: see startReplanning.
-	Again bool
 }
 
 // A plan is what a slow area's latest call gave, besides a point on its supply curve.
@@ -35,9 +34,9 @@ type plan struct {
 // slowCalls is the history of a run's calls to its slow areas.
 type slowCalls struct {
 	Count int
-	// Setbacks counts those since the one that left the areas at their LeastDistance.
-	Setbacks      int
-	LeastDistance float64
+	// Setback says that one has left the areas further from their stand-ins than the Distance before it.
+	Setback  bool
+	Distance float64
 	// Proofs counts the certificates that were asked for at hopeless prices.
 	Proofs int
 	// InterruptedAt is the pace of the area for which an attempt was last given up.
@@ -46,12 +45,7 @@ type slowCalls struct {
 
 func startPlanning(b *branch) stage {
 	calls, distance := &b.run.SlowCalls, b.Market.estimatedGap(standIn)
-	if calls.Setbacks++; calls.Count <= 1 || distance < calls.LeastDistance || plansAreNear(b) {
-		calls.LeastDistance, calls.Setbacks = distance, 0
-	}
-	if most := b.run.Settings.SlowAreas.MostSetbacks; calls.Setbacks == most && !b.run.Budget.affordsWaiting() {
-		calls.Setbacks = most - 1 // The stand-ins are then the only way to be in time.
-	}
+	calls.Setback, calls.Distance = calls.Count > 1 && distance >= calls.Distance && !plansAreNear(b), distance
 	b.Market.noteStreaks()
 	calls.Count++
 	return &planning{Blind: b.Market.every(func(a *area) bool { return !a.Known || len(a.Ends) == 0 })}
@@ -61,30 +55,18 @@ func (*planning) name() stageName { return planStage }
 
 func (p *planning) step(b *branch) event {
 	m := b.Market
-	switch {
-	case p.Again:
-		if m.clear(); b.StageRounds >= m.settings.IntegerOnly.ReplanningRounds {
-			return replanned
-		}
-	case b.StageRounds > 0:
+	if b.StageRounds > 0 {
 		if p.Blind {
 			b.run.rescale(m, m.quotedPrice())
 		}
 		m.followLack(p.Blind)
 		return finished
-	case p.Blind:
+	}
+	if p.Blind {
 		m.stiffen(m.settings.IntegerOnly.BlindStiffness)
 	}
 	m.removeLoops(movable) // The old plans no longer hold them in place.
-	b.ask(func(a *area) *pb.Task {
-		if called(a) || p.Again && !a.IntegerOnly {
-			return nil
-		}
-		return m.planTask(a)
-	})
-	if p.Again && len(b.Calls) == 0 { // The engines have since said that they are none.
-		return replanned
-	}
+	b.askOnly(standIn, m.planTask)
 	return pending
 }
 
@@ -133,9 +115,6 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 func (m *market) planTerms(a *area) *pb.Terms {
 	s := m.settings.SlowAreas
 	multipliers := a.Terms.Multipliers
-	if !a.meshed() {
-		multipliers = m.clearedAround(a, a.Terms.ExportsMW).beyond(a, m.RampRents)
-	}
 	weight := func(slope float64, t int) float64 {
 		stiffness := 1.0
 		if !a.Known {
@@ -146,6 +125,7 @@ func (m *market) planTerms(a *area) *pb.Terms {
 	if a.meshed() {
 		return m.meshedPlanTerms(a, weight)
 	}
+	multipliers = m.around(a, a.Terms.ExportsMW).beyond(a, m.RampRents)
 	own, cross := m.neighbourSlopes(a, multipliers)
 	terms := &pb.Terms{TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten()}
 	terms.TieWeights = own.Map(func(i, t int) float64 { return weight(max(own[i][t]-cross[t], s.SplitShare*own[i][t]), t) }).Flatten()
@@ -168,7 +148,7 @@ func (m *market) neighbourSlopes(a *area, multipliers table.Table) (own table.Ta
 			stepMW := min(m.settings.SlowAreas.SteepestShare*a.CapacityMW, halfMW)
 			stepsMW[moved][t] = end.Sign * math.Copysign(stepMW, tie.LowMW[t]+halfMW-m.FlowsMW[end.Tie][t])
 		}
-		trial := m.clearedAround(a, targetsMW.Map(func(i, t int) float64 { return targetsMW[i][t] + stepsMW[i][t] }))
+		trial := m.around(a, targetsMW.Map(func(i, t int) float64 { return targetsMW[i][t] + stepsMW[i][t] }))
 		changed := trial.beyond(a, trial.RampRents)
 		for i := range ties {
 			for t, mw := range stepsMW[moved] {
@@ -183,12 +163,12 @@ func (m *market) neighbourSlopes(a *area, multipliers table.Table) (own table.Ta
 	return own, cross
 }
 
-// clearedAround returns the market with one area at the given exports.
-func (m *market) clearedAround(a *area, exportsMW table.Table) *market {
-	trial := m.copy()
-	trial.Areas[a.Index].Pinned, trial.Areas[a.Index].Latest.ExportsMW = true, exportsMW
-	trial.clear()
-	return trial
+// around returns the market, cleared with one area at the given exports.
+func (m *market) around(a *area, exportsMW table.Table) *market {
+	m = m.copy()
+	m.Areas[a.Index].Pinned, m.Areas[a.Index].Latest.ExportsMW = true, exportsMW
+	m.clear()
+	return m
 }
 
 // beyond returns the multipliers of an area's neighbours, with the tolls that the limits take on the way there.
@@ -198,4 +178,28 @@ func (m *market) beyond(a *area, rents table.Table) table.Table {
 		other, end := m.neighbour(a, i)
 		return other.Terms.Multipliers[end][t] + a.Ends[i].Sign*tolls[a.Ends[i].Tie][t]
 	})
+}
+
+// meshedPlanTerms describes the rest of the market to a slow area. It cannot move one tie's flow alone, so it
+// is told how its own price would respond to its net export.
+func (m *market) meshedPlanTerms(a *area, weight func(slope float64, t int) float64) *pb.Terms {
+	stepMW := max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, m.noiseMW(a))
+	pricesAt := func(sign float64) table.Table {
+		trial := m.copy()
+		moved := trial.Areas[a.Index]
+		moved.Pinned = true
+		moved.Latest.ExportsMW = a.withNetOf(a.Terms.ExportsMW, func(t int) float64 { return a.Terms.ExportsMW.Net(t) + sign*stepMW })
+		trial.clear()
+		return moved.Terms.Multipliers
+	}
+	s, above, below, own := m.settings.Kirchhoff, pricesAt(1), pricesAt(-1), m.copy().Areas[a.Index]
+	own.Penalty, own.Firmness, own.Steering = penalty{}, nil, slices.Repeat([]float64{s.PlanSteering}, m.coupling.Periods)
+	for t := range m.coupling.Periods {
+		now := a.Terms.Multipliers.Net(t)
+		slope := weight(min(above.Net(t)-now, now-below.Net(t))/(stepMW*float64(a.Ties)), t)
+		// The weights on the ties bear on the net export too.
+		net := slope / (1 + s.PlanSplit/float64(a.Ties))
+		own.Penalty.Net, own.Penalty.Split = append(own.Penalty.Net, net), append(own.Penalty.Split, s.PlanSplit*net)
+	}
+	return own.terms()
 }

@@ -143,23 +143,6 @@ func TestTheOthersPlayOnlySoManyRoundsAgainstAStandIn(t *testing.T) {
 	}
 }
 
-func TestARunThatStopsImprovingWaitsForEveryAnswer(t *testing.T) {
-	m := newTrial(t, 1)
-	east := m.traders["east"]
-	east.takes = each(15 * time.Second)
-	m.watch = func() {
-		// The hub's costs swing ever more widely for as long as east is only asked for plans.
-		if plans := east.calls("plan"); m.area("east").StandIn {
-			m.traders["hub"].price = 60 - float64(plans*8*(plans%2))
-		} else {
-			m.traders["hub"].price = 60
-		}
-	}
-	if m.agree(200, 100, nearMW); east.calls("price") == 0 {
-		t.Errorf("it was never waited for, and made %d plans", east.calls("plan"))
-	}
-}
-
 func TestOthersMakeUpForWhatASlowAreasPlanLacks(t *testing.T) {
 	m := slowTrial(t, "east")
 	m.traders["east"].committedMW = 180
@@ -221,19 +204,19 @@ func TestARunGoesOnWhenASlowAreaFailsOrIgnoresATransit(t *testing.T) {
 	}
 }
 
-func TestARunWaitsForEveryAnswerOnlyIfItHasTheTime(t *testing.T) {
+func TestPlansThatSwingBecomeRoundsOfADMM(t *testing.T) {
 	m := slowTrial(t, "east")
 	east := m.traders["east"]
 	m.watch = func() {
-		// The hub's costs swing as above, but only for so long.
+		// The hub's costs swing ever more widely, for a time.
 		if plans := east.calls("plan"); plans < 8 && m.area("east").StandIn {
 			m.traders["hub"].price = 60 - float64(plans*8*(plans%2))
 		} else {
 			m.traders["hub"].price = 60
 		}
 	}
-	if m.agree(200, 100, nearMW); east.calls("price") > 0 {
-		t.Errorf("it was waited for in %d rounds", east.calls("price"))
+	if m.agree(200, 100, nearMW); !m.run.Equilibrium.Market.Areas[1].ByRounds {
+		t.Error("east was told how the others would respond to the end")
 	}
 }
 

@@ -47,33 +47,26 @@ func (r *Run) toleratedLoss(m *market) float64 {
 
 // relativeDualResidual is the mean distance of the engines' prices from their terms, in usual prices.
 func (m *market) relativeDualResidual() float64 {
-	count := 0.0
-	return m.sumOverEnds(func(a *area, i, t int) float64 {
-		if !a.IntegerOnly || i >= a.Ties {
-			return 0
-		}
-		count++
-		return math.Abs(a.offPrice(i, t)) / m.usualPrice(a, a.Terms.Multipliers, t)
-	}) / max(count, 1)
+	engines := m.with(m.chosen(integerOnly))
+	cells := engines.sumOverEnds(func(*area, int, int) float64 { return 1 })
+	return engines.sumOverEnds(func(a *area, i, t int) float64 {
+		return math.Abs(a.offPrice(min(i, a.Ties-1), t)) / m.usualPrice(a, a.Terms.Multipliers, t) / cells // They quote none for market flows.
+	})
 }
 
 // lastingLack is the largest value of the engines' primal residual in a period whose price is still on its way, as that of
 // a scarce hour is. Once a lack has turned into a surplus, what is left is the size of whole units, and no price would mend that.
 // A turn in the first calls says nothing, since those rest on a guess.
 func (m *market) lastingLack(calls int, leniency float64) (largest float64) {
-	lasting := m.settings.IntegerOnly.LastingCalls
+	lasting, engines := m.settings.IntegerOnly.LastingCalls, m.with(m.chosen(explores))
 	for t, streak := range m.Streaks {
-		if needed := min(lasting, float64(calls)-lasting-1); needed > 0 && streak*math.Copysign(1, m.lackingMW(t)) < needed {
-			continue
+		if needed := min(lasting, float64(calls)-lasting-1); needed <= 0 || streak*math.Copysign(1, m.lackingMW(t)) >= needed {
+			largest = max(largest, engines.sum(func(a *area) float64 {
+				targetMW := a.Terms.ExportsMW[:a.Ties].Net(t)
+				noiseMW := max(m.noiseMW(a), leniency*m.settings.SlowAreas.MostDistance*math.Abs(targetMW))
+				return max(math.Abs(a.Latest.ExportsMW[:a.Ties].Net(t)-targetMW)-noiseMW, 0) * m.usualPrice(a, a.Terms.Multipliers, t)
+			}))
 		}
-		value := 0.0
-		for _, a := range m.Areas {
-			if a.IntegerOnly && a.ByRounds {
-				offMW := math.Abs(a.Latest.ExportsMW[:a.Ties].Net(t) - a.Terms.ExportsMW[:a.Ties].Net(t))
-				value += max(offMW-max(m.noiseMW(a), leniency*m.settings.SlowAreas.MostDistance*math.Abs(a.Terms.ExportsMW.Net(t))), 0) * m.usualPrice(a, a.Terms.Multipliers, t)
-			}
-		}
-		largest = max(largest, value)
 	}
 	return largest
 }
@@ -86,15 +79,12 @@ func (m *market) noteStreaks() {
 		sign := math.Copysign(1, m.lackingMW(t))
 		streaks[t] = sign * (max(sign*streak, 0) + 1)
 	}
-	m.Streaks, m.LackedMW = streaks, table.Of(1, len(streaks), func(_, t int) float64 { return m.lackingMW(t) })[0]
+	m.Streaks, m.LackedMW = streaks, table.Row(len(streaks), m.lackingMW)
 }
 
 // lackingMW is how much more the areas' latest answers import in a period than they export.
-func (m *market) lackingMW(t int) (lackingMW float64) {
-	for _, a := range m.Areas {
-		lackingMW -= a.Latest.ExportsMW[:a.Ties].Net(t)
-	}
-	return lackingMW
+func (m *market) lackingMW(t int) float64 {
+	return -m.sum(func(a *area) float64 { return a.Latest.ExportsMW[:a.Ties].Net(t) })
 }
 
 // followLack stiffens the engines in each period whose price has far to go, since every call that it takes is dear. After
@@ -102,7 +92,7 @@ func (m *market) lackingMW(t int) (lackingMW float64) {
 // No price may more than double in a call.
 func (m *market) followLack(first bool) {
 	s := m.settings.IntegerOnly
-	for _, a := range m.chosen(func(a *area) bool { return a.ByRounds && a.IntegerOnly }) {
+	for _, a := range m.chosen(explores) {
 		m.rescale(a, func(t int) float64 {
 			factor, price, lackMW := 1.0, m.usualPrice(a, a.Curve.Multipliers, t), m.lackingMW(t)
 			if first {

@@ -70,8 +70,8 @@ func (p *pricing) step(b *branch) event {
 	// the prices are beyond any scarcity.
 	// A proof can cost as much as all of pricing, and a scarce hour has high prices too. But those stay bounded, and its flows come together.
 	stalled := m.every(called) && p.Stalls >= 2 && (m.pricesExceed(stalledPrices) || p.Rounds >= stalledRounds)
-	suspect := testable && m.anywhere((*area).shortIn) || !testable && (stalled && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
-	if suspect && m.every(called) && !m.pricesExceed(reachablePrices) && !m.anywhere((*area).shortIn) && p.flowsMeet(b) {
+	suspect := testable && m.short() || !testable && (stalled && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
+	if suspect && m.every(called) && !m.pricesExceed(reachablePrices) && !m.short() && p.flowsMeet(b) {
 		suspect = false // That is mostly a price spike. A small lack is proved after confirming.
 	}
 	switch {
@@ -123,8 +123,6 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 			bounded := *a.Plan
 			bounded.Residual, bounded.BoundState, a.Plan = a.Residual, a.State, &bounded
 		}
-	case task.GetPlan() != nil:
-		new(planning).learn(b, a, task, answer)
 	case task.GetPrice() != nil:
 		earlier, asked := a.Latest, m.asked(a, task.GetPrice().GetTerms())
 		m.record(a, answer)

@@ -58,10 +58,7 @@ func (*probing) step(b *branch) event {
 	if b.StageRounds > 0 {
 		return finished
 	}
-	b.ask(func(a *area) *pb.Task {
-		if !b.run.Twins[a.Index].approximate() {
-			return nil
-		}
+	b.askOnly(func(a *area) bool { return b.run.Twins[a.Index].approximate() }, func(a *area) *pb.Task {
 		m, terms := b.Market, a.terms()
 		terms.TieWeights = a.Terms.ExportsMW.Map(func(_, t int) float64 {
 			return probeSlope * float64(a.Ties) * m.usualPrice(a, a.Terms.Multipliers, t) / 2 / max(a.CapacityMW, 1)

@@ -26,17 +26,23 @@ type pump struct {
 	Fewest, NarrowedAt int
 	// HeldUntil is the last round in which the flows at a pinned area's ties follow only that area.
 	HeldUntil int
-	// Rerouting is nil unless ties have reactances.
-	Rerouting *rerouting
-	// Sharing is nil unless several engines confirm together.
-	Sharing *sharing
+	// Astray has the periods that were too far from the loop law at the last move. FullLines counts, by area and
+	// period, the misses on a network's ties.
+	Astray    []bool
+	FullLines table.Table
+	// Walls is nil unless several engines confirm together.
+	Walls walls
 }
 
 func startPump(b *branch) pump {
 	m, c := b.Market, b.run.Coupling
 	p := pump{
 		Misses: make([]int, c.Periods), Pushes: table.Zeros(len(c.Ties), c.Periods),
-		Fewest: c.Periods + 1, HeldUntil: b.run.Settings.SlowAreas.HeldRounds, Rerouting: startRerouting(m), Sharing: startSharing(m),
+		Fewest: c.Periods + 1, HeldUntil: b.run.Settings.SlowAreas.HeldRounds,
+		Astray: make([]bool, c.Periods), FullLines: table.Zeros(len(m.Areas), c.Periods),
+	}
+	if !c.Meshed() && len(c.Ties) > 0 && len(m.chosen(dearEngine)) > 1 && !b.Attempt.Relieved {
+		p.Walls = make(walls, c.Periods)
 	}
 	p.moveFlows(b, func(k, t int) float64 {
 		return m.shiftToEndMW(k, t, func(a *area) bool { return a.Confirmed && (a.Pinned || c.Ties[k].Market) })
@@ -48,19 +54,13 @@ func startPump(b *branch) pump {
 func (p *pump) stroke(b *branch) {
 	m := b.Market
 	mismatchesMW := m.mismatchesMW()
-	if p.Rerouting != nil {
-		p.Rerouting.noteMisses(b)
-	}
 	random := rand.New(rand.NewPCG(uint64(b.Round), uint64(b.Number)))
 	p.countMisses(b, mismatchesMW)
-	if p.Sharing != nil {
-		othersHaveFailed := b.StageRounds > p.HeldUntil
-		if p.Sharing.noteMisses(m, othersHaveFailed); p.Sharing.isDue(m, othersHaveFailed) {
-			sharedMW := p.Sharing.share(m)
-			p.HeldUntil = b.StageRounds + b.run.Settings.SlowAreas.HeldRounds
-			p.moveFlows(b, func(k, t int) float64 { return sharedMW[k][t] - m.FlowsMW[k][t] })
-			return
-		}
+	if p.shares(b, mismatchesMW) {
+		sharedMW := p.sharedMW(m)
+		p.HeldUntil = b.StageRounds + b.run.Settings.SlowAreas.HeldRounds
+		p.moveFlows(b, func(k, t int) float64 { return sharedMW[k][t] - m.FlowsMW[k][t] })
+		return
 	}
 	// Areas follow a long jump at any cost, and keep the units that it took. So the first attempt begins with short ones.
 	gentle := b.Attempt.Number == 0 && b.StageRounds <= b.run.Settings.Confirm.Patience && !b.run.Budget.roundsAreLong() && m.every(called)
@@ -80,7 +80,12 @@ func (p *pump) stroke(b *branch) {
 func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
 	open, moved := 0, false
 	for t := range p.Misses {
-		missed := slices.ContainsFunc(b.Market.Areas, func(a *area) bool { return a.shortIn(t) }) || p.Rerouting != nil && p.Rerouting.Astray[t]
+		missed := slices.ContainsFunc(b.Market.Areas, func(a *area) bool { return a.shortIn(t) }) || p.Astray[t]
+		for i, a := range b.Market.Areas {
+			if b.Market.steers(a) && !a.meets(a.Ties, t) {
+				p.FullLines[i][t]++
+			}
+		}
 		for k, row := range mismatchesMW {
 			if math.Abs(row[t]) > exactMW {
 				missed = true
@@ -139,10 +144,10 @@ func (p *pump) moveFlows(b *branch, shiftMW func(k, t int) float64) {
 	wantedMW := m.FlowsMW.Map(func(k, t int) float64 { return m.FlowsMW[k][t] + shiftMW(k, t) })
 	m.setFlows(m.coupling.ProjectSparing(wantedMW, func(i, t int) bool {
 		a := m.Areas[i]
-		return a.Confirmed && (a.Pinned && b.StageRounds <= p.HeldUntil || !a.meets(t))
+		return a.Confirmed && (a.Pinned && b.StageRounds <= p.HeldUntil || !a.meets(len(a.Ends), t))
 	}))
-	if p.Rerouting != nil {
-		m.setFlows(p.Rerouting.reroute(m, m.FlowsMW))
+	if m.coupling.Meshed() {
+		p.reroute(b)
 	}
 	for _, a := range m.Areas {
 		// A slow area whose targets have left its plan is presumed to meet them, until it is next called.

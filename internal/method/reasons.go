@@ -26,17 +26,13 @@ func (c *certificate) describe(r *Run, m *market) string {
 		}
 		return math.Abs(c.Direction[a.Ends[i].Tie][t])
 	})
-	var ties, short []string
+	var ties []string
 	for k, tie := range r.Coupling.RealTies() {
 		if slices.Max(blamed[k]) > 0 {
 			ties = append(ties, tie.Name)
 		}
 	}
-	for _, a := range m.Areas {
-		if slices.Contains(a.Shortfall, true) {
-			short = append(short, r.Names[a.Index])
-		}
-	}
+	short := r.namesOf(func(i int) bool { return slices.Contains(m.Areas[i].Shortfall, true) })
 	var findings []string
 	add := func(names []string, one, several, many string, chosen func(t int) bool) {
 		if len(names) > 0 {
@@ -91,12 +87,7 @@ func (r *Run) contradiction() *Failure {
 // claim is as much as the certificate shows. One that rests on a price still ends the run: pricing would only go on
 // until the multipliers made a healthy solver fail.
 func (c *certificate) claim(r *Run) string {
-	var priced []string
-	for i, name := range r.Names {
-		if c.Priced[i] {
-			priced = append(priced, name)
-		}
-	}
+	priced := r.namesOf(func(i int) bool { return c.Priced[i] })
 	if len(priced) == 0 {
 		return "no agreement exists, even with fractional commitments"
 	}
@@ -148,4 +139,8 @@ func describePeriods(fromPeriod, periods int, chosen func(t int) bool) string {
 	default:
 		return "periods " + strings.Join(ranges, ", ")
 	}
+}
+
+func (r *Run) namesOf(chosen func(area int) bool) []string {
+	return slices.DeleteFunc(slices.Clone(r.Names), func(name string) bool { return !chosen(slices.Index(r.Names, name)) })
 }

@@ -57,7 +57,6 @@ func startRelieving(b *branch) stage {
 	}
 	c := startConfirming(b).(*confirming)
 	c.Strains, c.Pump.HeldUntil = strains, -1
-	c.Pump.Sharing = nil // It moves the flows a little past an area's answer, which is onto the next step.
 	return c
 }
 

@@ -3,6 +3,8 @@ package method
 import (
 	"math"
 
+	"gonum.org/v1/gonum/floats"
+
 	"tieline/internal/method/table"
 )
 
@@ -20,13 +22,11 @@ func (m *market) valuation(multiplier float64) float64 {
 func (m *market) valueTraded() float64 {
 	const shareUnderLimits = 0.2 // Shared limits shrink the trade, but not the costs that it stands for.
 	capacityMW, share, value := 1.0, m.settings.Price.LeastTradedShare, m.valueOfExports()
-	for _, a := range m.Areas {
-		capacityMW += a.CapacityMW
-	}
+	capacityMW += m.sum(func(a *area) float64 { return a.CapacityMW })
 	if len(m.coupling.Limits) > 0 {
 		share = shareUnderLimits
 	}
-	if !m.anywhere((*area).shortIn) {
+	if !m.short() {
 		value += m.valueOfSpikes() / m.settings.Price.ValuationRange
 	}
 	return max(value, share*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice/2)
@@ -34,37 +34,24 @@ func (m *market) valueTraded() float64 {
 
 // valueOfExports prices the areas' net exports, so flows round a loop do not count.
 func (m *market) valueOfExports() float64 {
-	value := 0.0
-	for _, a := range m.Areas {
-		if len(a.Ends) == 0 {
-			continue
-		}
-		for t := range m.coupling.Periods {
-			price := a.Terms.Multipliers.Net(t) / float64(a.Ties)
-			value += m.valuation(price) * m.tradedMW(a, t)
-		}
-	}
-	return value / 2
+	return m.sumOverPeriods(func(a *area, t int) float64 {
+		return m.valuation(a.Terms.Multipliers.Net(t)/float64(max(a.Ties, 1))) * m.tradedMW(a, t) / 2
+	})
 }
 
 // valueOfSpikes is what valueTraded leaves out where prices are over a hundred times the typical one. A quarter-hour at such a
 // price can be worth more than the rest of the day, and the solvers' own errors grow with it.
 func (m *market) valueOfSpikes() (value float64) {
 	spike := math.Pow(m.settings.Price.ValuationRange, 2) * m.TypicalPrice
-	for _, a := range m.Areas {
-		for t := range m.coupling.Periods {
-			value += max(m.usualPrice(a, a.Terms.Multipliers, t)-spike, 0) * m.tradedMW(a, t) / 2
-		}
-	}
-	return value
+	return m.sumOverPeriods(func(a *area, t int) float64 {
+		return max(m.usualPrice(a, a.Terms.Multipliers, t)-spike, 0) * m.tradedMW(a, t) / 2
+	})
 }
 
-// primalResidual is how far the areas are from their targets, in money.
+// primalResidual is how far the areas are from their targets, in money. A stand-in counts by its estimated gap instead,
+// since the split between its ties may cost nothing.
 func (m *market) primalResidual() float64 {
-	return m.sumOverEnds(func(a *area, i, t int) float64 {
-		if a.StandIn { // It counts by its estimated gap, since the split between its ties may cost nothing.
-			return 0
-		}
+	return m.with(m.chosen(called)).sumOverEnds(func(a *area, i, t int) float64 {
 		return m.valuation(a.Terms.Multipliers[i][t]) * math.Abs(a.offTargetMW(i, t))
 	})
 }
@@ -77,27 +64,13 @@ func (m *market) dualResidual() float64 {
 
 // optimalityResidual adds up how far each area's latest answer is from its best one, as it has proven.
 func (m *market) optimalityResidual() float64 {
-	sum := 0.0
-	for _, a := range m.Areas {
-		sum += a.Residual
-	}
-	return sum
+	return m.sum(func(a *area) float64 { return a.Residual })
 }
 
 // estimatedGap multiplies the primal residual by the dual one. A MW off target costs only as much as
 // the area's own price differs from its multiplier, so this follows the true gap as neither does alone.
-func (a *area) estimatedGap(i, t int) float64 {
-	return math.Abs(a.offTargetMW(i, t) * a.offPrice(i, t))
-}
-
-// estimatedGap sums that over the chosen areas.
 func (m *market) estimatedGap(chosen func(*area) bool) float64 {
-	return m.sumOverEnds(func(a *area, i, t int) float64 {
-		if !chosen(a) {
-			return 0
-		}
-		return a.estimatedGap(i, t)
-	})
+	return m.with(m.chosen(chosen)).sumOverEnds(func(a *area, i, t int) float64 { return math.Abs(a.offTargetMW(i, t) * a.offPrice(i, t)) })
 }
 
 func (a *area) offTargetMW(i, t int) float64 {
@@ -111,16 +84,26 @@ func (a *area) offPrice(i, t int) float64 {
 // within reports whether the area's latest exports are so near to its targets everywhere.
 func (a *area) within(mw float64) bool { return a.Terms.ExportsMW.Map(a.offTargetMW).Largest() <= mw }
 
-func (m *market) sumOverEnds(term func(a *area, i, t int) float64) float64 {
-	sum := 0.0
+func (m *market) sum(term func(*area) float64) (sum float64) {
 	for _, a := range m.Areas {
-		for i := range a.Ends {
-			for t := range m.coupling.Periods {
-				sum += term(a, i, t)
-			}
-		}
+		sum += term(a)
 	}
 	return sum
+}
+
+func (m *market) sumOverPeriods(term func(a *area, t int) float64) float64 {
+	return m.sum(func(a *area) float64 {
+		return floats.Sum(table.Row(m.coupling.Periods, func(t int) float64 { return term(a, t) }))
+	})
+}
+
+func (m *market) sumOverEnds(term func(a *area, i, t int) float64) float64 {
+	return m.sumOverPeriods(func(a *area, t int) (sum float64) {
+		for i := range a.Ends {
+			sum += term(a, i, t)
+		}
+		return sum
+	})
 }
 
 // mismatchesMW has the disagreement between the latest answers at the two ends of each tie.
@@ -135,10 +118,4 @@ func (m *market) mismatchesMW() table.Table {
 
 func (m *market) mismatchMW() float64 { return m.mismatchesMW().Largest() }
 
-func (m *market) totalMismatchMW() float64 {
-	sum := 0.0
-	for _, mw := range m.mismatchesMW().Flatten() {
-		sum += math.Abs(mw)
-	}
-	return sum
-}
+func (m *market) totalMismatchMW() float64 { return floats.Norm(m.mismatchesMW().Flatten(), 1) }

@@ -12,13 +12,9 @@ import (
 
 // Run is the state of one negotiation. It is not safe for concurrent use.
 type Run struct {
-	shared
 	// trace has the rounds that have ended since TakeTrace was last called.
 	trace []*pb.Progress_Sample
-}
 
-// shared is what all the branches of a run have in common.
-type shared struct {
 	Settings *Settings
 	Names    []string // of the areas
 	// HeldAreas are never called: see hold.go.
@@ -61,12 +57,12 @@ type shared struct {
 // New starts a negotiation.
 func New(problem Problem) *Run {
 	grid, settings := problem.Grid, cmp.Or(problem.Settings, DefaultSettings())
-	r := &Run{shared: shared{
+	r := &Run{
 		Settings: settings, Names: grid.GetAreas(), Coupling: coupling.New(grid, problem.FromPeriod, problem.Base...),
 		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
-		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())),
-	}}
+		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())), Rises: make([]float64, len(grid.GetAreas())),
+	}
 	for k, tie := range r.Coupling.RealTies() {
 		copy(r.PastMW[k], tie.FlowIn(problem.Base))
 	}
@@ -132,12 +128,6 @@ func (r *Run) mustEnd(b *branch) bool {
 		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough())
 }
 
-func (r *Run) stopSideBranches() {
-	for _, b := range r.Branches[1:] {
-		b.stop()
-	}
-}
-
 // StatesInUse names the states of an area that the run may come back to, however old they are.
 func (r *Run) StatesInUse(name string) (states []uint64) {
 	i := slices.Index(r.Names, name)
@@ -185,14 +175,12 @@ func (r *Run) startOver() {
 	} else {
 		m = r.Branches[0].Market
 	}
-	for _, b := range r.Branches {
-		b.stop()
-	}
+	stopAll(r.Branches)
 	m.forgetStates()
 	main := &branch{Market: m, Round: r.Round}
 	r.Branches, r.Equilibrium, r.Best, r.Attempts, r.SlowCalls, r.Repricing = []*branch{main}, nil, nil, 0, slowCalls{}, false
 	r.link()
-	main.follow(stateLost)
+	main.follow(started)
 }
 
 // reprice starts over by choice. Nothing has been lost, so a client is not told that the run is back at its first stage.

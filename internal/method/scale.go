@@ -3,6 +3,8 @@ package method
 import (
 	"cmp"
 	"math"
+
+	pb "tieline/internal/gen/tieline/v1"
 )
 
 // The typical price sets the money scale: the weights open from it, and the tests measure against it. On a scale that is
@@ -25,7 +27,7 @@ func (p *pricing) correctScale(b *branch) {
 	r, m := b.run, b.Market
 	inherited, guessed := r.Base.Warm && r.SlowCalls.Count == 0 && !pricesHaveConverged(b), m.TypicalPrice == placeholderPrice
 	// The prices of a study without a solution grow on any scale.
-	balanced := func() bool { return p.flowsMeet(b) && !m.anywhere((*area).shortIn) }
+	balanced := func() bool { return p.flowsMeet(b) && !m.short() }
 	switch factor := r.Settings.Warm.MisleadingFactor; {
 	case inherited && math.Abs(math.Log(m.quotedPrice()/m.TypicalPrice)) > math.Log(factor):
 		for _, a := range m.Areas {
@@ -80,4 +82,41 @@ func (m *market) largestPrice() (largest float64) {
 // pricesExceed reports whether some multiplier has reached so many typical prices.
 func (m *market) pricesExceed(typicalPrices float64) bool {
 	return m.largestPrice() >= typicalPrices*m.TypicalPrice
+}
+
+// quoting is the first stage of a cold run. Every area answers on its own terms, and the prices that
+// they quote set the money scale, so that none has to be configured.
+type quoting struct{}
+
+func knowsNoPrices(b *branch) bool { return b.Market.TypicalPrice == 0 }
+
+func startQuoting(*branch) stage { return &quoting{} }
+
+func (*quoting) name() stageName { return quoteStage }
+
+func (*quoting) step(b *branch) event {
+	m := b.Market
+	if b.StageRounds == 0 {
+		b.askOnly(func(a *area) bool { return a.IntegerOnly || !b.run.Budget.wasSlow(a.Index) }, func(a *area) *pb.Task {
+			targetsMW := m.coupling.Exports(a.Index, m.FlowsMW)
+			return &pb.Task{Kind: &pb.Task_Quote{Quote: &pb.QuoteTask{TargetsMw: targetsMW.Flatten()}}}
+		})
+		return pending
+	}
+	b.run.rescale(m, m.quotedPrice())
+	chooseStandIns(b)
+	m.clear()
+	return finished
+}
+
+func (*quoting) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {
+	b.Market.record(a, answer)
+	a.Curve, a.Known = a.Latest, true
+}
+
+func (m *market) openPenalties() {
+	for _, a := range m.Areas {
+		opening := m.openingWeight(a)
+		m.setPenalty(a, func(int) (net, split float64) { return opening, m.settings.Penalty.OpeningSplitShare * opening })
+	}
 }

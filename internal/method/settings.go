@@ -18,7 +18,6 @@ type Settings struct {
 	SlowAreas SlowAreaSettings
 
 	IntegerOnly IntegerOnlySettings
-	Sharing     SharingSettings
 	Kirchhoff   KirchhoffSettings
 }
 
@@ -161,9 +160,8 @@ type ImproveSettings struct {
 	MostTime, UsualTime   time.Duration
 	UsualRounds           int
 	UsualShare, MostShare float64
-	// WholeShare of the moves decide all periods afresh. The others have a window of between these shares of
-	// them, about a period that is drawn in proportion to this power of its departure from the relaxation.
-	WholeShare, ShortestWindow, LongestWindow, Focus float64
+	// A move decides a window of periods afresh, whose length is drawn between these multiples of the horizon.
+	ShortestWindow, LongestWindow float64
 	// In this share of the moves an area reverses a decision.
 	ReverseShare float64
 	// Outside the window the penalties are this many times stiffer, since no unit can respond there.
@@ -198,10 +196,9 @@ type WarmSettings struct {
 	// The remaining periods may hold the second number times their even share of the base's own gap.
 	WorthwhileSaving, UnevenGap float64
 	// New plans for those flows are tried if their estimated gap is within this share of the allowed one. They
-	// are given up after so many rounds, or at this many times the allowed gap.
-	HoldingShare   float64
-	HoldingRounds  int
-	HopelessFactor float64
+	// are given up after so many rounds.
+	HoldingShare  float64
+	HoldingRounds int
 	// An area looks for a better unit commitment wherever the flows cost it more than the first number of usual
 	// prices beyond the border's. It then meets them for a premium of the second.
 	TrialPremium, HoldingPremium float64
@@ -232,11 +229,10 @@ type TimeSettings struct {
 // SlowAreaSettings say which areas are slow, and how the run goes on round them. See
 // journal/plan-first.md.
 type SlowAreaSettings struct {
-	// An area is slow if its calls make a round this many times as long as it would otherwise be, unless a call is brief
-	// both by the clock and as a share of the run's time. After OverdueCall its first call is not waited for.
+	// An area is slow if its calls make a round this many times as long as it would otherwise be, unless a call is brief.
+	// After OverdueCall its first call is not waited for.
 	Factor                 float64
 	BriefCall, OverdueCall time.Duration
-	BriefCallsInRun        int
 	// The others begin to price once its quote has made the first round this many times as long.
 	LagFactor float64
 	// No run can wait for a LongCall in every round, so one such call is evidence enough, at LongFactor.
@@ -250,11 +246,6 @@ type SlowAreaSettings struct {
 	MostStaleness            int
 	// It is not called again while that distance is within this share of the value traded.
 	MostDistance float64
-	// After the first number of calls that brought it no nearer, its plans become plain rounds of ADMM, which
-	// are slower but do not swing. After the second, the run waits for it in every round.
-	SetbacksBeforeRounds, MostSetbacks int
-	// It waits only if it has the time for so many rounds at that pace.
-	WaitingRounds int
 	// An area that has lost this share of the value traded by closing a mismatch is relieved.
 	StrainShare float64
 	// Its first terms are this much softer than the others' curve, since it may have far to go.
@@ -298,24 +289,6 @@ type IntegerOnlySettings struct {
 	// An area confirms first under a premium of one typical price. The next makes the remaining mismatch worth
 	// FirmShare of the value traded, but is at most MostPremium, since an engine may lose its accuracy.
 	FirmShare, MostPremium float64
-	// A further attempt begins with so many rounds, and successive ones with these multiples of the weights.
-	ReplanningRounds int
-	Stiffness        []float64
-	// Where calls are quick, one attempt in so many is of this kind.
-	ReplanEvery int
-}
-
-// SharingSettings are for sharing a mismatch among several engines while they confirm. See sharing.go.
-type SharingSettings struct {
-	// After so many strokes the pump takes over, since only its jumps find a unit commitment that is hard to hit.
-	MostStrokes int
-	// An area's reluctance to change its net export is this power of its weight over the softest, up to
-	// MostStiffness. On one tie it is TieShare. Each miss multiplies them by NetFirming and TieFirming.
-	WeightPower, MostStiffness, TieShare, NetFirming, TieFirming float64
-	// An engine whose calls are dear is this many times as reluctant as another area.
-	EngineSlope float64
-	// An area that missed is eased by this share of its miss.
-	Beyond float64
 }
 
 // KirchhoffSettings are for ties that have a reactance. See journal/loop-law.md.
@@ -336,28 +309,12 @@ type KirchhoffSettings struct {
 	// an area that rounds would count on flows that the law does not allow. A full line can have a very high true
 	// price, so theirs are tempered less than in FixSettings.
 	FixStiffness, TemperedPrices float64
-	// Settling goes on for up to SettleRounds until such areas are within StuckMW of all their targets, and
-	// the weights grow by SettleGrowth in each further round.
+	// Settling goes on for up to so many rounds, until such areas are within StuckMW of all their targets.
 	SettleRounds int
-	SettleGrowth float64
-	// A run without an agreement resumes it so often, each time after the strict rounds of confirming.
-	Resumptions int
 	// While confirming, the premium on a market flow is this share of that on an export.
 	PremiumShare float64
-	// The pump leaves a period alone whose physical flows are so near to its schedule.
-	NearMW float64
-	// Otherwise a market flow counts this many times as much as a net export in the search for the nearest flows
-	// that obey the law, and each counts Firming times more with every round in which its area missed it.
-	MarketFirmness, Firming float64
-	// That search also keeps CutMarginMW within a period's last MostCuts cuts, each of which counts CutFirmness.
-	// A missed market flow gives a cut only once its period has been open for MissesBeforeCuts rounds.
-	MostCuts, MissesBeforeCuts int
-	CutMarginMW, CutFirmness   float64
-	// A slow area's terms weigh each tie and each market flow at these multiples of its net export. After its
-	// last plan, its stand-in is PlanFirmness times stiffer.
-	PlanSplit, PlanSteering, PlanFirmness float64
-	// It is asked to confirm before the others have quite closed, up to so many times in an attempt.
-	MostSlowConfirmations int
+	// A slow area's terms weigh each tie and each market flow at these multiples of its net export.
+	PlanSplit, PlanSteering float64
 	// In place of the UsualTime, a run may improve for ImprovingTime, or for so many times as long as its first
 	// agreement took. Much of a gap round loops is the relaxation's own, so it stays wide whatever is found.
 	ImprovingTime   time.Duration
@@ -392,29 +349,26 @@ func DefaultSettings() *Settings {
 		Improve: ImproveSettings{
 			NarrowGap: 3e-3, WideGap: 5e-3, SideAttempts: 5, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
 			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, UsualShare: 0.25, MostShare: 0.57,
-			WholeShare: 0.35, ShortestWindow: 0.15, LongestWindow: 0.6, Focus: 2, ReverseShare: 0.6, KeptStiffness: 10,
+			ShortestWindow: 0.15, LongestWindow: 2.5, ReverseShare: 0.6, KeptStiffness: 10,
 			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
 		},
 		Offers: OfferSettings{Levels: 16, HighestFactor: 200, LowestPrices: 3, Share: 0.85, MostInTurn: 4, FailuresAnArea: 25, MostAreas: 16, Sweeps: 4},
-		Warm:   WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, HopelessFactor: 2, TrialPremium: 0.2, HoldingPremium: 20, WeightRange: 10, MisleadingFactor: 4},
+		Warm:   WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, TrialPremium: 0.2, HoldingPremium: 20, WeightRange: 10, MisleadingFactor: 4},
 		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
 		SlowAreas: SlowAreaSettings{
-			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, BriefCallsInRun: 150, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
-			MostDistance: 2e-3, MostSetbacks: 4, WaitingRounds: 20, StrainShare: 0.01, SetbacksBeforeRounds: 1, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
+			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
+			MostDistance: 2e-3, StrainShare: 0.01, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
 			Premium: 30, HeldRounds: 6, ManyTies: 9, LongCall: 20 * time.Second, LongFactor: 3,
 		},
 		IntegerOnly: IntegerOnlySettings{
 			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Growth: 0.1,
 			MostLumps: 0.01, DualTolerance: 0.04, BalanceTolerance: 5e-4, LastingCalls: 3, LastingShare: 0.4, Convexity: 1.5, QuickRounds: 4, StrictCalls: 5, FirmShare: 4e-3, MostPremium: 3000,
-			ReplanningRounds: 2, Stiffness: []float64{0.1, 2, 0.5, 1, 0.25, 4}, ReplanEvery: 3,
 		},
-		Sharing: SharingSettings{MostStrokes: 9, WeightPower: 3, MostStiffness: 100, TieShare: 0.1, NetFirming: 1000, TieFirming: 100, EngineSlope: 30, Beyond: 0.1},
 		Kirchhoff: KirchhoffSettings{
 			OpeningSteering: 2, LeastSteering: 0.03, MostSteering: 100,
 			StuckMW: 1, StuckGrowth: 1.5, MostFirmness: 1e4, StrainingFirmness: 8, StrainingMW: 2,
 			ProvingSplit: 1e-3, ProvingClearings: 3, StrainingRounds: 160, FixStiffness: 5, TemperedPrices: 30,
-			SettleRounds: 30, Resumptions: 3, SettleGrowth: 1.05, PremiumShare: 0.1, NearMW: 4, MarketFirmness: 4, Firming: 4,
-			MostCuts: 12, MissesBeforeCuts: 2, CutMarginMW: 0.05, CutFirmness: 1e4, PlanSplit: 5, PlanSteering: 0.5, PlanFirmness: 3, MostSlowConfirmations: 6,
+			SettleRounds: 30, PremiumShare: 0.1, PlanSplit: 5, PlanSteering: 0.5,
 			ImprovingTime: 50 * time.Second, ImprovingFactor: 3,
 		},
 	}

@@ -2,7 +2,6 @@ package method
 
 import (
 	"math"
-	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -39,21 +38,6 @@ func startSettlingAgain(b *branch) stage {
 	return &settling{}
 }
 
-// worthResuming reports whether confirming is slow to close among networks on loops. Where many lines are
-// full, the pump zigzags between them for longer than ADMM needs.
-func worthResuming(b *branch) bool {
-	r, s := b.run, b.run.Settings.Kirchhoff
-	return r.Best == nil && b.Attempt.Settled != nil && b.Attempt.Resumed < s.Resumptions && b.StageRounds >= r.Settings.Confirm.StrictRounds &&
-		slices.ContainsFunc(b.Market.Areas, b.Market.steers) && b.Market.every(called) && r.Budget.affords(2*s.SettleRounds)
-}
-
-// resumeSettling goes on from the curves with which settling ended.
-func resumeSettling(b *branch) stage {
-	b.Attempt.Resumed++
-	b.Market = b.Market.withCurvesOf(b.Attempt.Settled)
-	return &settling{}
-}
-
 // withCurvesOf returns a copy of the market that has the supply curves of an earlier one.
 func (m *market) withCurvesOf(earlier []*area) *market {
 	other := m.copy()
@@ -80,18 +64,15 @@ func (s *settling) step(b *branch) event {
 	if b.Attempt.Number == 0 && rounds < r.Settings.Confirm.ExactRounds && m.estimatedGap(called) > settings.Tolerance*r.Equilibrium.ValueTraded {
 		done = done && (r.Budget.roundsAreLong() || r.within(m.with(b.Attempt.Fixed).gap(), r.Settings.Improve.NarrowGap))
 	}
-	if done && m.stillSteering(rounds, b.Attempt.Resumed) {
-		done = false
-		m.stiffen(r.Settings.Kirchhoff.SettleGrowth)
-		m.clear()
-	}
-	if done || !r.Budget.affords(settings.MostRounds) || turnedSlow(b) {
-		b.Attempt.Settled = m.copy().Areas
+	if done && !m.stillSteering(rounds, b.failedAttempts()) || !r.Budget.affords(settings.MostRounds) || turnedSlow(b) || m.every(standIn) {
 		return finished
 	}
-	b.ask(m.withTransits(func(a *area) *pb.Task {
+	b.ask(func(a *area) *pb.Task {
+		if a.StandIn {
+			return m.transitTask(a)
+		}
 		return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms()}}}
-	}))
+	})
 	return pending
 }
 

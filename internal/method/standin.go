@@ -17,30 +17,30 @@ func standIn(a *area) bool { return a.StandIn }
 
 func called(a *area) bool { return !a.StandIn }
 
+// explores reports whether an area's plans are only rounds of ADMM, which nobody will follow.
+func explores(a *area) bool { return a.IntegerOnly && a.ByRounds }
+
 func hasTangent(a *area) bool { return a.StandIn && a.Plan != nil && a.Plan.Bounded }
 
 // hasPlanToFollow reports whether the flows will be pinned to the area's latest plan, unless it is called again.
 func (a *area) hasPlanToFollow() bool {
-	return a.StandIn && a.Plan != nil && !(a.IntegerOnly && a.ByRounds)
+	return a.StandIn && a.Plan != nil && !explores(a)
 }
-
-// standInsAllowed is false once they have stopped bringing the flows together. The run then waits.
-func (r *Run) standInsAllowed() bool { return r.SlowCalls.Setbacks < r.Settings.SlowAreas.MostSetbacks }
 
 // chooseStandIns gives a stand-in to each area whose last call held the others up, or is still open.
 func chooseStandIns(b *branch) {
 	m := b.Market
 	for _, a := range m.Areas {
-		a.StandIn = a.IntegerOnly || b.Calls[a.Index] != nil || b.run.standInsAllowed() && b.run.Budget.wasSlow(a.Index)
+		a.StandIn = a.IntegerOnly || b.Calls[a.Index] != nil || b.run.Budget.wasSlow(a.Index)
 	}
 	// An area can be told how all the others would respond only if they are there to respond.
-	alone := len(slices.DeleteFunc(slices.Clone(m.Areas), called)) == 1 && b.run.standInsAllowed()
-	others := slices.DeleteFunc(slices.Clone(m.Areas), func(a *area) bool { return a.StandIn || !a.Known || len(a.Ends) == 0 })
+	alone := len(m.chosen(standIn)) == 1
+	others := m.chosen(func(a *area) bool { return called(a) && a.Known && len(a.Ends) > 0 })
 	for _, a := range m.Areas {
 		if !a.Known {
 			m.guessCurve(a, others)
 		}
-		swings := a.ByRounds || b.run.SlowCalls.Setbacks >= m.settings.SlowAreas.SetbacksBeforeRounds
+		swings := a.ByRounds || b.run.SlowCalls.Setback
 		if a.ByRounds = a.IntegerOnly && !alone || a.StandIn && swings; a.StandIn && !(a.ByRounds && a.Known) {
 			m.borrowWeights(a, others)
 		}
@@ -110,7 +110,9 @@ func (p *pricing) readyForPlans(b *branch) bool {
 	if slices.ContainsFunc(m.Areas, b.keepsUp) { // Whole plans never come to rest.
 		return p.Rounds >= s.MostStaleness || p.Rounds >= m.settings.IntegerOnly.QuickRounds && !plansAreNear(b)
 	}
-	rested := p.Rounds > max(1, b.run.Budget.freeRounds()) && m.estimatedGap(called) <= max(s.RestTolerance*m.valueTraded(), s.RestShare*m.estimatedGap(standIn))
+	// Bids describe the others better for each round, so they take those that are brief beside an engine's call.
+	free := slices.ContainsFunc(m.Areas, integerOnly) && float64(p.Rounds)*float64(b.run.Budget.roundTime()) <= m.settings.IntegerOnly.RestShare*float64(b.run.Budget.dearCall())
+	rested := p.Rounds > 1 && !free && m.estimatedGap(called) <= max(s.RestTolerance*m.valueTraded(), s.RestShare*m.estimatedGap(standIn))
 	return !m.every(called) && (p.Rounds >= s.MostStaleness || rested && !plansAreNear(b))
 }
 
@@ -119,15 +121,8 @@ func (p *pricing) readyForPlans(b *branch) bool {
 func (p *pricing) enginesAreDue(b *branch) bool {
 	budget := b.run.Budget
 	return budget.roundsAreLong() && slices.ContainsFunc(b.Market.Areas, func(a *area) bool {
-		return b.run.replans(a) && time.Duration(p.Rounds)*budget.lastRound() >= budget.Paces[a.Index].Last
+		return a.IntegerOnly && !b.run.isHeld(a.Index) && time.Duration(p.Rounds)*budget.lastRound() >= budget.Paces[a.Index].Last
 	}) && !plansAreNear(b)
-}
-
-// pin makes a slow area's plan its latest answer, and has the flows at its ties follow that.
-func (a *area) pin() {
-	p := a.Plan
-	a.Pinned, a.Latest.ExportsMW, a.Shortfall = true, p.ExportsMW, p.Shortfall
-	a.Residual, a.State, a.Confirmed = p.Residual, p.BoundState, p.Confirmed
 }
 
 // confirmedState names the state that has the area's confirmed plan. That of a bound has none.
@@ -142,11 +137,14 @@ func (a *area) confirmedState() uint64 {
 // ADMM, or whose calls are quick, will be called again to confirm, and keeps its stand-in until then.
 func pinPlans(b *branch) {
 	for _, a := range b.Market.Areas {
-		if a.StandIn {
-			a.pin()
-			if a.meshed() {
-				b.Market.followPlan(a)
-			}
+		if !a.StandIn {
+			continue
+		}
+		p := a.Plan
+		a.Pinned, a.Latest.ExportsMW, a.Shortfall = true, p.ExportsMW, p.Shortfall
+		if a.Residual, a.State, a.Confirmed = p.Residual, p.BoundState, p.Confirmed; a.meshed() { // No neighbour could follow its plan tie by tie.
+			a.Pinned, a.Curve.ExportsMW = false, a.withNetOf(a.Curve.ExportsMW, p.ExportsMW.Net)
+			b.Market.stiffenArea(a, b.run.Settings.Fix.RungStiffening)
 		}
 		if a.IntegerOnly && (a.ByRounds || !a.Confirmed || !b.run.Budget.dearToCall(a.Index)) {
 			a.Pinned, a.Confirmed, a.Shortfall = false, false, nil
@@ -172,7 +170,7 @@ func pinned(a *area) bool { return a.Pinned && (a.Confirmed || a.Plan == nil && 
 // have it done again and again. So each time the area must be twice as slow as the last.
 func turnedSlow(b *branch) bool {
 	r := b.run
-	return r.standInsAllowed() && slices.ContainsFunc(b.Market.Areas, func(a *area) bool {
+	return slices.ContainsFunc(b.Market.Areas, func(a *area) bool {
 		return called(a) && r.Budget.slow(a.Index) && r.Budget.Paces[a.Index].usual() > 2*r.SlowCalls.InterruptedAt
 	})
 }
@@ -194,8 +192,11 @@ func (b *branch) keepsUp(a *area) bool {
 
 // pricingTask is an area's part in a round of pricing, or nil.
 func (b *branch) pricingTask(a *area) *pb.Task {
-	if b.keepsUp(a) {
+	switch {
+	case called(a):
+		return priceTask(a)
+	case b.keepsUp(a):
 		return b.Market.planTask(a)
 	}
-	return b.Market.withTransits(priceTask)(a)
+	return b.Market.transitTask(a)
 }

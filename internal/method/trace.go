@@ -35,7 +35,7 @@ func (b *branch) beginRound(task *pb.Task) {
 		net, split = append(net, a.Penalty.Net...), append(split, a.Penalty.Split...)
 	}
 	b.Tracing = &pb.Progress_Sample{
-		Round: b.Round, Branch: b.Number, Stage: publicStages[b.Stage.name()], Task: KindOf(task),
+		Round: b.Round, Branch: b.Number, Stage: b.Stage.name().public(), Task: KindOf(task),
 		NetWeight: single(median(net)), TieWeight: single(median(split)),
 	}
 }

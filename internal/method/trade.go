@@ -42,7 +42,8 @@ func startTrading(b *branch) stage {
 		next.Order, next.Futile = []int{traders[failures].Index}, failures > 0
 	case random.Float64() < r.tradingShare(failures)*float64(len(traders))/float64(len(best.Areas)):
 		next.Order = r.drawNeighbours(best, traders[random.IntN(len(traders))], 2+random.IntN(s.MostInTurn-1), random)
-		from, until = r.drawTradingWindow(random)
+		// An offer counts on the same trade in all its free periods, so only a very short window shows what a start for one peak costs.
+		from, until = r.drawWindow(random, 1)
 		for _, a := range best.Areas { // With many units free, the trade will be near the relaxation's prices.
 			a.Curve.Multipliers = r.ownMultipliers(a)
 		}
@@ -61,14 +62,6 @@ func startTrading(b *branch) stage {
 func (r *Run) tradingShare(failures int) float64 {
 	s := r.Settings.Offers
 	return s.Share * (1 - float64(failures)/float64(len(r.Names)*s.FailuresAnArea))
-}
-
-// drawTradingWindow makes every order of length equally likely, up to twice the horizon. An offer counts on the same
-// trade in all its free periods, so only a very short window shows what it costs to start a unit for one peak.
-func (r *Run) drawTradingWindow(random *rand.Rand) (from, until int) {
-	// The cost of a scarce day lies in its dearest hours, so no price is capped here.
-	middle := r.drawPeriod(random, func(multiplier float64) float64 { return r.Equilibrium.Market.TypicalPrice + math.Abs(multiplier) })
-	return r.windowAbout(middle, int(math.Round(math.Pow(2*float64(r.Coupling.Periods), random.Float64()))))
 }
 
 // confirmTrades goes straight to the flows at which the offers clear. Those respect the limits of every area's
@@ -146,12 +139,7 @@ func (s *trading) giveTurn(b *branch) {
 	s.Order, othersMW[next.Index] = s.Order[1:], nil
 	offer := b.run.offerTask(next)
 	offer.FreePeriods, offer.Bids = s.FreePeriods, b.netBids(next, othersMW)
-	b.ask(func(a *area) *pb.Task {
-		if a != next {
-			return nil
-		}
-		return &pb.Task{Kind: &pb.Task_Offer{Offer: offer}}
-	})
+	b.askOnly(func(a *area) bool { return a == next }, func(*area) *pb.Task { return &pb.Task{Kind: &pb.Task_Offer{Offer: offer}} })
 }
 
 func (s *trading) learn(b *branch, a *area, _ *pb.Task, answer *pb.Answer) {

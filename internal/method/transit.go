@@ -17,7 +17,7 @@ func (m *market) passesTransit(a *area, t int) bool {
 	if !a.StandIn || a.Plan == nil || a.IntegerOnly || a.meshed() || a.Ties < 2 {
 		return false
 	}
-	return (a.Confirmed || !a.Pinned && a.Plan.Confirmed) && slices.Max(a.Junctions[t]) == 0
+	return (a.Confirmed || !a.Pinned && a.Plan.Confirmed) && len(a.Junctions[t]) > 0 && slices.Max(a.Junctions[t]) == 0
 }
 
 func (a *area) plannedMW() table.Table {
@@ -25,16 +25,6 @@ func (a *area) plannedMW() table.Table {
 		return a.Latest.ExportsMW
 	}
 	return a.Plan.ExportsMW
-}
-
-// withTransits gives the slow areas a part in a round in which only the others are called.
-func (m *market) withTransits(taskFor func(*area) *pb.Task) func(*area) *pb.Task {
-	return func(a *area) *pb.Task {
-		if a.StandIn {
-			return m.transitTask(a)
-		}
-		return taskFor(a)
-	}
 }
 
 // transitTask returns nil unless the targets ask the area for a new transit.
@@ -50,13 +40,7 @@ func (m *market) transitTask(a *area) *pb.Task {
 
 // dividedLikeTargets keeps the net of some exports. Where the area passes transits, all its ties are equally far off target.
 func (m *market) dividedLikeTargets(a *area, exportsMW table.Table) table.Table {
-	targetsMW := a.Terms.ExportsMW
-	return exportsMW.Map(func(i, t int) float64 {
-		if !m.passesTransit(a, t) {
-			return exportsMW[i][t]
-		}
-		return targetsMW[i][t] + (exportsMW.Net(t)-targetsMW.Net(t))/float64(a.Ties)
-	})
+	return splice(func(t int) bool { return m.passesTransit(a, t) }, a.withNetOf(a.Terms.ExportsMW, exportsMW.Net), exportsMW)
 }
 
 // nearlyVertical is a slope that holds a pinned area's net export, since all the others give way more readily.
@@ -94,10 +78,7 @@ func (a *area) stopTransits(in func(t int) bool) {
 	a.Junctions = slices.Clone(a.Junctions)
 	for t := range a.Junctions {
 		if in(t) {
-			a.Junctions[t] = make([]int, len(a.Ends))
-			for i := range a.Ends {
-				a.Junctions[t][i] = i
-			}
+			a.Junctions[t] = nil
 		}
 	}
 }

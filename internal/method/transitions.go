@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"fmt"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -37,16 +38,13 @@ type event int
 
 const (
 	pending    event = iota // the stage goes on
-	started                 // the run is new
+	started                 // the run is new, or has started over
 	finished                // the stage has done what it is for
 	needsPlans              // the slow areas must be heard, or the base version's flows need new plans
-	replanned               // the integer-only areas have new plans for an attempt
 	slowed                  // an area has turned slow
 	declined                // no area makes an offer
-	unsettled               // the flows are too far apart for the pump
 	strained                // an area has closed a mismatch dearly, and a slow one may do it for less
 	stuck                   // these unit commitments cannot be brought to agree
-	stateLost               // an area no longer has something that it computed for this run
 )
 
 // A transition leads to a new stage, or ends the branch if `to` returns nil.
@@ -61,7 +59,7 @@ type transition struct {
 var transitions = []transition{
 	{anyStage, started, needsSurvey, startSurveying},
 	{anyStage, started, knowsNoPrices, startQuoting},
-	{anyStage, started, baseMayStand, startKeeping},
+	{anyStage, started, opensWithBase, startKeeping},
 	{anyStage, started, always, startPricing},
 
 	{quoteStage, finished, always, startPricing},
@@ -78,19 +76,14 @@ var transitions = []transition{
 	{priceStage, finished, always, startAttempt},
 
 	{planStage, finished, always, startPricing},
-	{planStage, replanned, always, startCommitting},
 
 	{probeStage, finished, always, startPricing},
 
 	{fixStage, slowed, (*branch).isMain, interruptAttempt},
 	{fixStage, slowed, always, endBranch},
-	{fixStage, stuck, worthAnotherAttempt, startMoreAttempts},
-	{fixStage, stuck, always, endBranch},
 	{fixStage, finished, always, startSettling},
 
 	{tradeStage, declined, always, startDiving},
-	{tradeStage, stuck, worthAnotherAttempt, startMoreAttempts},
-	{tradeStage, stuck, always, endBranch},
 	{tradeStage, finished, always, confirmTrades},
 
 	{settleStage, finished, always, startConfirming},
@@ -103,18 +96,14 @@ var transitions = []transition{
 	{confirmStage, finished, worthAnotherAttempt, startMoreAttempts},
 	{confirmStage, finished, always, endBranch},
 	{confirmStage, strained, always, startRelieving},
-	{confirmStage, unsettled, always, resumeSettling},
 	{confirmStage, stuck, holding, negotiate},
 	{confirmStage, stuck, twinsHaveFailed, priceWithoutTwins},
 	{confirmStage, stuck, mayRepairBase, startRepairing},
-	{confirmStage, stuck, worthAnotherAttempt, startMoreAttempts},
-	{confirmStage, stuck, always, endBranch},
+
+	{anyStage, stuck, worthAnotherAttempt, startMoreAttempts},
+	{anyStage, stuck, always, endBranch},
 
 	{appraiseStage, finished, always, endRun},
-
-	{anyStage, stateLost, needsSurvey, startSurveying},
-	{anyStage, stateLost, knowsNoPrices, startQuoting},
-	{anyStage, stateLost, always, startPricing},
 }
 
 func always(*branch) bool { return true }
@@ -128,9 +117,7 @@ func endBranch(b *branch) stage {
 }
 
 func endRun(b *branch) stage {
-	for _, other := range b.run.Branches {
-		other.stop()
-	}
+	stopAll(b.run.Branches)
 	return nil
 }
 
@@ -144,25 +131,19 @@ func next(b *branch, e event) stage {
 	panic(fmt.Sprintf("method: stage %d has no transition for event %d", b.Stage.name(), e))
 }
 
-// publicStages are the stages as a client is told them.
-var publicStages = map[stageName]pb.Progress_Stage{
-	surveyStage:   pb.Progress_STAGE_PRICE,
-	quoteStage:    pb.Progress_STAGE_PRICE,
-	keepStage:     pb.Progress_STAGE_PRICE,
-	planStage:     pb.Progress_STAGE_PRICE,
-	priceStage:    pb.Progress_STAGE_PRICE,
-	fixStage:      pb.Progress_STAGE_FIX,
-	tradeStage:    pb.Progress_STAGE_FIX,
-	settleStage:   pb.Progress_STAGE_SETTLE,
-	confirmStage:  pb.Progress_STAGE_CONFIRM,
-	appraiseStage: pb.Progress_STAGE_CONFIRM,
+// public is the stage as a client is told it.
+func (s stageName) public() pb.Progress_Stage {
+	return cmp.Or(map[stageName]pb.Progress_Stage{
+		fixStage: pb.Progress_STAGE_FIX, tradeStage: pb.Progress_STAGE_FIX, settleStage: pb.Progress_STAGE_SETTLE,
+		confirmStage: pb.Progress_STAGE_CONFIRM, appraiseStage: pb.Progress_STAGE_CONFIRM,
+	}[s], pb.Progress_STAGE_PRICE)
 }
 
 // publicStage returns to pricing only if the run has had to start over. So holding the base version's flows
 // counts as pricing, and taking up the prices again after an attempt counts as committing.
 func (r *Run) publicStage() pb.Progress_Stage {
 	main := r.Branches[0]
-	switch stage := publicStages[main.Stage.name()]; {
+	switch stage := main.Stage.name().public(); {
 	case stage != pb.Progress_STAGE_PRICE && !holding(main):
 		return stage
 	case r.Attempts > 0 || r.Repricing:

@@ -42,7 +42,7 @@ func (w walls) with(a *area, task *pb.ConfirmTask, firm bool) walls {
 		}
 		if strained {
 			floats.Scale(1/floats.Norm(normal, math.Inf(1)), normal)
-			cut := coupling.Wall{Cut: coupling.Cut{Area: a.Index, Normal: normal, MostMW: floats.Dot(normal, exportsMW)}, Give: strainedGive}
+			cut := coupling.Wall{Area: a.Index, Normal: normal, MostMW: floats.Dot(normal, exportsMW), Give: strainedGive}
 			if missedMW > 0 {
 				cut.Give, cut.Firm = missedGive, firm
 				cut.MostMW -= min(wallMarginMW+wallShare*missedMW, mostWallMarginMW)
@@ -56,18 +56,22 @@ func (w walls) with(a *area, task *pb.ConfirmTask, firm bool) walls {
 // nearest returns the flows inside the walls that cost least to move to from the anchor. Walls may contradict each other
 // or the ties' limits, and then give way.
 func (w walls) nearest(m *market, anchorMW table.Table) table.Table {
-	const splitShare, clearings = 0.1, 8
+	anchored := func(a *area) table.Table { return m.coupling.Exports(a.Index, anchorMW) }
+	return w.clear(m, anchorMW, anchored, func(a *area, _ int) float64 { return m.openingWeight(a) })
+}
+
+// clear takes curves without prices, whose slopes say how unwilling each area is to leave some exports.
+func (w walls) clear(m *market, startMW table.Table, exportsMW func(*area) table.Table, slope func(a *area, t int) float64) table.Table {
+	const clearings = 8
 	curves := make([]coupling.Curve, len(m.Areas))
 	for i, a := range m.Areas {
-		slope := m.openingWeight(a)
-		curves[i] = coupling.Curve{
-			ExportsMW: m.coupling.Exports(i, anchorMW), Multipliers: table.Zeros(a.Ties, len(w)),
-			Net: slices.Repeat([]float64{slope}, len(w)), Split: slices.Repeat([]float64{splitShare * slope}, len(w)),
-		}
+		net := table.Row(len(w), func(t int) float64 { return slope(a, t) })
+		split := table.Row(len(w), func(t int) float64 { return m.settings.SlowAreas.SplitShare * net[t] })
+		curves[i] = coupling.Curve{ExportsMW: exportsMW(a), Multipliers: table.Zeros(a.Ties, len(w)), Net: net, Own: slices.Repeat(table.Table{split}, a.Ties)}
 	}
-	walled, flowsMW, rents := m.coupling.Within(w), anchorMW, table.Table(nil)
+	walled, flowsMW, rents := m.coupling.Within(w), startMW, table.Table(nil)
 	for range clearings { // Where ramps bind, each is a step of an iteration.
-		flowsMW, rents = walled.ClearAgain(curves, flowsMW, rents)
+		flowsMW, rents = walled.Clear(curves, flowsMW, rents)
 	}
 	return m.coupling.Project(flowsMW)
 }
@@ -94,4 +98,32 @@ func (w walls) yielder(m *market, flowsMW table.Table) (yielder *area) {
 		}
 	}
 	return yielder
+}
+
+// The pump hands a mismatch from one area to its neighbour, a round at a time. In a scarce hour most areas have nothing to
+// spare, so it wanders for many rounds, and that is too long if each is a call to an engine. So where engines must be called
+// again anyway, the mismatch is shared at once, within the walls that the areas have shown.
+
+// dearEngine reports whether an area is to confirm after plans that were only rounds of ADMM.
+func dearEngine(a *area) bool { return explores(a) && a.Pinned }
+
+// shares reports whether engines must be called again: two of them disagree, or the others have failed to follow them.
+// In the end the pump takes over, since only its jumps find a unit commitment that is hard to hit.
+func (p *pump) shares(b *branch, mismatchesMW table.Table) bool {
+	m, due := b.Market, b.StageRounds > p.HeldUntil
+	for k, tie := range m.coupling.Ties {
+		due = due || dearEngine(m.Areas[tie.Sides[0].Area]) && dearEngine(m.Areas[tie.Sides[1].Area]) && mismatchesMW[k:k+1].Largest() > toleratedMW
+	}
+	return p.Walls != nil && due && b.StageRounds < m.settings.Confirm.Patience
+}
+
+// sharedMW returns the flows that are nearest to the areas' latest exports. Quick areas take the most, and then those with
+// soft weights, whose supply was still following the price.
+func (p *pump) sharedMW(m *market) table.Table {
+	return p.Walls.clear(m, m.FlowsMW, func(a *area) table.Table { return a.Latest.ExportsMW }, func(a *area, t int) float64 {
+		if a.Pinned {
+			return m.settings.SlowAreas.Premium * a.Penalty.Net[t]
+		}
+		return a.Penalty.Net[t]
+	})
 }

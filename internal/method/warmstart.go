@@ -20,7 +20,7 @@ type warmStart struct {
 	Areas               []warmArea
 	// Narrowed says that tighter bounds made its gap good enough.
 	Narrowed bool
-	// ForcedMW is empty in a version of an earlier release. See loopsWereForced.
+	// ForcedMW is empty in a version of an earlier release. See forcedMW.
 	ForcedMW []float64
 }
 
@@ -54,16 +54,17 @@ type inheritance struct {
 	Narrowed bool
 	// FlowsMW are the base's flows, or nil if they break today's limits or have loops that can now go.
 	FlowsMW table.Table
-	// Fell says that one of its plans no longer stands. Held says that the areas have since tried new plans
+	// Tried says that its plans have been checked, and Fell that one no longer stands. Held says that the areas have since tried new plans
 	// for those flows, and Repaired that they have gone back to them after an attempt.
-	Fell, Held, Repaired bool
+	Tried, Fell, Held, Repaired bool
 }
 
 func (r *Run) warmStart() []byte {
 	e := r.Equilibrium
 	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice}
 	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
-	warm.ForcedMW, warm.Narrowed = r.lastingForcedMW(), r.Best != nil && r.Best.Unavoidable > 0 && !r.gapIsWide()
+	// Ramps from a past that this run has only kept force nothing on a run that opens those periods again.
+	warm.ForcedMW, warm.Narrowed = r.forcedMW(r.FromPeriod == 0), r.Best != nil && r.Best.Unavoidable > 0 && !r.gapIsWide()
 	prices := e.Prices
 	if slices.ContainsFunc(e.Market.Areas, hasTangent) { // Those suit only that plan.
 		prices = e.Market.provingPrices(r.Settings.Price.ZoneSpreads[0], func(*area) bool { return false })
@@ -76,7 +77,7 @@ func (r *Run) warmStart() []byte {
 	}
 	for _, a := range e.Market.Areas {
 		warm.Areas = append(warm.Areas, warmArea{
-			r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty, r.Budget.Paces[a.Index].usual(), a.IntegerOnly, r.rises()[a.Index],
+			r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty, r.Budget.Paces[a.Index].usual(), a.IntegerOnly, r.Rises[a.Index],
 		})
 	}
 	return encode(warm)
@@ -117,7 +118,7 @@ func (r *Run) inherit(problem Problem, m *market) {
 	}
 	for _, was := range warm.Areas {
 		if i := slices.Index(r.Names, was.Name); i >= 0 {
-			r.Budget.Paces[i] = pace{Last: was.Call, Counted: [2]time.Duration{was.Call, was.Call}}
+			r.Budget.Paces[i] = pace{Last: was.Call, Counted: [2]time.Duration{was.Call, was.Call}, Engine: was.IntegerOnly}
 			m.Areas[i].IntegerOnly = was.IntegerOnly
 		}
 	}
@@ -125,67 +126,42 @@ func (r *Run) inherit(problem Problem, m *market) {
 	if m.every(func(a *area) bool { return a.CapacityMW == 0 }) || skipped < 0 || warm.Periods-skipped != r.Coupling.Periods {
 		return
 	}
-	if len(warm.ForcedMW) > 0 && r.loopsWereForced(warm.ForcedMW[skipped:]) {
+	if len(warm.ForcedMW) > 0 && slices.Max(table.Table{warm.ForcedMW[skipped:]}.Minus(table.Table{r.forcedMW(true)})[0]) > toleratedMW {
 		r.Base.FlowsMW = nil
 	}
-	prices, areas := r.inheritedPrices(warm, skipped), r.inheritedAreas(warm, m, skipped)
-	if prices == nil || areas == nil {
+	all, complete := warm.series(), true
+	series := func(quantity, area, tie string) []float64 {
+		if was := all[seriesName{quantity, area, tie}]; was != nil {
+			return (*was)[skipped:]
+		}
+		complete = complete && quantity == "limit price"
+		return make([]float64, r.Coupling.Periods)
+	}
+	prices, curves, penalties := table.Table{}, make([]point, len(m.Areas)), make([]penalty, len(m.Areas))
+	for _, tie := range r.Coupling.Ties {
+		prices = append(prices, series("price", "", tie.Name))
+	}
+	for _, limit := range r.Coupling.Limits {
+		prices = append(prices, series("limit price", "", limit.Name))
+	}
+	for i, name := range r.Names {
+		penalties[i] = penalty{series("net weight", name, ""), series("split weight", name, "")}
+		for _, tie := range r.tieNames(m.Areas[i]) {
+			curves[i] = point{append(curves[i].ExportsMW, series("exports", name, tie)), append(curves[i].Multipliers, series("multipliers", name, tie))}
+		}
+	}
+	if !complete {
 		return
 	}
-	r.Base.Warm, r.Base.Prices, m.TypicalPrice = true, prices, warm.TypicalPrice
+	r.Base.Warm, r.Base.Prices, r.Base.Narrowed, m.TypicalPrice = true, prices, warm.Narrowed, warm.TypicalPrice
 	r.Base.AttainedGap, r.Base.AttainedPeriods = warm.AttainedGap, cmp.Or(warm.AttainedPeriods, warm.Periods)
-	r.Base.Narrowed = warm.Narrowed
-	r.inheritRises(areas, warm.TypicalPrice)
 	for i, a := range m.Areas {
-		was, opening := areas[i], m.openingWeight(a)
-		low, high := opening/r.Settings.Warm.WeightRange, opening*r.Settings.Warm.WeightRange
-		a.Curve, a.Latest, a.Known = was.Curve, was.Curve, true
+		low, high := m.openingWeight(a)/r.Settings.Warm.WeightRange, m.openingWeight(a)*r.Settings.Warm.WeightRange
+		a.Curve, a.Latest, a.Known = curves[i], curves[i], true
 		m.setPenalty(a, func(t int) (net, split float64) {
-			return table.Clamp(was.Penalty.Net[skipped+t], low, high), min(was.Penalty.Split[skipped+t], high)
+			return table.Clamp(penalties[i].Net[t], low, high), min(penalties[i].Split[t], high)
 		})
 	}
 	m.clear()
-}
-
-// inheritedPrices returns the multipliers at which the base proved its bound, or nil if a tie is new.
-func (r *Run) inheritedPrices(warm *warmStart, skipped int) table.Table {
-	var prices table.Table
-	for _, tie := range r.Coupling.Ties {
-		k := slices.IndexFunc(warm.Prices, func(was warmTie) bool { return was.Name == tie.Name })
-		if k < 0 {
-			return nil
-		}
-		prices = append(prices, warm.Prices[k].Multipliers[skipped:])
-	}
-	for _, limit := range r.Coupling.Limits {
-		prices = append(prices, make([]float64, r.Coupling.Periods))
-		if l := slices.IndexFunc(warm.LimitPrices, func(was warmTie) bool { return was.Name == limit.Name }); l >= 0 {
-			copy(prices[len(prices)-1], warm.LimitPrices[l].Multipliers[skipped:])
-		}
-	}
-	return prices
-}
-
-// inheritedAreas returns each area with a curve for today's ties and periods, or nil if an area or one
-// of its ends is new.
-func (r *Run) inheritedAreas(warm *warmStart, m *market, skipped int) []warmArea {
-	var areas []warmArea
-	for _, a := range m.Areas {
-		n := slices.IndexFunc(warm.Areas, func(was warmArea) bool { return was.Name == r.Names[a.Index] })
-		if n < 0 {
-			return nil
-		}
-		was, curve := warm.Areas[n], point{}
-		for _, name := range r.tieNames(a) {
-			i := slices.Index(was.Ties, name)
-			if i < 0 {
-				return nil
-			}
-			curve.ExportsMW = append(curve.ExportsMW, was.Curve.ExportsMW[i][skipped:])
-			curve.Multipliers = append(curve.Multipliers, was.Curve.Multipliers[i][skipped:])
-		}
-		was.Curve = curve
-		areas = append(areas, was)
-	}
-	return areas
+	r.inheritRises(warm, max(m.largestPrice(), m.TypicalPrice))
 }

@@ -6,7 +6,6 @@ import (
 
 	"gonum.org/v1/gonum/floats"
 
-	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -56,7 +55,6 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 		}
 		z.joinAlike(prices, spread, false)
 		z.joinAlike(prices, spread, true)
-		z.levelUnlimited()
 		for k := range z.ties {
 			prices[k][t] = z.price(k)
 		}
@@ -143,71 +141,6 @@ func (z *zoning) join(k, other int, difference float64) {
 	}
 }
 
-// levelUnlimited moves the zones' prices as little as it can, so that no unlimited transit earns anything.
-func (z *zoning) levelUnlimited() {
-	var allowed table.Projector
-	for _, a := range z.Areas {
-		if a.Unlimited.Largest() <= z.settings.Price.SamePrice {
-			continue
-		}
-		if allowed == nil {
-			allowed = table.Identity(len(z.ties))
-		}
-		for _, transit := range z.freeUnlimited(a, z.t) {
-			byZone, earned := make([]float64, len(z.ties)), 0.0
-			for i, end := range a.Ends {
-				zone, _ := z.find(end.Tie)
-				byZone[zone.zone] += transit[i] / math.Sqrt(zone.weight)
-				earned += transit[i] * (z.price(end.Tie) + z.inland(a, i))
-			}
-			way := allowed.Exclude(byZone, z.settings.Price.SamePrice)
-			length := earned / floats.Dot(way, way)
-			for k, share := range way {
-				z.ties[k].price -= length * share / math.Sqrt(z.ties[k].weight)
-			}
-		}
-	}
-}
-
 func (m *market) alike(price, other, share float64) bool {
 	return math.Abs(price-other) <= share*max(math.Abs(price), m.TypicalPrice)
-}
-
-// unlimitedTransits projects onto the transits among an area's ties that have no practical limit. In a
-// network some of them may take three ties or more, and yet load no line that has a limit.
-func unlimitedTransits(c *coupling.Coupling, area int) table.Table {
-	ends := c.Ends[area]
-	transits := table.Identity(len(ends))
-	for i, end := range ends {
-		if tie := c.Ties[end.Tie]; !tie.IsUnlimited() || !tie.IsControllable() {
-			transits[i][i] = 0
-		}
-	}
-	transits.Exclude(slices.Repeat([]float64{1}, len(ends)), 0)
-	return table.Table(transits)
-}
-
-// freeUnlimited leaves out the transits over a tie that is full after all, since its price has a rent.
-func (m *market) freeUnlimited(a *area, t int) table.Table {
-	transits := table.Projector(a.Unlimited.Map(func(i, j int) float64 { return a.Unlimited[i][j] }))
-	for i, alone := range table.Identity(len(a.Ends)) {
-		if k := a.Ends[i].Tie; !m.coupling.Ties[k].IsFree(m.FlowsMW[k], t) {
-			transits.Exclude(alone, m.settings.Price.SamePrice)
-		}
-	}
-	return table.Table(transits)
-}
-
-// learnUnlimited drops the transits that earn something at the area's latest prices. At its own prices
-// no transit pays that it could extend for nothing, so its network must limit those.
-func (m *market) learnUnlimited(a *area) {
-	if a.Unlimited.Largest() == 0 {
-		return
-	}
-	transits := table.Projector(a.Unlimited.Map(func(i, j int) float64 { return a.Unlimited[i][j] }))
-	for t := range m.coupling.Periods {
-		prices := table.Of(1, len(a.Ends), func(_, i int) float64 { return a.Latest.Multipliers[i][t] })
-		transits.Exclude(prices[0], m.settings.Price.SamePrice*max(prices.Largest(), m.TypicalPrice))
-	}
-	a.Unlimited = table.Table(transits)
 }

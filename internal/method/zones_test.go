@@ -1,24 +1,11 @@
 package method
 
 import (
-	"math"
 	"testing"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
-	"tieline/internal/method/table"
 )
-
-// The hub's three ties have no limit. Its one limited line carries nothing if it imports 2 MW on the
-// second tie and exports 1 MW on each of the others, so the second's price must be the mean of theirs.
-func TestNoTransitThatANetworkLeavesUnlimitedEarnsAnythingInABound(t *testing.T) {
-	m := hubMarket(3, 1e9)
-	m.quote([]float64{-20, -30, -40}, []float64{-20.2}, []float64{-30.4}, []float64{-39.8})
-	prices := m.provingPrices(0.01, hasTangent)
-	if earned := 1e9 * prices.Dot(table.Table{{1}, {-2}, {1}}); math.Abs(earned) > 0.01 || math.Abs(prices[0][0]+20) > 0.3 {
-		t.Errorf("at the prices %v the hub would earn %g", prices, earned)
-	}
-}
 
 // A study in kW has limits that look like none, and yet are reached.
 func TestAFullTieKeepsItsRentHoweverHighItsLimit(t *testing.T) {

@@ -307,8 +307,8 @@ def test_a_scarce_hour_is_priced_within_twenty_calls(
 
 @pytest.mark.xfail(
     strict=True,
-    raises=AssertionError,
-    reason="known issue H19: among a few large units, slow engines have no calls left to improve",
+    raises=RefusedError,
+    reason="known issue H19: a lack that whole units cause is priced like that of a scarce hour",
 )
 def test_three_engines_with_large_units_agree_within_twenty_calls(negotiator: Path) -> None:
     lumpy = load_study(Path(__file__).parent / "lumpy-engines")

@@ -1,21 +1,16 @@
 // Package book trades the areas' stepped offers over the ties, in one period. That is a minimum-cost flow with
 // convex costs at the nodes and none on the arcs, so it is solved by augmenting paths from the cheapest seller to the
-// dearest buyer. It knows nothing of ramps, losses or the networks inside the areas. It keeps the shared limits, but makes
-// no losing trade to find room for a better one.
+// dearest buyer. It knows nothing of ramps, losses, shared limits or the networks inside the areas.
 package book
 
 import (
 	"cmp"
-	"iter"
 	"math"
 	"slices"
 )
 
 // noiseMW is less than any amount that is worth trading.
 const noiseMW = 1e-6
-
-// A limit with less room is full. Otherwise ever smaller trades could go on making room for each other.
-const leastRoomMW = 0.1
 
 // mostTrades is far more than a book needs, unless its numbers are so large that a trade is lost in rounding.
 const mostTrades = 10_000
@@ -32,20 +27,13 @@ type Tie struct {
 	FlowMW, LowMW, HighMW float64
 }
 
-// A Limit bounds a weighted sum of all the ties' flows.
-type Limit struct {
-	Weights []float64
-	MostMW  float64
-}
-
 // A Book has an offer for each area, and the flows as they stand.
 type Book struct {
 	Offers []Offer
 	Ties   []Tie
-	Limits []Limit
-	// Clear works these out: each area's ties and net export, and the room on each limit.
-	ties            [][]int
-	netsMW, roomsMW []float64
+	// Clear works these out: each area's ties and net export.
+	ties   [][]int
+	netsMW []float64
 }
 
 // A Step is an amount at a price.
@@ -59,10 +47,7 @@ const (
 
 // Clear trades until no area could sell to another at a profit.
 func (b *Book) Clear() {
-	b.ties, b.netsMW, b.roomsMW = make([][]int, len(b.Offers)), make([]float64, len(b.Offers)), nil
-	for _, limit := range b.Limits {
-		b.roomsMW = append(b.roomsMW, limit.MostMW)
-	}
+	b.ties, b.netsMW = make([][]int, len(b.Offers)), make([]float64, len(b.Offers))
 	for k, tie := range b.Ties {
 		b.ties[tie.From], b.ties[tie.To], b.Ties[k].FlowMW = append(b.ties[tie.From], k), append(b.ties[tie.To], k), 0
 		b.move(k, tie.FlowMW)
@@ -108,7 +93,7 @@ func (b *Book) PriceRange(area int) (low, high float64) {
 
 // walk has an area trade all that it can in one direction, in a copy of the book.
 func (b *Book) walk(area int, direction float64) (steps []Step) {
-	trial := Book{b.Offers, slices.Clone(b.Ties), b.Limits, b.ties, slices.Clone(b.netsMW), slices.Clone(b.roomsMW)}
+	trial := Book{b.Offers, slices.Clone(b.Ties), b.ties, slices.Clone(b.netsMW)}
 	for range mostTrades {
 		other, step := trial.partner(area, direction)
 		if other < 0 {
@@ -125,7 +110,7 @@ func (b *Book) partner(area int, direction float64) (other int, best Step) {
 	via := b.paths(area, direction)
 	for reached := range via {
 		step, offers := b.next(reached, -direction)
-		if offers && via[reached] != unreached && direction*step.Price > direction*best.Price && b.roomMW(via, reached, direction) > noiseMW {
+		if offers && via[reached] != unreached && direction*step.Price > direction*best.Price {
 			other, best = reached, step
 		}
 	}
@@ -151,9 +136,6 @@ func (b *Book) next(area int, direction float64) (step Step, offers bool) {
 func (b *Book) move(k int, mw float64) {
 	tie := &b.Ties[k]
 	tie.FlowMW, b.netsMW[tie.From], b.netsMW[tie.To] = tie.FlowMW+mw, b.netsMW[tie.From]+mw, b.netsMW[tie.To]-mw
-	for l, limit := range b.Limits {
-		b.roomsMW[l] -= limit.Weights[k] * mw
-	}
 }
 
 const (
@@ -176,41 +158,14 @@ func (b *Book) paths(from int, direction float64) (via []int) {
 	return via
 }
 
-// along yields the ties on the path to an area, and the sign with which a trade changes their flows.
-func (b *Book) along(via []int, to int, direction float64) iter.Seq2[int, float64] {
-	return func(yield func(int, float64) bool) {
-		for area := to; via[area] != origin && yield(via[area], -direction*b.Ties[via[area]].outward(area)); {
-			area = b.Ties[via[area]].beyond(area)
-		}
-	}
-}
-
-// roomMW is how much the path to an area can carry.
-func (b *Book) roomMW(via []int, to int, direction float64) float64 {
-	mw := math.Inf(1)
-	for k, sign := range b.along(via, to, direction) {
-		mw = min(mw, b.Ties[k].roomMW(sign))
-	}
-	for l, limit := range b.Limits {
-		rise := 0.0
-		for k, sign := range b.along(via, to, direction) {
-			rise += sign * limit.Weights[k]
-		}
-		if rise > noiseMW && b.roomsMW[l] < leastRoomMW {
-			return 0
-		} else if rise > noiseMW {
-			mw = min(mw, b.roomsMW[l]/rise)
-		}
-	}
-	return mw
-}
-
 // send has an area trade with another along one path, and returns the amount that the path had room for.
 func (b *Book) send(from, to int, direction, mw float64) float64 {
 	via := b.paths(from, direction)
-	mw = min(mw, b.roomMW(via, to, direction))
-	for k, sign := range b.along(via, to, direction) {
-		b.move(k, sign*mw)
+	for area := to; via[area] != origin; area = b.Ties[via[area]].beyond(area) {
+		mw = min(mw, b.Ties[via[area]].roomMW(-direction*b.Ties[via[area]].outward(area)))
+	}
+	for area := to; via[area] != origin; area = b.Ties[via[area]].beyond(area) {
+		b.move(via[area], -direction*b.Ties[via[area]].outward(area)*mw)
 	}
 	return mw
 }

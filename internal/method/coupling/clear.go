@@ -3,22 +3,17 @@ package coupling
 import "tieline/internal/method/table"
 
 // Curve is an area's linear supply curve. It passes through the point (x, λ) with the slope
-// W = Split·I + Net·11ᵀ in each period, so at exports z the area's multipliers are λ − W(z − x).
+// W = diag(Own) + Net·11ᵀ in each period, so at exports z the area's multipliers are λ − W(z − x).
 type Curve struct {
-	ExportsMW, Multipliers table.Table
-	Net, Split             []float64
-	// Own, unless it is nil, takes the place of Split with a slope for each row.
-	Own table.Table
+	ExportsMW, Multipliers, Own table.Table
+	Net                         []float64
 	// MarketFlows counts the last rows, which are no part of the net export.
 	MarketFlows int
 }
 
 // slopes returns the two weights that bear on a row, and netMW sums a period over the rows that are exports.
 func (c *Curve) slopes(i, t int) (net, split float64) {
-	switch {
-	case c.Own == nil:
-		return c.Net[t], c.Split[t]
-	case i < len(c.Own)-c.MarketFlows:
+	if i < len(c.Own)-c.MarketFlows {
 		return c.Net[t], c.Own[i][t]
 	}
 	return 0, c.Own[i][t]
@@ -30,7 +25,7 @@ func (c *Curve) netMW(exportsMW table.Table, t int) float64 {
 
 // MultipliersAt returns the multipliers that call for the given exports.
 func (c *Curve) MultipliersAt(exportsMW table.Table) table.Table {
-	movedMW := table.Of(1, len(c.Net), func(_, t int) float64 { return c.netMW(exportsMW, t) - c.netMW(c.ExportsMW, t) })[0]
+	movedMW := table.Row(len(c.Net), func(t int) float64 { return c.netMW(exportsMW, t) - c.netMW(c.ExportsMW, t) })
 	return exportsMW.Map(func(i, t int) float64 {
 		net, split := c.slopes(i, t)
 		return c.Multipliers[i][t] - (split*(exportsMW[i][t]-c.ExportsMW[i][t]) + net*movedMW[t])
@@ -39,15 +34,9 @@ func (c *Curve) MultipliersAt(exportsMW table.Table) table.Table {
 
 // Clear finds the flows at which the areas' curves meet. They minimise the sum over areas of
 // −λ·(z−x) + ½(z−x)ᵀW(z−x) within the ties' limits and ramps, and the shared limits. Where ramps bind, those may be
-// passed by a little. The search begins at startMW.
-func (c *Coupling) Clear(curves []Curve, startMW table.Table) table.Table {
-	flowsMW, _ := c.ClearAgain(curves, startMW, nil)
-	return flowsMW
-}
-
-// ClearAgain is Clear as one step of an iteration. It also returns the rents from which the next clearing begins:
+// passed by a little, and this is one step of an iteration. So it also returns the rents from which the next begins:
 // a table of prices with those of the ties' ramps, and of the limits.
-func (c *Coupling) ClearAgain(curves []Curve, startMW, startRents table.Table) (flowsMW, rents table.Table) {
+func (c *Coupling) Clear(curves []Curve, startMW, startRents table.Table) (flowsMW, rents table.Table) {
 	h := c.newHorizon(startMW, startRents, func(p *period, t int) { c.fill(p, curves, t) })
 	// With limits it is dear to find out that a ramp which held the last flows still binds.
 	if len(c.Limits) > 0 && c.passesRamps(startMW, -rampNoiseMW) || !h.clearApart() {
@@ -73,24 +62,13 @@ func (c *Coupling) fill(p *period, curves []Curve, t int) {
 	}
 }
 
-// A Cut is a limit that an area has shown in one period: Normal·exports ≤ MostMW, with a normal of length 1.
-type Cut struct {
-	Area   int
-	Normal []float64
-	MostMW float64
-}
-
-// ClearWithin clears one period without its ramps. A cut may be broken, at the given weight on the square of
-// the excess, since cuts may contradict each other.
-func (c *Coupling) ClearWithin(curves []Curve, cuts []Cut, weight float64, startMW table.Table, t int) []float64 {
-	p := c.prepared().periodAt(t, startMW, nil, func(p *period, t int) { c.fill(p, curves, t) })
-	for _, cut := range cuts {
-		weights := make([]float64, len(c.Ties))
-		for i, end := range c.Ends[cut.Area] {
-			weights[end.Tie] = end.Sign * cut.Normal[i]
+// ClearApart clears the chosen periods without their ramps, and leaves the others as they are.
+func (c *Coupling) ClearApart(curves []Curve, startMW table.Table, chosen []bool) table.Table {
+	h := c.newHorizon(startMW, nil, func(p *period, t int) { c.fill(p, curves, t) })
+	for t, p := range h.periods {
+		if chosen[t] {
+			p.solve()
 		}
-		p.rows = append(p.rows, row{weights: weights, mostMW: cut.MostMW, give: 1 / weight})
 	}
-	p.solve()
-	return p.z
+	return h.flowsMW()
 }

@@ -14,8 +14,8 @@ import (
 func TestClearing(t *testing.T) {
 	// East offers 20 + 0.05 MW and the hub bids 60 − 0.15 MW.
 	curves := []Curve{
-		{ExportsMW: table.Table{{0}}, Multipliers: table.Table{{-20}}, Net: []float64{0}, Split: []float64{0.05}},
-		{ExportsMW: table.Table{{0}}, Multipliers: table.Table{{-60}}, Net: []float64{0}, Split: []float64{0.15}},
+		{ExportsMW: table.Table{{0}}, Multipliers: table.Table{{-20}}, Net: []float64{0}, Own: table.Table{{0.05}, {0.05}}},
+		{ExportsMW: table.Table{{0}}, Multipliers: table.Table{{-60}}, Net: []float64{0}, Own: table.Table{{0.15}, {0.15}}},
 	}
 	for _, want := range []struct {
 		name                                 string
@@ -26,7 +26,7 @@ func TestClearing(t *testing.T) {
 	} {
 		t.Run(want.name, func(t *testing.T) {
 			c := oneTie([]float64{want.limitMW}, nil)
-			flowsMW := c.Clear(curves, table.Zeros(1, 1))
+			flowsMW := c.clearAfresh(curves, table.Zeros(1, 1))
 			price := func(area int) float64 { return -curves[area].MultipliersAt(c.Exports(area, flowsMW))[0][0] }
 			if got := []float64{flowsMW[0][0], price(0), price(1)}; !near(got, []float64{want.flowMW, want.eastPrice, want.hubPrice}) {
 				t.Errorf("the flow and the two prices are %g", got)
@@ -62,10 +62,10 @@ func lattice(random *rand.Rand, areas, periods int, spread float64) (*Coupling, 
 	c, curves := New(grid, 0), make([]Curve, areas)
 	for a, ends := range c.Ends {
 		prices := table.Of(1, periods, func(int, int) float64 { return -30 + 2*random.NormFloat64() })
-		curve := Curve{ExportsMW: table.Zeros(len(ends), periods), Multipliers: slices.Repeat(prices, len(ends))}
+		curve := Curve{ExportsMW: table.Zeros(len(ends), periods), Multipliers: slices.Repeat(prices, len(ends)), Own: slices.Repeat(table.Zeros(1, periods), len(ends))}
 		for t := range periods {
 			net := 0.01 * math.Pow(10, spread*float64(t)/float64(periods-1)*(1.5*random.Float64()-0.5))
-			curve.Net, curve.Split = append(curve.Net, net), append(curve.Split, net*(0.01+random.Float64()))
+			curve.Own[0][len(curve.Net)], curve.Net = net*(0.01+random.Float64()), append(curve.Net, net)
 		}
 		curves[a] = curve
 	}
@@ -78,14 +78,14 @@ func TestClearingLeavesNoTieAGain(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for trial := range 50 {
 		c, curves := lattice(random, 9+random.IntN(50), 3, 6)
-		flowsMW := c.Clear(curves, table.Zeros(len(c.Ties), c.Periods))
+		flowsMW := c.clearAfresh(curves, table.Zeros(len(c.Ties), c.Periods))
 		for k, tie := range c.Ties {
 			for p, flow := range flowsMW[k] {
 				gain, weight := 0.0, 0.0
 				for _, side := range tie.Sides {
 					curve := curves[side.Area]
 					gain += c.Ends[side.Area][side.End].Sign * curve.MultipliersAt(c.Exports(side.Area, flowsMW))[side.End][p]
-					weight += curve.Net[p] + curve.Split[p]
+					weight += curve.Net[p] + curve.Own[0][p]
 				}
 				if wanted := table.Clamp(flow+gain/weight, tie.LowMW[p], tie.HighMW[p]); math.Abs(wanted-flow) > 1e-6 {
 					t.Fatalf("trial %d: tie %d carries %g MW in period %d, and should move to %g", trial, k, flow, p, wanted)
@@ -107,10 +107,15 @@ func TestClearingBeginsFromAFlowThatRoundingHasLeftOutsideItsLimits(t *testing.T
 		startMW, bestMW := table.Table{{math.Nextafter(forcedMW, 0)}, {0}}, table.Table{{optimumMW}, {0}}
 		var curves []Curve
 		for area := range 2 {
-			curves = append(curves, Curve{ExportsMW: c.Exports(area, bestMW), Multipliers: table.Zeros(2, 1), Net: []float64{0}, Split: []float64{1}})
+			curves = append(curves, Curve{ExportsMW: c.Exports(area, bestMW), Multipliers: table.Zeros(2, 1), Net: []float64{0}, Own: table.Table{{1}, {1}}})
 		}
-		if got := c.Clear(curves, startMW).Flatten(); !near(got, []float64{max(optimumMW, forcedMW), 0}) {
+		if got := c.clearAfresh(curves, startMW).Flatten(); !near(got, []float64{max(optimumMW, forcedMW), 0}) {
 			t.Errorf("for an optimum at %v the flows are %v", optimumMW, got)
 		}
 	}
+}
+
+func (c *Coupling) clearAfresh(curves []Curve, startMW table.Table) table.Table {
+	flowsMW, _ := c.Clear(curves, startMW, nil)
+	return flowsMW
 }

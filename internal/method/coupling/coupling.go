@@ -124,11 +124,6 @@ func (tie Tie) FlowIn(flows []*pb.Flow) []float64 {
 // largestTieMW is about what the largest real ties carry. A higher limit is a way to write that there is none.
 const largestTieMW = 10_000
 
-// IsUnlimited reports whether the tie never has a practical limit, either way.
-func (tie Tie) IsUnlimited() bool {
-	return min(slices.Min(tie.HighMW), -slices.Max(tie.LowMW), slices.Min(tie.RampMW)) > 10*largestTieMW
-}
-
 // IsControllable reports whether the flow may be scheduled whatever the others are.
 func (tie *Tie) IsControllable() bool { return tie.Reactance == 0 && !tie.Market }
 

@@ -23,10 +23,10 @@ func withRamps(c *Coupling) {
 func TestClearingSharesARampByThePricesOnBothSidesOfIt(t *testing.T) {
 	// Alone, the periods would clear at 0 and 200 MW. The second's curves are three times as steep.
 	curves := []Curve{
-		{ExportsMW: table.Zeros(1, 2), Multipliers: table.Table{{-20, -20}}, Net: []float64{0, 0}, Split: []float64{0.05, 0.15}},
-		{ExportsMW: table.Zeros(1, 2), Multipliers: table.Table{{-20, -80}}, Net: []float64{0, 0}, Split: []float64{0.05, 0.15}},
+		{ExportsMW: table.Zeros(1, 2), Multipliers: table.Table{{-20, -20}}, Net: []float64{0, 0}, Own: table.Table{{0.05, 0.15}, {0.05, 0.15}}},
+		{ExportsMW: table.Zeros(1, 2), Multipliers: table.Table{{-20, -80}}, Net: []float64{0, 0}, Own: table.Table{{0.05, 0.15}, {0.05, 0.15}}},
 	}
-	flowsMW := oneTie([]float64{500, 500}, []float64{40, 40}).Clear(curves, table.Zeros(1, 2))[0]
+	flowsMW := oneTie([]float64{500, 500}, []float64{40, 40}).clearAfresh(curves, table.Zeros(1, 2))[0]
 	if math.Abs(flowsMW[0]-120) > 1 || math.Abs(flowsMW[1]-160) > 1 {
 		t.Errorf("got %v", flowsMW)
 	}
@@ -40,7 +40,7 @@ func TestRepeatedClearingsEndAtTheBestFlowsWithinTheRamps(t *testing.T) {
 		withRamps(c)
 		flowsMW := table.Zeros(len(c.Ties), c.Periods)
 		for range 5 {
-			flowsMW = c.Clear(curves, flowsMW)
+			flowsMW = c.clearAfresh(curves, flowsMW)
 			if !near(flowsMW.Flatten(), c.Project(flowsMW).Flatten()) {
 				t.Fatalf("trial %d: the flows are not allowed", trial)
 			}
@@ -93,12 +93,12 @@ func TestRepeatedClearingsEndAtTheBestFlowsOnARampWithAReactance(t *testing.T) {
 		curves = append(curves, Curve{
 			ExportsMW: rows, Multipliers: rows.Map(func(i, _ int) float64 { return -price * float64(1-i/2) }), MarketFlows: 2,
 			Own: rows.Map(func(i, _ int) float64 { return []float64{0.003, 1e4}[i/2] }),
-			Net: []float64{0.01, 0.01, 0.01, 0.01}, Split: []float64{0.003, 0.003, 0.003, 0.003},
+			Net: []float64{0.01, 0.01, 0.01, 0.01},
 		})
 	}
 	flowsMW, rents := table.Zeros(len(c.Ties), 4), table.Table(nil)
 	for range 5 {
-		flowsMW, rents = c.ClearAgain(curves, flowsMW, rents)
+		flowsMW, rents = c.Clear(curves, flowsMW, rents)
 	}
 	for period, mw := range flowsMW[0] {
 		if math.Abs(mw-100*float64(period+1)) > 1e-3 {

@@ -64,7 +64,7 @@ func TestAClearingObeysTheLawAndItsMultipliersProveItOptimal(t *testing.T) {
 			curve.Own[len(ends)-1] = curve.Own[len(ends)-2]
 			curves = append(curves, curve)
 		}
-		flowsMW, worth := c.Clear(curves, table.Zeros(len(c.Ties), 2)), 0.0
+		flowsMW, worth := c.clearAfresh(curves, table.Zeros(len(c.Ties), 2)), 0.0
 		physicalMW, prices := c.Physical(flowsMW), draw(len(c.Ties), 10)
 		if off := flowsMW.Map(func(k, t int) float64 { return flowsMW[k][t] - physicalMW[k][t] }).Largest(); off > 1e-6 {
 			t.Fatalf("seed %d: the flows are %g MW from the law", seed, off)

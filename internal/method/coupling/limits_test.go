@@ -16,7 +16,7 @@ import (
 
 // withLimits adds limits on net exports, and a tenth on ties. The flows that the curves call for would pass a fifth of them.
 func withLimits(c *Coupling, curves []Curve, random *rand.Rand, count int) {
-	flowsMW := c.Clear(curves, table.Zeros(len(c.Ties), c.Periods))
+	flowsMW := c.clearAfresh(curves, table.Zeros(len(c.Ties), c.Periods))
 	for l := range count {
 		limit, centre := Limit{MostMW: make([]float64, c.Periods)}, random.IntN(len(c.Ends))
 		for n := range c.Ends {
@@ -51,7 +51,7 @@ func TestClearingsKeepTheLimitsAndTheirPricesProveThemTheBest(t *testing.T) {
 		c.Limits, c.network = append(c.Limits, c.Limits[0]), nil // Real domains repeat rows.
 		flowsMW, rents := table.Zeros(len(c.Ties), c.Periods), table.Table(nil)
 		for range 1 + 19*(trial%2) {
-			flowsMW, rents = c.ClearAgain(curves, flowsMW, rents)
+			flowsMW, rents = c.Clear(curves, flowsMW, rents)
 		}
 		earned, multipliers := 0.0, make([]table.Table, len(curves))
 		for area, curve := range curves {
@@ -89,7 +89,7 @@ func TestResultsAreTheSameOnAnyNumberOfCores(t *testing.T) {
 		c, curves := lattice(random, 40, 96, 2)
 		withRamps(c)
 		withLimits(c, curves, random, 20)
-		flowsMW, rents := c.ClearAgain(curves, table.Zeros(len(c.Ties), c.Periods), nil)
+		flowsMW, rents := c.Clear(curves, table.Zeros(len(c.Ties), c.Periods), nil)
 		return []table.Table{flowsMW, rents, c.Project(flowsMW)}
 	}
 	if !reflect.DeepEqual(on(1), on(3)) {
@@ -155,7 +155,7 @@ func BenchmarkRound(b *testing.B) {
 			if n%len(rounds) == 0 {
 				flowsMW, rents = table.Zeros(len(c.Ties), c.Periods), nil
 			}
-			flowsMW, rents = c.ClearAgain(rounds[n%len(rounds)], flowsMW, rents)
+			flowsMW, rents = c.Clear(rounds[n%len(rounds)], flowsMW, rents)
 			n++
 		}
 		clearNext()

@@ -17,15 +17,20 @@ func (c *Coupling) FreeTies(flowsMW table.Table, marginMW float64) [][]bool {
 		free[t] = make([]bool, len(c.Ties))
 		for k := range c.RealTies() {
 			lowMW, highMW := c.Ties[k].RangeMW(flowsMW[k], t)
-			free[t][k] = lowMW+marginMW < flowsMW[k][t] && flowsMW[k][t] < highMW-marginMW
-		}
-		for l := range c.Limits {
-			for k := 0; k < len(c.Ties) && excessesMW[l][t] >= -bindingMW; k++ {
-				free[t][k] = free[t][k] && c.Weights(l, t)[k] == 0
-			}
+			free[t][k] = lowMW+marginMW < flowsMW[k][t] && flowsMW[k][t] < highMW-marginMW && !c.IsLimited(k, t, excessesMW)
 		}
 	}
 	return free
+}
+
+// IsLimited reports whether a shared limit that binds weighs on a tie.
+func (c *Coupling) IsLimited(k, t int, excessesMW table.Table) bool {
+	for l, row := range excessesMW {
+		if row[t] >= -bindingMW && c.Weights(l, t)[k] != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // ShadowPrices returns the prices of the limits that best explain the differences in price across the ties at some flows, in

@@ -16,14 +16,14 @@ func TestWallsHoldInTheirOwnPeriodAndYieldWhereTheyContradict(t *testing.T) {
 	anchorMW := table.Table{{50, 50, 50}}
 	var curves []Curve
 	for area := range 2 {
-		curves = append(curves, Curve{ExportsMW: c.Exports(area, anchorMW), Multipliers: table.Zeros(1, 3), Net: ones, Split: ones})
+		curves = append(curves, Curve{ExportsMW: c.Exports(area, anchorMW), Multipliers: table.Zeros(1, 3), Net: ones, Own: table.Table{ones, ones}})
 	}
 	exportsAtMost := func(area int, mw float64) Wall {
-		return Wall{Cut: Cut{Area: area, Normal: []float64{1}, MostMW: mw}, Give: 1e-5}
+		return Wall{Area: area, Normal: []float64{1}, MostMW: mw, Give: 1e-5}
 	}
 
 	walled := c.Within([][]Wall{nil, {exportsAtMost(0, 40)}, {exportsAtMost(0, 40), exportsAtMost(1, -44)}})
-	flowsMW := walled.Clear(curves, anchorMW)[0]
+	flowsMW := walled.clearAfresh(curves, anchorMW)[0]
 
 	for period, want := range []float64{50, 40, 42} {
 		if math.Abs(flowsMW[period]-want) > 1e-3 {

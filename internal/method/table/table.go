@@ -30,6 +30,11 @@ func Of(rows, periods int, entry func(i, t int) float64) Table {
 	return m
 }
 
+// Row makes one row.
+func Row(periods int, entry func(t int) float64) []float64 {
+	return Of(1, periods, func(_, t int) float64 { return entry(t) })[0]
+}
+
 // Unflatten reads a table in the form in which it crosses the border.
 func Unflatten(values []float64, rows, periods int) Table {
 	return Of(rows, periods, func(i, t int) float64 { return values[i*periods+t] })
@@ -44,6 +49,11 @@ func (m Table) Map(entry func(i, t int) float64) Table {
 		return nil
 	}
 	return Of(len(m), len(m[0]), entry)
+}
+
+// Minus subtracts a table that has at least as many rows.
+func (m Table) Minus(other Table) Table {
+	return m.Map(func(i, t int) float64 { return m[i][t] - other[i][t] })
 }
 
 // Net sums one period over all rows.
