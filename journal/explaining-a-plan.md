@@ -64,3 +64,10 @@ The dispatcher's page was given modelled replies with 150 ties and 120 limits, i
 
 Each limit used to add up its areas' net exports itself, and each drawing checked every tie in every period against today's limits. What is left is mostly the browser's layout.
 A lattice of 60 areas looked legible, which misled us: with the generator's grid, names overlapped at 1280 pixels. Boxes are now nudged apart, and a large map makes the page taller.
+
+## A second reader
+
+A separate script recomputed the bus prices from the binding lines' and contingencies' shadow prices, with its own shift factors. It also compared them with the
+marginal units' costs and with the end prices after losses, and recomputed the congestion income. On four small areas and on two of 800 units, 100 buses and
+192 periods, all with stores, prices agreed to 0.0003 and incomes to 0.005. At the larger size, on shared cores, `explain` took 4.0 s and `report --congestion` 5.2 s.
+Kept periods, a what-if, a version that went back, and one from which the area was absent were explained too, but not recomputed.

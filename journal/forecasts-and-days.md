@@ -35,3 +35,11 @@ keep their own documents at revision 1, as programs expect.
 A short script writes it from the protos. Generators for Connect exist, and were not tried: we needed `"Infinity"` and
 `"NaN"` as numbers, our own header, and none of the nodes' calls. The test sends every described field to a live daemon and
 checks each reply. It found that the first description let two fields of a `oneof` be given together.
+
+## A second reader
+
+A forecast in Berlin time added two days across the change of clocks in October. After five rolls, a `--back-to` and archiving, each of four exports of that
+day had 100 quarter-hours, equal to those picked from the versions by a separate script. A scenario from a CSV file holds whole series, so it hides later
+forecasts of them, and is refused by name once periods are added. The manual now says so.
+
+With 800 units, 100 buses and 192 periods, on shared cores, `revise` took 0.9 s for one column and 2.9 s for 800, and `export --day` 0.6 s.

@@ -29,3 +29,23 @@ The costs: keys are not replaced unless somebody asks, and the machine must be o
 
 Two rules follow. `revoke --superseded` now revokes earlier keys, and not earlier certificates, or it would cut off a holder that has not yet fetched its renewal.
 And a backup of the party's folder goes stale without anybody having touched it, so the register learns of renewals from the trust file, and can still revoke them.
+
+## A second reader
+
+The runbook was followed from a built wheel. `enrol join` ran as root without `--dir`, on overlays in a private mount namespace, with the real
+`useradd` and a stand-in for `systemctl` that started the nodes as `tieline`. A real systemd, and a timer for another user than root, remain untried.
+
+| Found | Now |
+|---|---|
+| `rotate`, `renew` and `retire` shut out a replica that was down. Before, issuing a certificate had implied a visit to its machine. | `retire` must see each renewal at its replica, and at each connected worker. |
+| A misspelt `--set` stayed in `node.json`, so the corrected command failed too. A misspelt `--set-workers` printed "Started". | Each configuration is checked, with the new `tielined check`, and put back if it is bad. |
+| One machine's failure ended the administrator's command, and with it the other machines' codes. | It goes on calling. |
+| If `/var/lib/tieline` existed, as a mount point does, `useradd` left it to root and enrolment failed. | It is given to `tieline`. |
+| An interrupted `setup` could not be repeated. An interrupted `init` counted as done (found by reading). | Both go on. |
+
+These worked: the areas `zürich ost` and `東京`, a machine with only workers, a replica that was down during a renewal, the old certificates' expiry
+after it, revocation after it, a replaced replica, and a group of one that moved.
+
+Two gaps remain. `renew` certifies a holder's newest key, so after a grant that was signed but never accepted the node keeps its old certificate, and only the
+warning at 30 days shows it. And once the authority expires before a worker's certificate, replicas report the authority in its place, so
+`renew` and `retire` do not see that worker. Both were found by reading.

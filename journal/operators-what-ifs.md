@@ -46,3 +46,22 @@ overtaken run for replanning begun periods had to skip what-ifs, which may wait 
 A wait for number N + 1 would hang on a number that a restore gave up, so the replica passes over those, and only those.
 An `after` beyond the latest version is an error, since waiting would miss the versions in between. A paused replica looks
 like one without news, so the client waits 2 s at a time and then asks another as well.
+
+## A second reader
+
+On real processes, followers missed no version through an absence, a restart of the coordinator, the death of two leaders, and an archive
+that kept two. Of four simultaneous what-ifs for two places in a quota, two ran, and the count outlived a failover and a restart. With `--allow-hold`, an
+operator was told neither an absent area's flows nor who was short. A bare `--follow` that starts while its area is cut off begins after the
+version that is the latest once it is back, so a script that must miss none gives `--after`.
+
+Reading every text that a run can carry found three that operators should not see, and these are now cut: the step of a tie that is taken for tripped,
+the name of an area that is still solving, and the proof of who is short, which a held area got while the run was open or if it missed its deadline.
+
+| Changed test | Verdict |
+|---|---|
+| `test_access.py` lets operators reach `SubmitRun` and `CancelRun` | Weaker in one place: no real daemon was shown to deny cancelling another's run. Mended. |
+| The fault harness's waiting client | Stricter. A missed version fails *durable* or *linearizable*, and a repeated one *whole*. It does not time the waking. |
+| `recording.py` decodes `Locate` as a stream, and overloads a line | As strict: every message is still decoded and searched. |
+| The simulator's worker and the hostile worker have two lanes | As strict. The ends of time slices went with the slices. |
+| `TestARunIsRefusedWhenTheHorizonRollsPastIt` gives its overtaken run more time | As strict. The assertions are the same, and a more urgent run is now waited for. |
+| `test_parties.py` bounds the joint gain, and not each area's | The old bound does not follow from marginal prices. The new one is true, and demands a real gain, but only of the first version. |

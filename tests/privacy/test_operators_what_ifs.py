@@ -92,6 +92,11 @@ def test_a_quota_allows_nothing_else(rig):
     rig("quota", "atlantis", "--most", 1).assert_bad_input("atlantis")
 
 
+def test_an_operator_cancels_nobody_elses_run(rig):
+    for others in (rig.run("--what-if"), what_if(rig, NORTH)):
+        as_operator(rig, BASIN, "cancel", others.json()["run"]).assert_bad_input("only its own")
+
+
 def test_a_misspelt_scenario_never_passes_for_the_plain_files(rig):
     before = as_operator(rig, NORTH, "quota").json()
     what_if(rig, NORTH, "--scenario", "misspelt").assert_bad_input("misspelt")
