@@ -151,12 +151,6 @@ class BuiltinEngine:
             node = follow_prices(brisk, node, always, steps)
         elif task.polish and not diver.large:
             node = polish(diver, node)
-        elif task.polish and not diver.has_large_network:
-            diver = self._diver(
-                replace(terms, shortfall_price=terms.shortfall_price * 10), 0, search_s
-            )
-            node = diver.solve(node.fixings)
-            node = switch_units(diver, node, diver.solve(np.full_like(fixings, FREE)))
         optimum = self._optimum(terms, node.solution)
         return node.fixings, replace(optimum, timed_out=not diver.left_s)
 

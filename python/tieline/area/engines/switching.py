@@ -10,10 +10,8 @@ import numpy as np
 
 from tieline.area.engines.dive import Diver, Node
 from tieline.area.engines.rounding import Commitments
-from tieline.area.model.stretch import stretches
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.money import typical_price
-from tieline.solvers.relaxation import Solution
 
 _PERIODS, _UNITS = 16, 16  # a step weighs so many units in each of the dearest periods
 _CALM_PRICES = 2  # in typical prices: the most that a MW is taken to be worth once nothing lacks
@@ -28,9 +26,9 @@ class _Trial(NamedTuple):
     penalties: Floats
 
 
-def switch_units(diver: Diver, best: Node, relaxed: Node | None = None) -> Node:
+def switch_units(diver: Diver, best: Node) -> Node:
     """Each step goes on from the last, even if that was worse, and knows the cuts of all."""
-    search, node, trials = _Search(diver, relaxed), best, []
+    search, node, trials = _Search(diver), best, []
     for _ in range(diver.settings.switching_steps):
         if not (node.solution.unit_prices and diver.left_s):
             break
@@ -46,46 +44,20 @@ def switch_units(diver: Diver, best: Node, relaxed: Node | None = None) -> Node:
 
 
 class _Search:
-    def __init__(self, diver: Diver, relaxed: Node | None) -> None:
+    def __init__(self, diver: Diver) -> None:
         problem, self._terms, self._luck = diver.problem, diver.terms, diver.luck
         self._ties, self._units = len(problem.ties), Commitments(problem.units, problem.periods)
         self._price = price = typical_price(problem.units) or 1
         at_border = -self._terms.multipliers[: self._ties]
-        calm = at_border.mean(axis=0) if self._ties else np.full(problem.periods, price)
-        calm = np.broadcast_to(calm.clip(0, _CALM_PRICES * price), self._units.is_open.shape)
-        self._relaxed = relaxed and relaxed.solution
-        self._calm = (relaxed and relaxed.solution.unit_prices) or (calm, np.zeros(problem.periods))
+        self._calm = at_border.mean(axis=0) if self._ties else np.full(problem.periods, price)
+        self._calm = self._calm.clip(0, _CALM_PRICES * price)
         self._slope = _STEEPNESS * price / max(np.abs(problem.demand_mw).mean(), 1)
 
     def penalties(self, node: Node) -> Floats:
-        if self._relaxed:
-            return self._losses(node.solution, self._relaxed)
         terms, off_mw = self._terms, node.solution.exports_mw - self._terms.targets_mw
-        paid = terms.pin_prices * np.abs(off_mw) + (terms.multipliers + self._calm[0][:1]) * off_mw
+        paid = terms.pin_prices * np.abs(off_mw) + (terms.multipliers + self._calm) * off_mw
         paid = (paid * (terms.pin_prices > 0))[: self._ties].sum(axis=0).clip(min=0)
         return np.asarray(paid + terms.shortfall_price * node.solution.shortfall_mw)
-
-    def _losses(self, plan: Solution, relaxed: Solution) -> Floats:
-        """Divide among the periods what the plan loses by having to make up for its commitment."""
-        assert plan.unit_prices
-        (energy, reserve), on = self._calm, plan.on > 0.5
-        ideal = self._units.dispatch(np.arange(len(on)), on, energy, reserve)
-        forgone = (
-            ideal.cost.sum() - relaxed.cost - np.vdot(energy, ideal.output_mw - relaxed.output_mw)
-        )
-        forgone -= (ideal.reserve_mw - relaxed.reserve_mw).sum(axis=0) @ reserve
-        shortfall = self._terms.shortfall_price * plan.shortfall_mw
-        lost = max(plan.objective - relaxed.objective - forgone - shortfall.sum(), 0)
-        products = (
-            (plan.unit_prices[0] - energy) * (plan.output_mw - ideal.output_mw),
-            (plan.unit_prices[1] - reserve) * (plan.reserve_mw - ideal.reserve_mw),
-            np.abs(
-                (plan.marginal_cost - relaxed.marginal_cost)
-                * (plan.exports_mw - relaxed.exports_mw)
-            ),
-        )
-        shares = np.vstack(products).sum(axis=0).clip(min=0)
-        return np.asarray(shortfall + shares * lost / max(shares.sum(), lost, 1e-9))
 
     def step(self, trials: list[_Trial], best: Bools, negligible: float) -> Bools:
         """Make the switches that promise the most, one for each unit."""
@@ -93,9 +65,9 @@ class _Search:
         units, states = self._switches(trials[-1], best, negligible)
         if not len(units):
             return on
-        costs, moved_mw, held_mw = self._changes(on, units, states, self._calm)
-        costs += (moved_mw * (self._slope * moved_mw / 2 - self._calm[0][units])).sum(axis=1)
-        costs -= held_mw @ self._calm[1]
+        calm = np.broadcast_to(self._calm, on.shape), np.zeros(on.shape[1])
+        costs, moved_mw, _ = self._changes(on, units, states, calm)
+        costs += self._slope * (moved_mw**2).sum(axis=1) / 2 - moved_mw @ self._calm
         reliefs = np.array([self._reliefs(on, units, states, trial) for trial in trials])
         cuts = np.array([self._cut_at(on, trial) for trial in trials])[:, None]
         starts = _first_periods(trials[-1].penalties > negligible)
@@ -120,24 +92,13 @@ class _Search:
         units, changed = np.append(units, often), np.flatnonzero((on != best).any(axis=1))
         leaning = (on[units] - 0.5) * np.where(reverses, -on.shape[1], 1)
         states = self._units.nearest(units, leaning, on[units])
-        if self._relaxed:
-            wanted = self._relaxed.on > 0.5
-            runs = list(stretches(np.ones(on.shape), wanted != on))
-            owners = np.array([run.unit for run in runs], np.int64)
-            returned = on[owners]
-            for row, run in zip(returned, runs, strict=True):
-                row[run.periods] = wanted[run.unit, run.periods]
-            units, states = np.append(units, owners), np.vstack([states, returned])
         return np.append(units, changed), np.vstack([states, best[changed]])
 
     def _likeliest(self, trial: _Trial, t: int) -> Ints:
         """Guess which units relieve a period the most for what their switch costs."""
         on, fleet, (energy, reserve) = trial.on, self._units.fleet, trial.prices
-        strain, periods = energy[:, t] - self._calm[0][:, t], np.arange(on.shape[1])
-        worth = (
-            strain * fleet.minimum_mw
-            + np.maximum(strain, max(reserve[t] - self._calm[1][t], 0)) * fleet.range_mw
-        )
+        strain, periods = energy[:, t] - self._calm[t], np.arange(on.shape[1])
+        worth = strain * fleet.minimum_mw + np.maximum(strain, reserve[t]) * fleet.range_mw
         relief = np.where(on[:, t], -worth, worth).clip(max=trial.penalties[t])
         to_edge = np.where(on != on[:, [t]], np.abs(periods - t), len(periods)).min(axis=1)
         alone = np.where(on[:, t], fleet.min_down_periods, fleet.min_up_periods)
@@ -153,8 +114,8 @@ class _Search:
 
     def _reliefs(self, on: Bools, units: Ints, states: Bools, trial: _Trial) -> Floats:
         _, output_mw, reserve_mw = self._changes(on, units, states, trial.prices)
-        energy, reserve = map(np.subtract, trial.prices, self._calm)
-        return np.asarray(energy[units] * output_mw + reserve * reserve_mw)
+        energy, reserve = trial.prices
+        return np.asarray((energy[units] - self._calm) * output_mw + reserve * reserve_mw)
 
     def _changes(
         self, on: Bools, units: Ints, states: Bools, prices: tuple[Floats, Floats]
