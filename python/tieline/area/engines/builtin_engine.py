@@ -262,7 +262,7 @@ def _search(diver: Diver, node: Node, missed: Bools, task: ConfirmTask) -> Node:
     if diver.large and node.solution.unit_prices:
         node = switch_units(diver, node)
         missed = diver.misses(node)
-        if not (missed.any() and (task.thorough or node.has_shortfall)):
+        if not (missed.any() and ((task.thorough and task.exact) or node.has_shortfall)):
             return node
     released, thorough = to_release(missed, task.margin_periods), task.thorough or not diver.large
     node = recommit(diver, node, released, thorough=thorough)

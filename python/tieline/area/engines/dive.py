@@ -197,10 +197,10 @@ class Diver:
 
     def _will_do(self, rounding: Node, node: Node, root: Node) -> bool:
         """Impatience never leaves a plan as far off as that of a solver that gave up. But one that
-        is short, or off its targets, ends no run, and later rounds can mend it."""
+        is rough, short or off its targets ends no run, and later rounds can mend it."""
         if node.is_rough and rounding.integral and not rounding.is_rough:
             return True  # Any leap in cost was mostly hidden in the node.
-        if self._impatience == 2**_MOST_DOUBLINGS and self._strays(rounding):
+        if self._impatience == 2**_MOST_DOUBLINGS and (rounding.is_rough or self._strays(rounding)):
             return True
         if rounding.has_shortfall and self._work > self.settings.shortfall_at * self._patience:
             return True

@@ -36,6 +36,7 @@ def advance_and_mend(diver: Diver, node: Node, least_mw: float, *, backtracks: b
     share = settings.backtrack_share
     if (
         not backtracks
+        or node.is_rough
         or node.is_near(found, share)
         or diver.has_large_network
         or not diver.may_search
