@@ -18,8 +18,8 @@ type agreement struct {
 	EarlierBounds bool
 	// Score ranks agreements. One that leans on the tolerance must be clearly cheaper to win.
 	Score float64
-	// Held says that these are the base version's flows.
-	Held bool
+	// Held says that these are the base version's flows, and ByTwins that the engines are trying to better them alone.
+	Held, ByTwins bool
 	// Areas are as they confirmed it, but with the supply curves that they had when settling began.
 	Areas []*area
 	// EndPrices has the last that each area has stated for its plan. Appraised says that the stage for that has begun.

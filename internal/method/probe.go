@@ -13,7 +13,7 @@ const (
 	// The twins are believed once their flows promise no more than this share of the value traded over the engines' last plans.
 	probeTolerance = 2.5e-3
 	// Otherwise they are given up after so many probes.
-	mostProbes = 5
+	mostProbes = 4
 )
 
 // probing has each engine whose twin is approximate plan once, against soft bids around the prices on which the twins
@@ -40,7 +40,7 @@ func needsProbe(b *branch) bool {
 			gain += math.Abs(product) / 2
 		}
 	}
-	return gain > probeTolerance*(m.valueTraded()+m.valueOfSpikes())
+	return gain > probeTolerance*m.valueTraded()
 }
 
 func startProbing(b *branch) stage {

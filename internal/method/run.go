@@ -125,7 +125,7 @@ func (r *Run) advance() {
 // version's flows do not count as one that it has found.
 func (r *Run) mustEnd(b *branch) bool {
 	return r.Failure != nil || b.Stage != nil && b.Stage.name() != appraiseStage && r.canPublish() && !r.relieving() &&
-		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough())
+		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough() && (!r.Best.ByTwins || r.Budget.userTimeEndsIn(0)))
 }
 
 // StatesInUse names the states of an area that the run may come back to, however old they are.

@@ -105,7 +105,9 @@ func (p *pricing) leniency(b *branch) float64 {
 func askForBounds(b *branch, failedTests int, earlier *stoppingTest) *stoppingTest {
 	m, test := b.Market, &stoppingTest{}
 	spread := m.settings.Price.ZoneSpreads[failedTests%len(m.settings.Price.ZoneSpreads)]
-	if earlier == nil {
+	if best := b.run.Best; best != nil && best.ByTwins && m.every(integerOnly) { // Against the same bounds, two gaps can be compared.
+		test.Prices = b.run.Equilibrium.Prices
+	} else if earlier == nil {
 		test.Prices = m.provingPrices(spread, hasTangent)
 	} else {
 		test.Prices, test.Earlier = m.provingPrices(spread, func(*area) bool { return false }), newEquilibrium(m, earlier.Prices)

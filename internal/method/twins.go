@@ -1,7 +1,7 @@
 package method
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,9 +29,9 @@ type twin struct {
 const (
 	// As shares of the value traded: the regret at which an approximate twin is no longer believed, and the proven gap
 	// at which firm targets have cost more than a slow engine's calls would.
-	mostRegret, mostFirmGap = 0.01, 0.1
+	mostRegret, mostFirmGap = 0.01, 0.04
 	// A run without twins takes about so many calls.
-	callsWithoutTwins = 16
+	callsWithoutTwins = 12
 )
 
 func (t twin) inUse() bool       { return t.Known && !t.Dropped }
@@ -85,29 +85,22 @@ func (r *Run) addressTwin(a *area, task *pb.Task) {
 // twinsHaveMisled reports whether the engines' plans are much dearer than their twins foretold, and then starts the run over.
 func twinsHaveMisled(b *branch) bool {
 	r := b.run
-	if !r.usesTwins() || holding(b) || r.Best != nil && !r.Best.Held {
-		return false
-	}
-	var call time.Duration
-	for _, t := range r.Twins {
-		call = max(call, t.Call)
-	}
-	most, spikes := math.Inf(1), 1+r.Equilibrium.Market.valueOfSpikes()/r.Equilibrium.ValueTraded
-	switch {
-	case slices.ContainsFunc(r.Twins, twin.approximate):
-		most = mostRegret * spikes
-	case r.Budget.userTimeEndsIn(callsWithoutTwins*call) || r.Budget.spare() < callsWithoutTwins*call:
-	case call < time.Second:
-		most = r.goodEnoughGap() / r.Equilibrium.ValueTraded
-	default:
-		most = mostFirmGap * spikes
-	}
-	if r.within(b.Market.gap(), most) {
+	if !slices.ContainsFunc(r.Twins, twin.approximate) || holding(b) || r.Best != nil && !r.Best.Held || r.within(b.Market.gap(), mostRegret) {
 		return false
 	}
 	r.dropTwins()
 	r.reprice()
 	return true
+}
+
+// firmTargetsWereDear reports whether the engines may find a much cheaper agreement by themselves, as in small areas.
+func firmTargetsWereDear(b *branch) bool {
+	r, most := b.run, mostFirmGap
+	needed := callsWithoutTwins * slices.MaxFunc(r.Twins, func(s, t twin) int { return cmp.Compare(s.Call, t.Call) }).Call
+	if needed < r.Settings.SlowAreas.LongCall {
+		most = 0
+	}
+	return onlyTwins(b) && !goodEnough(b) && !r.within(r.Best.GapBound, most) && !r.Budget.userTimeEndsIn(needed) && needed < r.Budget.spare()
 }
 
 // onlyTwins reports whether no area has units to fix, so that every attempt would be the same.
@@ -125,11 +118,19 @@ func (r *Run) dropTwins() {
 	}
 }
 
-// priceWithoutTwins has the engines themselves take the rounds, from the prices that their twins have found.
+// priceWithoutTwins has the engines themselves take the rounds, from the prices that their twins have found. Any agreement
+// remains to be compared with theirs.
 func priceWithoutTwins(b *branch) stage {
 	r, next := b.run, returnToPricing(b)
+	for _, a := range b.Market.chosen(r.twinned) {
+		a.IntegerOnly = true // Every engine can plan, and its answer says what else it can do.
+	}
 	r.dropTwins()
-	r.Equilibrium, r.Best = nil, nil
 	b.Market.forgetStates()
+	if r.Attempts, r.Repricing = 0, r.Attempts > 0; r.Best == nil {
+		r.Equilibrium = nil
+	} else {
+		r.Best.ByTwins, r.Best.Areas = true, nil
+	}
 	return next
 }

@@ -216,5 +216,7 @@ def test_an_engine_is_offered_at_most_a_mw_beyond_a_full_tie(
     task = Task(proposed_prices=[-1e5, 400, 1e5], typical_price=50)
     earlier = None if gives_prices else np.full((1, 3), np.nan)
     with pytest.raises(InterruptedError):
-        EnginePrices(inputs, planner).in_another_call(task, Mock(series={}), at_mw, 60, earlier)
+        EnginePrices(inputs, planner).in_another_call(
+            task, Mock(series={}, thermal={}, renewable_mw={}), at_mw, 60, earlier
+        )
     assert call.call_args.args[0].edges_mw.min() >= (-100 if gives_prices else -101) - 1e-9
