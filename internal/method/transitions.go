@@ -90,6 +90,7 @@ var transitions = []transition{
 
 	{confirmStage, finished, keptCheaply, endRun},
 	{confirmStage, finished, holding, negotiate},
+	{confirmStage, finished, firmTargetsWereDear, priceWithoutTwins},
 	{confirmStage, finished, onlyTwins, endRun},
 	{confirmStage, finished, worthSettlingAgain, startSettlingAgain},
 	{confirmStage, finished, goodEnough, endRun},
