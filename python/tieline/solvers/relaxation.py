@@ -50,6 +50,9 @@ class Terms:
     exact_prices: bool = False
     # [tie, period]: 1 where a tie with losses may only export, and -1 where it may only import.
     directions: Floats | None = None
+    # Only the convex hull of the losses makes prices converge. But units that were decided on it
+    # would count on burning a surplus. A solver may ignore this.
+    may_burn: bool = True
 
     @property
     def pin_prices(self) -> Floats:

@@ -89,7 +89,7 @@ class TermsReader:
 
     def quadratic(self, task: Task, terms: border_pb2.Terms) -> Terms:
         """Terms under which the area weighs its own cost against its distance from the targets."""
-        keeps_margin = task.HasField("fix") or task.HasField("settle")
+        leads_to_plan = task.HasField("fix") or task.HasField("settle")
         return Terms(
             targets_mw=self.table(terms.targets_mw),
             multipliers=self.table(terms.multipliers),
@@ -97,8 +97,9 @@ class TermsReader:
             net_weights=np.array(terms.net_weights),
             pin_price=0,
             shortfall_price=self.shortfall_price(task),
-            line_margin_mw=keeps_margin * self._line_margin_mw,
-            line_margin_price=keeps_margin * self._settings.line_margin_prices * self._price(task),
+            may_burn=not leads_to_plan,
+            line_margin_mw=leads_to_plan * self._line_margin_mw,
+            line_margin_price=leads_to_plan * self._settings.line_margin_prices * self._price(task),
         )
 
     def exact(self, task: Task) -> Terms:

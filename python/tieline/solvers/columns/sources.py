@@ -13,7 +13,7 @@ from tieline.solvers.columns.sparse import Block
 from tieline.solvers.components import quantities
 from tieline.solvers.losses import HULL_SLACK_MW, export_prices, loss_shares, on_planned_side
 from tieline.solvers.penalty import FIRST_BREAKPOINT_MW
-from tieline.solvers.problem import AreaProblem, Renewable, TieEnd
+from tieline.solvers.problem import AreaProblem, Need, Renewable, TieEnd
 from tieline.solvers.relaxation import Terms
 
 
@@ -64,6 +64,7 @@ class Sources:
         reliefs = problem.reliefs
         self._most_relief_mw = np.reshape([each.maximum_mw for each in reliefs], (-1, periods))
         self._relief_prices = np.repeat([float(each.price) for each in reliefs], periods)
+        self.placement = [*entries, *((-1, float(each.need == Need.DEMAND)) for each in reliefs)]
         needs = np.array([each.need for each in reliefs], np.int64)
         rows = _cells(needs, periods)
         reserve_mw = np.repeat([float(each.reserve_mw) for each in placed], periods)
@@ -115,7 +116,9 @@ class Sources:
         """Return the curves of the variables."""
         low, high = self._components.limits
         may_burn = terms.directions is None or terms.directions[self._lossy] == 0
-        may_burn &= not np.any(terms.pin_price)  # A search for a plan must not count on it.
+        may_burn &= terms.may_burn and not np.any(
+            terms.pin_price
+        )  # A search for a plan must not count on it.
         return Curves.stack(
             self._lane_curves(terms),
             Curves.linear(0 * self._most_burnt_mw, self._most_burnt_mw * may_burn),
