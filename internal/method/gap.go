@@ -51,7 +51,10 @@ func (m *market) refinedGap() float64 {
 // that fraction. No attempt can win that back, but the area can prove it unavoidable by a little branching. So
 // that comes before any search for a cheaper schedule. journal/whole-unit-bounds.md has the measurements.
 
-const mostTightened = 4
+// isLargeShare says whether a residual is at least a quarter of the sum, or twice the mean. Among fewer than four areas the mean will do.
+func isLargeShare(residual, sum float64, areas int) bool {
+	return residual*float64(max(min(areas, 4), areas/2)) >= sum
+}
 
 // tightensBounds asks the areas that have a large share of a wide gap, once each. It reports whether it has opened a round.
 func (b *branch) tightensBounds(m *market) bool {
@@ -61,7 +64,7 @@ func (b *branch) tightensBounds(m *market) bool {
 	}
 	b.askAside(func(a *area) *pb.Task {
 		residual := m.Areas[a.Index].Residual
-		if _, asked := e.Unavoidable[a.Index]; asked || a.StandIn || a.IntegerOnly || r.Budget.dearToCall(a.Index) || residual*float64(min(len(m.Areas), mostTightened)) < sum {
+		if _, asked := e.Unavoidable[a.Index]; asked || a.StandIn || a.IntegerOnly || r.Budget.dearToCall(a.Index) || !isLargeShare(residual, sum, len(m.Areas)) {
 			return nil
 		}
 		r.noteUnavoidable(a.Index, 0)

@@ -27,3 +27,9 @@ func TestAProofDoesNotNarrowAGapAgainstOtherBounds(t *testing.T) {
 		t.Errorf("the gap of %g has become %g", before, m.run.Best.provenGap())
 	}
 }
+
+func TestSeveralAreasOfAContinentMayProveTheirResiduals(t *testing.T) {
+	if !isLargeShare(5, 100, 60) || isLargeShare(2, 100, 60) {
+		t.Error("among 60 areas, a twentieth of the gap is a large share, and a fiftieth is not")
+	}
+}

@@ -14,6 +14,7 @@ from tieline.solvers.columns.dispatch.dispatcher import Dispatcher
 from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.columns.hybrid import HybridRelaxation
 from tieline.solvers.columns.relaxation import ColumnRelaxation
+from tieline.solvers.money import typical_price
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import (
@@ -73,6 +74,17 @@ class BackedRelaxation:
     def is_congested(self) -> bool:
         """If so, it dives better than its searcher."""
         return self._fast.is_congested
+
+    def pocket_bound(
+        self, prices: Terms, least_stake: float, search_s: float
+    ) -> tuple[float, float]:
+        """Return a bound at these prices, and how much more whole units cost in pockets."""
+        price = typical_price(self._problem.units)
+        if not (price and self._problem.lines):
+            return -np.inf, 0.0
+        solver = self._fast.rough.twin() if self._fast.rough else Equilibrium(self._problem, price)
+        bound, pockets = solver.pockets(prices)
+        return bound, pockets.gain(least_stake, prices.shortfall_price, search_s)
 
     def searcher(self) -> "BackedDispatcher":
         """Return a solver for dives and plans, which starts at this one's prices."""

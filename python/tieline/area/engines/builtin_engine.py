@@ -55,6 +55,8 @@ from tieline.v1.border_pb2 import Answer, ConfirmTask, FixTask, Task
 
 # When costs are ignored, a MW of shortfall must count for more than any MW of export.
 _SHORTFALL_WITHOUT_COSTS = 100
+_MOST_BRANCHED_SIZE = 100_000
+_POCKET_SHARE = 0.02  # of the residual: what must be at stake in a pocket that is to be searched
 
 
 class BuiltinEngine:
@@ -109,7 +111,12 @@ class BuiltinEngine:
         return Bounds(bound, bound)
 
     def whole_unit_bound(self, prices: Terms, residual: float, search_s: float) -> float:
-        if len(self._problem.load_share) >= self._settings.large_network_buses:
+        if isinstance(self._solver, BackedRelaxation) and self._is_large:
+            bound, gain = self._solver.pocket_bound(prices, _POCKET_SHARE * residual, search_s)
+            if gain:
+                return bound + gain
+        is_vast = len(self._problem.load_share) >= self._settings.large_network_buses
+        if is_vast or self._problem.size > _MOST_BRANCHED_SIZE:
             return -np.inf  # Each branch would take as long as the run's first call.
         new_solver = choose_solver(self._solver_name)
         return whole_unit_bound(new_solver, self._problem, prices, residual, search_s)

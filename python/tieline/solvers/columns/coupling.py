@@ -8,6 +8,7 @@ variable. A balance, for example, is a level that costs the shortfall price eith
     variables  the sources'; then the levels of the rows; then the lines' priced overloads
 """
 
+from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -23,7 +24,7 @@ from tieline.solvers.columns.separable import Separable, Vertex
 from tieline.solvers.columns.sources import Sources
 from tieline.solvers.columns.sparse import Block, Sparse
 from tieline.solvers.line_limits import LineRows
-from tieline.solvers.problem import AreaProblem
+from tieline.solvers.problem import AreaProblem, Quantity
 from tieline.solvers.relaxation import Terms
 
 
@@ -115,6 +116,26 @@ class Coupling:
         reserve = duals[self._periods : 2 * self._periods]
         np.maximum(reserve, 0, out=reserve)
         self.vertex = replace(vertex, duals=duals)
+
+    @property
+    def lines(self) -> WatchedLines:
+        return self._lines
+
+    def line_duals(self) -> Floats:
+        return self.vertex.duals[self._first_line :]
+
+    def reduced_sources(self) -> Iterator[tuple[Quantity, int, float]]:
+        """Yield each source's limits and reduced costs under terms of prices alone, its site, and
+        what one of it injects there. Site -1 is the loads together."""
+        curves, periods = self._curves, self._periods
+        costs = curves.slope[curves.first] - self.variable_prices(self.vertex.duals)
+        for index, (site, mw) in enumerate(self._sources.placement):
+            at = slice(index * periods, (index + 1) * periods)
+            yield (
+                Quantity(curves.start[curves.first[at]], curves.end[curves.last[at]], costs[at]),
+                site,
+                mw,
+            )
 
     def watched_lines(self) -> float:
         """Count those of an average period."""

@@ -11,6 +11,7 @@ from tieline.solvers.columns.descent import Descent
 from tieline.solvers.columns.fleet import Fleet, Masks
 from tieline.solvers.columns.flows import Flows
 from tieline.solvers.columns.network import Network
+from tieline.solvers.columns.pockets import Pockets
 from tieline.solvers.columns.predictor import first_prices
 from tieline.solvers.columns.start_cost import last_stop_decides
 from tieline.solvers.columns.unit_dp import any_schedules, cheapest_schedules
@@ -89,11 +90,20 @@ class Equilibrium:
         duals = coupling.without_tie_duals(coupling.vertex.duals)
         return Tangent(multipliers, self._proven(coupling, duals))
 
+    def pockets(self, prices: Terms) -> tuple[float, Pockets]:
+        """Return the Lagrangian bound at these prices, and the pockets that could raise it."""
+        coupling, _ = self._converge(prices, self._own_masks, strictness=1)
+        values = self._least_values(coupling, coupling.vertex.duals)
+        bound = coupling.least_value(coupling.vertex.duals) + float(values.sum())
+        return bound, Pockets(coupling, self._flows.mixture.on, values)
+
     def _proven(self, coupling: Coupling, duals: Floats) -> float:
+        return coupling.least_value(duals) + float(self._least_values(coupling, duals).sum())
+
+    def _least_values(self, coupling: Coupling, duals: Floats) -> Floats:
         fleet, prices = self._fleet.optimistic(), coupling.prices(duals)
         known = self._flows.mixture.values(fleet.bus, prices)
-        _, values = cheapest_schedules(fleet, prices, self._own_masks, known)
-        return coupling.least_value(duals) + float(values.sum())
+        return cheapest_schedules(fleet, prices, self._own_masks, known)[1]
 
     def _begin(self, terms: Terms, masks: Masks) -> None:
         """Give each unit a flow that obeys the masks. If that is impossible, nothing changes."""
