@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -27,7 +28,8 @@ type closing struct {
 	AnchorMW   table.Table
 	Approaches int
 	Walls      walls
-	// Calls counts the times that the mismatch has stopped falling, and Afresh has the areas that are yet to plan again for that.
+	// Calls counts the times that the mismatch has stopped falling, and Afresh has the areas that plan again for that,
+	// as true until they are asked.
 	Calls  int
 	Afresh map[int]bool
 	// EngineRounds counts those in which engines were called, and Waited the others' rounds since the last.
@@ -47,7 +49,7 @@ func closesByWalls(b *branch) bool {
 func startClosing(b *branch) stage {
 	none := make(walls, b.run.Coupling.Periods)
 	b.Attempt.SettledAgain = true // The twins would only come to the same flows.
-	return &closing{Walls: none, LeastMW: math.Inf(1), Misses: make([]int, len(none))}
+	return &closing{Walls: none, Afresh: map[int]bool{}, LeastMW: math.Inf(1), Misses: make([]int, len(none))}
 }
 
 func (*closing) name() stageName { return confirmStage }
@@ -124,26 +126,26 @@ func (c *closing) hasStalled(m *market, nextMW table.Table) bool {
 		c.LeastMW, c.Stalls = openMW(m), 0
 	}
 	movedMW := nextMW.Map(func(k, t int) float64 { return nextMW[k][t] - m.FlowsMW[k][t] }).Largest()
-	return c.Stalls >= mostStalls || c.EngineRounds > 1 && movedMW < leastMove*(mismatchesMW.Largest()-toleratedMW) || c.Walls.yielder(m, nextMW) != nil
+	return c.Stalls >= mostStalls || c.EngineRounds > 1 && movedMW < leastMove*(mismatchesMW.Largest()-toleratedMW) || c.Walls.yielder(m, nextMW, nil) != nil
 }
 
 // startAfresh has as few areas choose other unit commitments as leave room between the walls. If that has been tried, or the
 // walls are not at fault, every area that has to move does. It returns the flows for that.
 func (c *closing) startAfresh(b *branch, flowsMW table.Table) table.Table {
-	m, priced := b.Market, b.run.Equilibrium.Market
-	c.Calls, c.LeastMW, c.Afresh = c.Calls+1, math.Inf(1), map[int]bool{}
-	for a := c.Walls.yielder(priced, flowsMW); a != nil; a = c.Walls.yielder(priced, flowsMW) {
+	m, priced, tried := b.Market, b.run.Equilibrium.Market, len(c.Afresh)
+	c.Calls, c.LeastMW = c.Calls+1, math.Inf(1)
+	for a := c.Walls.yielder(priced, flowsMW, c.Afresh); a != nil; a = c.Walls.yielder(priced, flowsMW, c.Afresh) {
 		c.Afresh[a.Index] = true
-		c.Walls = c.Walls.without(c.Afresh)
+		c.Walls = c.Walls.without(func(wall coupling.Wall) bool { return wall.Area == a.Index })
 		flowsMW = c.Walls.nearest(m, c.AnchorMW)
 	}
-	if len(c.Afresh) > 0 && c.Calls < mostFirmCalls-1 {
+	if len(c.Afresh) > tried && c.Calls < mostFirmCalls-1 {
 		return flowsMW
 	}
 	for _, a := range m.Areas {
 		c.Afresh[a.Index] = true
 	}
-	c.Walls = c.Walls.without(c.Afresh)
+	c.Walls = c.Walls.without(func(wall coupling.Wall) bool { return !wall.Firm })
 	return c.Walls.nearest(m, c.AnchorMW)
 }
 
@@ -172,7 +174,10 @@ func (c *closing) task(b *branch, a *area) *pb.Task {
 		MarginPeriods: margins[min(2*c.Calls, len(margins)-1)], Seed: uint32(c.Calls), Thorough: c.Calls > 0,
 		Exact: b.run.twinned(a) && (c.Afresh[a.Index] || slices.Contains(a.Shortfall, true)),
 	}
-	if delete(c.Afresh, a.Index); b.Attempt.FromBase[a.Index] {
+	if c.Afresh[a.Index] {
+		c.Afresh[a.Index] = false
+	}
+	if b.Attempt.FromBase[a.Index] {
 		startFromBase(b, a, task)
 	}
 	return &pb.Task{Kind: &pb.Task_Confirm{Confirm: task}}
@@ -190,5 +195,5 @@ func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		return
 	}
 	b.Market.recordPlan(a, answer)
-	c.Walls = c.Walls.with(a, task.GetConfirm(), answer.GetSource() == pb.Answer_SOURCE_ENGINE)
+	c.Walls = c.Walls.with(a, task.GetConfirm(), answer.GetSource() != pb.Answer_SOURCE_REDISPATCH)
 }

@@ -76,24 +76,26 @@ func (w walls) clear(m *market, startMW table.Table, exportsMW func(*area) table
 	return m.coupling.Project(flowsMW)
 }
 
-// without returns the walls that stay if some areas choose other unit commitments.
-func (w walls) without(areas map[int]bool) walls {
+func (w walls) without(gone func(coupling.Wall) bool) walls {
 	w = slices.Clone(w)
 	for t := range w {
-		w[t] = slices.DeleteFunc(slices.Clone(w[t]), func(wall coupling.Wall) bool { return areas[wall.Area] && !wall.Firm })
+		w[t] = slices.DeleteFunc(slices.Clone(w[t]), gone)
 	}
 	return w
 }
 
-// yielder returns the area that is to choose another unit commitment because the flows pass walls, or nil. It is the one whose supply
-// was following the price best. If several shared a lack of one MW, each would start a unit for it.
-func (w walls) yielder(m *market, flowsMW table.Table) (yielder *area) {
-	excessesMW, leastWeight := m.coupling.Within(w).ExcessesMW(flowsMW)[len(m.coupling.Limits):], math.Inf(1)
+// yielder returns the one area that is to choose another unit commitment because the flows pass walls, or nil. If several shared a lack
+// of one MW, each would start a unit for it. One that has missed by choice has rounded a marginal unit down, and so comes first.
+func (w walls) yielder(m *market, flowsMW table.Table, tried map[int]bool) (yielder *area) {
+	excessesMW, least := m.coupling.Within(w).ExcessesMW(flowsMW)[len(m.coupling.Limits):], math.Inf(1)
 	for t := range w {
 		for n, wall := range w[t] {
-			a := m.Areas[wall.Area]
-			if weight := a.Penalty.Net[t] / excessesMW[n][t]; excessesMW[n][t] > toleratedMW && !wall.Firm && weight < leastWeight {
-				yielder, leastWeight = a, weight
+			reluctance := m.Areas[wall.Area].Penalty.Net[t] / excessesMW[n][t]
+			if wall.Firm {
+				reluctance = -1 / reluctance
+			}
+			if _, again := tried[wall.Area]; !again && excessesMW[n][t] > 2*wallMarginMW && reluctance < least {
+				yielder, least = m.Areas[wall.Area], reluctance
 			}
 		}
 	}

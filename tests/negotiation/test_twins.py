@@ -107,6 +107,17 @@ def test_twins_meet_the_other_features(negotiator, tmp_path, feature):
     assert cost < 1.005 * least
 
 
+def test_small_engines_take_the_rounds_but_never_end_dearer(negotiator, tmp_path):
+    generate(tmp_path, replace(STUDY, generators=(8, 12)))
+    add_twins(tmp_path, "relaxation", seed=1)
+    firm, firm_cost = play(negotiator, load_study(tmp_path), improve_for_s=0)
+    run, cost = play(negotiator, load_study(tmp_path))
+    assert firm.seconds < run.seconds < 810
+    assert cost - run.gap_bound <= least_cost(negotiator, tmp_path)
+    assert run.gap_bound <= firm.gap_bound
+    assert cost <= firm_cost + 0.1 * firm.gap_bound  # Residuals are rounded up by so much.
+
+
 def test_approximate_twins_are_corrected_and_prove_nothing(negotiator, folder):
     least = least_cost(negotiator, folder)
     add_twins(folder, APPROXIMATE, seed=1)
