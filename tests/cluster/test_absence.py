@@ -60,16 +60,20 @@ def test_an_area_that_is_cut_off_plans_again_or_else_revokes_its_vote(tmp_path: 
         write_json(patch := tmp_path / "patch.json", {"demand": [factor * mw for mw in demand]})
         assert rig("revise", patch, "--patch", "--area", NORTH).status == 0
 
-    def in_force() -> Any:
+    def in_force(horizon: str = "") -> Any:
         rig.schedule("--in-force", "--node", GATEWAY, "--out", out := rig.new_result())
-        return read(out, PLAN)
+        return read(out / horizon, PLAN)
 
     def status() -> Any:
         return json.loads(rig("status", "--json").stdout)
 
-    with voting(tmp_path).running() as rig:
+    rig = voting(tmp_path)
+    one_day = {"start": "2090-01-01T00:00Z", "period_minutes": 180}
+    write_json(rig.study / "grid.json", read(rig.study, "grid.json") | one_day)
+    with rig.running():
         rig.commit()
         old = in_force()
+        assert in_force("next-roll")["start"] == "2090-01-02T00:00:00Z"
         with rig.paused("coordinator-0"):
             assert rig("schedule", "--node", GATEWAY).status == 4
             revise(1.001)

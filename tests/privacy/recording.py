@@ -239,9 +239,9 @@ class _Script:
         load()
         run = self._run()
         assert self.coordinator.status().standing_votes[0].HasField("rolled_start")
-        _, plan_json = self.north.in_force()
+        _, plan = self.north.in_force()
         load(demand=NUMBERS["demand of a private plan"])
-        eventually(lambda: self.north.in_force()[1] != plan_json)
+        eventually(lambda: self.north.in_force()[1] != plan)
         load(demand=NUMBERS["demand that ends a vote"])
         eventually(lambda: self.coordinator.status().standing_votes[0].revoked)
         self.recording.why_revoked = self.north.status().standing_votes[0].trouble

@@ -94,9 +94,10 @@ def _in_force(area: str | None, endpoint: Endpoint, out: Path | None) -> Schedul
     if not area:
         raise BadRequestError("--in-force: needs one area's credentials, or a gateway as --node")
     with Gateway(endpoint, PATIENCE_S) as gateway:
-        found, plan_json = gateway.in_force()
-    if out:
-        results.write(out, found.version, found, {area: plan_json} if plan_json else {})
+        if not out:
+            return gateway.flows_in_force()
+        found, plan = gateway.in_force()
+    results.save_in_force(area, found, plan, out)
     return found
 
 

@@ -79,18 +79,22 @@ class Gateway(Replicas[GatewayServiceStub]):
         """The area's plan for a committed version, as JSON."""
         return self._plan(pb.GetPlanRequest(version=version))
 
-    def in_force(self) -> tuple[coordinator_pb2.Schedule, bytes]:
-        """The flows and the plan that the area is to follow, even while it is cut off with a
-        standing vote. The schedule's version may then not be the latest. Version 0 has no plan."""
-        of_flows = coordinator_pb2.GetScheduleRequest(in_force=True)
+    def flows_in_force(self) -> coordinator_pb2.Schedule:
+        """The area knows them even while it is cut off with a standing vote. The version's number
+        and its horizon may then not be the latest."""
+        request = coordinator_pb2.GetScheduleRequest(in_force=True)
+        return self.call(lambda stub: stub.GetSchedule, request, self._patience_s).schedule
+
+    def in_force(self) -> tuple[coordinator_pb2.Schedule, pb.GetPlanResponse]:
+        """Those flows, and the plan that the area is to follow. Version 0 has none."""
         of_plan = pb.GetPlanRequest(in_force=True)
         while True:
-            schedule = self.call(lambda stub: stub.GetSchedule, of_flows, self._patience_s).schedule
+            schedule = self.flows_in_force()
             if not schedule.version:
-                return schedule, b""
+                return schedule, pb.GetPlanResponse()
             plan = self.call(lambda stub: stub.GetPlan, of_plan, self._patience_s)
             if plan.version <= schedule.version:  # Otherwise one was installed between the reads.
-                return schedule, plan.json
+                return schedule, plan
 
     def what_if_plan(self, run_id: str) -> bytes:
         return self._plan(pb.GetPlanRequest(what_if_run=run_id))

@@ -1,5 +1,6 @@
 """Gathering what only the areas hold, each from its own gateway with its own credentials."""
 
+import json
 import logging
 import math
 from collections.abc import Callable, Iterable
@@ -17,6 +18,7 @@ from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.v1.border_pb2 import Flow
 from tieline.v1.coordinator_pb2 import Run, Schedule
+from tieline.v1.gateway_pb2 import GetPlanResponse
 
 log = logging.getLogger(__name__)
 
@@ -118,7 +120,7 @@ def save_run(access: Access, run: Run, out: Path) -> None:
     else:
         took_part = [a for a in access.gateways if a in run.progress.solves and a not in run.absent]
         plans = ask_gateways(access, took_part, lambda g, _: g.what_if_plan(run.id))
-        write(out, None, schedule, plans, run.request.from_period)
+        _write(out, None, schedule, plans, run.request.from_period)
 
 
 def save_version(
@@ -149,7 +151,24 @@ def save_version(
 
     asked = areas if schedule.version else []
     plans = ask_gateways(access, asked, plan_if_back)
-    write(out, schedule.version, schedule, {area: p for area, p in plans.items() if p}, from_period)
+    _write(
+        out, schedule.version, schedule, {area: p for area, p in plans.items() if p}, from_period
+    )
+
+
+def save_in_force(area: str, schedule: Schedule, plan: GetPlanResponse, out: Path) -> None:
+    """Writes an area's flows and plan in force, and in `next-roll` those of the next horizon."""
+    from tieline.study import Result, write_result  # slow to import
+
+    _write(out, schedule.version, schedule, {area: plan.json} if plan.json else {})
+    rolled = out / "next-roll"
+    if plan.rolled_json:
+        flows_mw = {f.tie: [*f.mw, *f.tail_mw][len(f.tail_mw) :] for f in schedule.flows}
+        start = datetime.fromisoformat(json.loads(plan.rolled_json)["start"])
+        write_result(rolled, Result(None, flows_mw, {area: plan.rolled_json}, start))
+    else:  # An earlier reading must not pass for part of this one.
+        for file in ("schedule.json", f"dispatch/{area}.json"):
+            (rolled / file).unlink(missing_ok=True)
 
 
 def check_own_scenario(access: Access, coordinator: Coordinator, scenario: str) -> None:
@@ -193,7 +212,7 @@ def warn_of_own_shortages(access: Access, run: Run) -> None:
             shortages.warn(area, shortages.of_entry(entry))
 
 
-def write(
+def _write(
     out: Path,
     version: int | None,
     schedule: Schedule,

@@ -5,6 +5,7 @@ journal/standing-plans.md has the measurements.
 """
 
 from collections.abc import Callable, Iterator, Mapping
+from contextlib import suppress
 from copy import deepcopy
 from dataclasses import replace
 
@@ -14,6 +15,7 @@ from tieline.area.engines.engine import Engine
 from tieline.area.engines.own.model import NoSolutionError
 from tieline.area.engines.patience import Attempt, until_good
 from tieline.area.engines.planner import Bids, Planner, WholePlan
+from tieline.area.engines.search_settings import DEFAULT_SETTINGS, SearchSettings
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import SHED, Plan, StorePlan, UnitPlan
 from tieline.area.model.ramp_start import TOLERATED_MW
@@ -27,11 +29,16 @@ from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE
 from tieline.study import AreaFile, InputError, OwnFile, parse_area
 from tieline.study.meshed import meshed_ties
+from tieline.study.times import start_of
 from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, FixTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, FrozenTask, GetInputsResponse
 
 # Around a period that is short, the units may at first change within so many periods.
 _MARGIN_PERIODS = 4
+# Settings, and the seconds for each search. Every run waits for the tails, and few are ever
+# followed, so they are rounded as briskly as a large area's plans.
+_BRISK = replace(DEFAULT_SETTINGS, class_share=3e-3, large_fleet_units=0, dispatched_unit_periods=0)
+_FOR_TAILS, _FOR_NEW_PLANS = (_BRISK, 2.0), (DEFAULT_SETTINGS, 20.0)
 
 # A plan, and the inputs by which it is to be judged.
 _Candidate = tuple[AreaInputs, Plan]
@@ -45,14 +52,15 @@ class FrozenJob:
         message: GetInputsResponse,
         task: FrozenTask,
         solver: str,
-        planner_of: Callable[[AreaInputs], Planner | None],
-        engine_of: Callable[[AreaInputs], Engine],
+        planner_of: Callable[[AreaInputs, SearchSettings], Planner | None],
+        engine_of: Callable[[AreaInputs, SearchSettings], Engine],
     ) -> None:
         self._name, self._run, self._task = message.area, message.brief, task
         self._planner_of, self._engine_of = planner_of, engine_of
         self._program = ExternalProgram.from_solver(solver)
         self._base = self._read(task.base_plan_json)
         self._hint = self._read(task.hint_plan_json) if task.hint_plan_json else None
+        self._is_tail = self._base.start != start_of(task.brief)
         self._brief = _at_own_flows(task, self._base)
         self._file = parse_area(
             self._name, task.brief, message.area_json, message.patch_json, solver
@@ -63,15 +71,21 @@ class FrozenJob:
         if meshed_ties(self._brief):
             reason = "does not count while loops of ties with reactances pass through the area"
             raise InputError(f"areas/{self._name}.json", "standing_vote", reason)
+        try:
+            plan = self._first_valid()
+        except (NoSolutionError, InfeasibleAreaError) as error:
+            answer = Answer(status=Answer.STATUS_NOT_CONFIRMED)
+            return FinishJobRequest(answer=answer, failure=f"no plan was found: {error}")
+        answer = Answer(status=Answer.STATUS_SOLVED)
+        return FinishJobRequest(answer=answer, plan_json=plan.to_json())
+
+    def _first_valid(self) -> Plan:
         faults: list[Violation] = []
-        is_tail = roll(self._base, self._brief) is not self._base
-        for judged, found in self._tails() if is_tail else self._replans():
+        for judged, found in self._tails() if self._is_tail else self._replans():
             plan = replace(found, initial=judged.initial)
             if not (faults := [*validate(judged, plan).violations] or self._shedding(judged, plan)):
-                answer = Answer(status=Answer.STATUS_SOLVED)
-                return FinishJobRequest(answer=answer, plan_json=plan.to_json())
-        failure = "; ".join(["no plan was found at the frozen flows", *map(str, faults[:2])])
-        return FinishJobRequest(answer=Answer(status=Answer.STATUS_NOT_CONFIRMED), failure=failure)
+                return plan
+        raise InfeasibleAreaError("; ".join(map(str, faults[:2])))
 
     def _tails(self) -> Iterator[_Candidate]:
         """A run's first open period has allowances, as for a unit that trips. The roll that uses
@@ -95,17 +109,18 @@ class FrozenJob:
                 later = self._inputs(self._file, first)
                 # Without times nothing says that the change is still ahead, so a unit may trip.
                 judged = inputs if self._brief.start_unix_ms else later
-                yield from ((judged, plan) for plan in self._plans(later, guided=True))
+                with suppress(NoSolutionError, InfeasibleAreaError):
+                    yield from ((judged, plan) for plan in self._plans(later, guided=True))
         yield from ((inputs, plan) for plan in self._plans(inputs, guided=True))
 
     def _plans(self, inputs: AreaInputs, *, guided: bool) -> Iterator[Plan]:
-        try:
-            if planner := self._planner_of(inputs):
-                yield _by_bids(inputs, planner)
-            else:
-                yield from _by_search(inputs, self._engine_of(inputs), guided=guided)
-        except (NoSolutionError, InfeasibleAreaError):
-            return
+        settings, search_s = _FOR_TAILS if self._is_tail else _FOR_NEW_PLANS
+        if planner := self._planner_of(inputs, settings):
+            yield _by_bids(inputs, planner)
+        else:
+            yield from _by_search(
+                inputs, self._engine_of(inputs, settings), search_s, guided=guided
+            )
 
     def _shedding(self, judged: AreaInputs, plan: Plan) -> list[Violation]:
         """Neighbours might have served that load, so no vote may rest on shedding more of it."""
@@ -187,21 +202,28 @@ def _exports_mw(inputs: AreaInputs) -> Floats:
     return np.reshape(rows, (-1, brief.periods))[:, brief.from_period :]
 
 
-def _by_search(inputs: AreaInputs, engine: Engine, *, guided: bool) -> Iterator[Plan]:
-    """A dispatch of the known unit commitment, then a dive, and then ever wider searches."""
+def _by_search(
+    inputs: AreaInputs, engine: Engine, search_s: float, *, guided: bool
+) -> Iterator[Plan]:
+    """The known unit commitment, mended where it is short. Then a dive, and wider searches."""
     terms = replace(engine.terms.pinned(Task(), _exports_mw(inputs)), pin_price=0)
     if guided and (on := engine.base_commitment()) is not None:
         nearby = ConfirmTask(margin_periods=_MARGIN_PERIODS)
-        plan = engine.nearest_plan(terms, on, nearby, np.inf).plan()
+        plan = engine.nearest_plan(terms, on, nearby, search_s).plan()
         more_mw = (mw - inputs.past.shortage(name) for name, mw in plan.shortage_mw.items())
         if all(mw.max() <= TOLERANCE_MW for mw in more_mw):  # Other units might avoid a shortage.
             yield plan
     free = np.full((engine.decisions, engine.terms.shape[1]), FREE, np.int8)
-    _, found = engine.fix(terms, free, FixTask(share=1), np.inf)
+    if (short := engine.solve(terms, free).shortfall).any():
+        period = inputs.brief.from_period + short.argmax()
+        raise InfeasibleAreaError(
+            f"it misses its balance, reserve or line limits in period {period}"
+        )
+    _, found = engine.fix(terms, free, FixTask(share=1), search_s)
     yield found.plan()
     for seed, margin in enumerate((_MARGIN_PERIODS, inputs.brief.periods), 1):
         search = ConfirmTask(margin_periods=margin, seed=seed, thorough=True)
-        found = engine.nearest_plan(terms, found.on > 0.5, search, np.inf)
+        found = engine.nearest_plan(terms, found.on > 0.5, search, search_s)
         yield found.plan()
 
 

@@ -116,28 +116,28 @@ class Responder:
 
     def _engines_tasks(self) -> Tasks | PlansOnlyTasks:
         inputs, base_plan_json = self._inputs, self._message.base_plan_json
-        if planner := self._planner(inputs):
+        if planner := self._planner(inputs, self._settings):
             published = inputs.as_published()
-            prover = self._planner(published) if published else None
+            prover = self._planner(published, self._settings) if published else None
             return PlansOnlyTasks(inputs, planner, base_plan_json, self._settings, prover)
-        engine = self._engine(inputs)
+        engine = self._engine(inputs, self._settings)
         self._builtin = engine if isinstance(engine, BuiltinEngine) else None
         return Tasks(inputs, engine, base_plan_json, self._prover())
 
-    def _planner(self, inputs: AreaInputs) -> Planner | None:
+    def _planner(self, inputs: AreaInputs, settings: SearchSettings) -> Planner | None:
         planner = planner_for(inputs)
         if not planner and not inputs.own and self._solver_name in _BUILT_IN_PLANNERS:
-            return _BUILT_IN_PLANNERS[self._solver_name](inputs, self._settings)
+            return _BUILT_IN_PLANNERS[self._solver_name](inputs, settings)
         return planner
 
     def _prover(self) -> Engine | None:
         inputs = self._inputs.as_published()
-        return self._engine(inputs) if inputs else None
+        return self._engine(inputs, self._settings) if inputs else None
 
-    def _engine(self, inputs: AreaInputs) -> Engine:
+    def _engine(self, inputs: AreaInputs, settings: SearchSettings) -> Engine:
         if inputs.own:
-            return engine_for_own_file(inputs, self._settings)
-        return BuiltinEngine(inputs, self._solver_name, self._settings)
+            return engine_for_own_file(inputs, settings)
+        return BuiltinEngine(inputs, self._solver_name, settings)
 
 
 def _check_kind_of_past(inputs: AreaInputs) -> None:

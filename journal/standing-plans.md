@@ -1,0 +1,53 @@
+# The plans behind a standing vote
+
+**The problem.** A [standing vote](../docs/absence.md) rests on two plans that no run makes: one for the next roll, at the coordinator's tail, and
+one at the frozen flows after the area's files have changed. Every publishing run waits for the first, so it must be cheap. A wrong one would be
+followed for a day by an area that nobody can reach.
+
+## One job, and whole plans
+
+Both are an ordinary intraday problem whose ties have no room. The tail is a run on the rolled horizon that keeps everything up to the end of the present
+plan. So rolling, minimum times, stores and every kind of solver needed no new code, and the gateway stores a whole plan that it never has to read.
+
+| Option | Why not |
+|---|---|
+| Plan the whole rolled horizon again | It would be cheaper to follow. But the area cannot know when the roll comes, so its two plans must agree where they overlap. |
+| Repeat the last day | It makes up a forecast. |
+| Validate the tail alone | A run's first open period has allowances: a unit may trip, and a measurement moves a store's level. The roll that uses the plan begins earlier. So the validator checks it from the first period that the vote's own run could change. |
+
+That last check rejected all four tails of the first trial, rightly. A profile of two days without a `start` begins anew with each horizon, so
+the same hour has other data after a roll. Such a file has no tail.
+
+No vote rests on shedding load that the last plan served, since neighbours might have served it. A shortfall of reserve at the file's own price is allowed, but only
+after a dive has been free to start other units.
+
+## The cost of a tail
+
+These are processor seconds, on jobs that were recorded from real clusters and replayed. The machine was busy, and repeats differ by a fifth. A tail has 96 quarter-hours.
+
+| Design | 24 jobs of 8 areas with 100 real units | 28 jobs of 4 areas with 300 to 800 units and 100 buses |
+|---|---|---|
+| A dive as in a run, unless the last tail's commitment serves | 70.4, the worst 17.8 | 26.1, the worst 2.7 |
+| Accept roundings of 1% | 13.9, and up to 0.9% dearer | 24.5 |
+| Accept 0.3%, and search as in a large area | 11.0 | 22.3, and up to 0.1% dearer |
+| The same, stop if the relaxation is short, and only dispatch the last commitment | 20.3 | 33.2 |
+| **The same, but mend that commitment where it is short** | 13.7, the worst 2.1 | 26.9, the worst 2.5 |
+
+A large area needs 1 to 2.5 s for a cold tail, which is once a day. Afterwards the last tail is joined to the new plan and validated, in 0.1 to 0.5 s, or
+dispatched again, mostly in under 1 s. The brisk settings are for tails only. A plan after a trip will be followed, and gets the usual search.
+
+A hopeless tail used to search for 15 to 30 s, and turned a run of 12 s into one of 45. The relaxation now ends a cold one after 0.1 to 1.1 s. With an earlier
+tail to mend first, it took up to 5.2 s.
+
+The first trials used the generator's own flows, on which most tails took under a second. They showed nothing.
+
+## What real processes showed
+
+- `tieline outage --from K` asked the gateway for the latest version, which is just what a cut-off area with a vote cannot give. So the one command that a trip needs failed.
+  Periods now count in the horizon in force.
+- On a local cluster, `load` and `audit` waited for the absent gateway, and failed. They leave it out, but only after as long as a run would wait, so that a failover loses no file.
+- `status` read the votes by a call that an area's operator may not make.
+- A cut-off area could not read the plan for the tail, and so had nothing to follow after midnight.
+
+**Left as it is.** If an area plans again in private and no version commits without it, the next run continues from the published plan, and not from the private one.
+An absent area's end prices are unknown in the tail.
