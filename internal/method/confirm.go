@@ -142,16 +142,17 @@ func (c *confirming) task(b *branch, a *area) *pb.Task {
 func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Table) {
 	r, s := b.run, b.run.Settings.Confirm
 	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, b.tempered(a)
-	least := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index]))
+	least, negligible := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index])), 0.0
 	if c.MismatchMW > exactMW || !slices.ContainsFunc(b.Market.Areas, integerOnly) && !b.Attempt.Relieved { // Otherwise there is no mismatch yet, and the area is meant to make one.
-		least = max(least, s.NegligibleShare*r.Equilibrium.ValueTraded/(b.Market.TypicalPrice*max(c.MismatchMW, toleratedMW)))
+		negligible = s.NegligibleShare * r.Equilibrium.ValueTraded / max(c.MismatchMW, toleratedMW)
 	}
 	most := mostPremium
 	if b.Market.steers(a) {
 		most = mostSteeringPremium
 	}
 	beyond := func(i, t int) float64 {
-		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(max(c.Pump.Misses[t], c.Pump.LeastMisses))), least)
+		usual := b.Market.TypicalPrice + s.OwnPriceShare*math.Abs(converged[i][t])
+		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, float64(max(c.Pump.Misses[t], c.Pump.LeastMisses))), least, negligible/usual)
 		if i >= a.Ties { // A market flow need only be near its target, but must stay in a closed period or a slow area's second call.
 			if c.PinnedCalls[a.Index] == 0 && (!a.Confirmed || !a.meets(len(a.Ends), t)) {
 				premium = r.Settings.Kirchhoff.PremiumShare * min(math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), most)
@@ -165,7 +166,6 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 		if a.IntegerOnly && a.Pinned {
 			premium = c.enginePremium(b, a)
 		}
-		usual := b.Market.TypicalPrice + s.OwnPriceShare*math.Abs(converged[i][t])
 		return min(c.inRelief(a, t, premium*usual), most*b.Market.TypicalPrice)
 	}
 	multipliers = latest.Map(func(i, t int) float64 {

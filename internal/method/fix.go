@@ -87,7 +87,9 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 		tolerance = s.CalmTolerance / r.Settings.Price.MostLeniency
 	}
 	if hasRoom(b) {
+		const imbalanceShare = 0.3 // Roughly so much of it is lost if it is left to confirming.
 		tolerance = s.CalmTolerance * r.Settings.Price.MostLeniency * float64(1+f.Repriced)
+		unrest = max(unrest, imbalanceShare*b.Market.imbalance()/r.Equilibrium.ValueTraded)
 	}
 	if b.Attempt.Move != nil {
 		most = r.Settings.Improve.MostRepricing

@@ -56,6 +56,16 @@ func (m *market) primalResidual() float64 {
 	})
 }
 
+// imbalance is the value of what the areas together make too much or too little, period by period. Under soft weights that
+// moves no price at first, so the estimated gap overlooks it.
+func (m *market) imbalance() (value float64) {
+	worth := m.sumByTie(func(a *area, i, t int) float64 { return a.Terms.Multipliers[i][t] * a.offTargetMW(i, t) })
+	for t := range m.coupling.Periods {
+		value += math.Abs(worth.Net(t))
+	}
+	return value
+}
+
 // dualResidual is the root mean square distance of the areas' own prices from their multipliers.
 func (m *market) dualResidual() float64 {
 	squares := m.sumOverEnds(func(a *area, i, t int) float64 { return a.offPrice(i, t) * a.offPrice(i, t) })

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tieline.area.engines.dive import Diver, Node
+from tieline.area.engines.engine import NOISE_MW
 from tieline.area.engines.rounding import Commitments
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.money import typical_price
@@ -55,6 +56,7 @@ class _Search:
 
     def penalties(self, node: Node) -> Floats:
         terms, off_mw = self._terms, node.solution.exports_mw - self._terms.targets_mw
+        off_mw[np.abs(off_mw) < NOISE_MW] = 0
         paid = terms.pin_prices * np.abs(off_mw) + (terms.multipliers + self._calm) * off_mw
         paid = (paid * (terms.pin_prices > 0))[: self._ties].sum(axis=0).clip(min=0)
         return np.asarray(paid + terms.shortfall_price * node.solution.shortfall_mw)
