@@ -20,10 +20,9 @@ func (r *Run) isHeld(area int) bool { return slices.Contains(r.HeldAreas, r.Name
 // have been before, and the others stay as slow or as quick as they were beside it.
 func (r *Run) setHeldPaces() {
 	quickest := slices.MinFunc(r.Budget.Paces, func(p, q pace) int { return cmp.Compare(p.Last, q.Last) })
-	for area := range r.Names {
-		if r.isHeld(area) {
-			r.Budget.Paces[area] = pace{Last: quickest.Last, Counted: quickest.Counted}
-		}
+	for _, name := range r.HeldAreas {
+		p := &r.Budget.Paces[slices.Index(r.Names, name)]
+		*p = pace{Last: quickest.Last, Counted: quickest.Counted, Held: p.usual()}
 	}
 }
 

@@ -20,6 +20,7 @@ type pace struct {
 	Counted [2]time.Duration
 	// Engine says that the area is integer-only.
 	Engine bool
+	Held   time.Duration // its usual call before it was held, which the next run inherits
 }
 
 func (p pace) last() time.Duration { return p.Last }

@@ -76,9 +76,8 @@ func (r *Run) warmStart() []byte {
 		warm.LimitPrices = append(warm.LimitPrices, warmTie{r.Coupling.Limits[l].Name, prices})
 	}
 	for _, a := range e.Market.Areas {
-		warm.Areas = append(warm.Areas, warmArea{
-			r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty, r.Budget.Paces[a.Index].usual(), a.IntegerOnly, r.Rises[a.Index],
-		})
+		call := cmp.Or(r.Budget.Paces[a.Index].Held, r.Budget.Paces[a.Index].usual())
+		warm.Areas = append(warm.Areas, warmArea{r.Names[a.Index], r.tieNames(a), a.Curve, a.Penalty, call, a.IntegerOnly, r.Rises[a.Index]})
 	}
 	return encode(warm)
 }

@@ -230,14 +230,16 @@ func (r *run) withHeldFlows() *pb.Grid {
 }
 
 // stateHolding has a proposal say which areas are frozen. Nothing is known of their costs today, so its gap is bounded
-// only against the schedules in which they keep their plans. Their ends keep their prices, and the next run starts from the
-// last prices in which every area had a part.
+// only against the schedules in which they keep their plans. Their ends keep their prices.
 func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 	if len(r.held) == 0 {
 		return
 	}
 	key := proposal.Key
-	key.Held, key.Absent, proposal.Basis.WarmStart = without(r.held, r.absent), r.absent, l.inherited(r)
+	key.Held, key.Absent = without(r.held, r.absent), r.absent
+	if !r.progress.Warm { // Then there are no real prices on the frozen ties.
+		proposal.Basis.WarmStart = l.inherited(r)
+	}
 	if proposal.NoGapBound == "" {
 		proposal.FrozenGapBound = new(proposal.GapBound)
 	}

@@ -30,8 +30,8 @@ const (
 	// New files are usually followed by a run, which gives a new vote. So the area waits for so long, and a while longer
 	// as long as a run is under way.
 	replanAfter, replanAfterRun = 2 * time.Second, 30 * time.Second
-	// replanWithin is how long after the change the vote may stand without a new plan.
-	replanWithin = 3 * time.Minute
+	// How long after the change the vote may stand without a worker, and without a new plan.
+	workerWithin, replanWithin = 10 * time.Second, 3 * time.Minute
 )
 
 // standing is what a leader does about the area's standing vote.
@@ -136,7 +136,7 @@ func (l *Leader) advanceReplan() {
 	case p.plan != nil && p.job == nil && waited >= wait:
 		p.pooled = l.pool.OpenOwn(replanRun, l.agenda.GetAgenda())
 		l.planAgain(p, 0)
-	case p.job.isOpen() && (l.lacksWorkers() || waited >= replanWithin):
+	case p.job.isOpen() && (l.lacksWorkers() && waited >= workerWithin || waited >= replanWithin):
 		p.fail("the files have changed, and no worker has planned again")
 	}
 	if !p.unsaved && p.failure == "" {
