@@ -217,7 +217,7 @@ def _add_unit(
         before, factor = steps[-1], unit.factor(period)
         now = _Dispatch(
             program.variable(0, t not in each.out, factor * unit.idle_cost, integer=True),
-            program.variable(0, np.inf, factor * unit.price),
+            program.variable(0, unit.most_output_mw(period), factor * unit.price),
             program.variable(0, np.inf),
         )
         program.require([(1, now.mw), (1, now.reserve)], high=unit.most_mw(period))

@@ -8,7 +8,14 @@ from random import Random
 
 from tests.chains.chain import Chain, Request
 from tests.chains.cluster import LocalCluster
-from tests.chains.system import FORECAST_PERIODS, PERIODS, System, random_system, with_real_features
+from tests.chains.system import (
+    FORECAST_PERIODS,
+    PERIODS,
+    System,
+    random_system,
+    with_contingencies,
+    with_real_features,
+)
 from tests.cluster.rig import write_json
 
 EVENTS = 16
@@ -21,6 +28,8 @@ def play(seed: int, folder: Path, deadline_s: int, *, faults: bool = False) -> C
     system = random_system(Random(seed))
     if seed % 2:
         system = with_real_features(system, Random(f"{seed}/features"))
+    if seed % 3 == 2:
+        system = with_contingencies(system, Random(f"{seed}/contingencies"))
     system = replace(system, standing_votes=seed % 4 >= 2)
     chain = Chain(folder, cluster, system, deadline_s)
     try:

@@ -61,6 +61,7 @@ def _excesses(problem: Problem, periods: Sequence[Period]) -> Iterator[tuple[str
             yield name, t, _of_unit(unit, t, before, now)
             over_mw = now.mw + now.reserve_mw - unit.unit.most_mw(problem.periods[t])
             yield name, t, {"available output": over_mw * bool(unit.unit.available_mw)}
+            yield name, t, {"secure outlet": now.mw - unit.unit.most_output_mw(problem.periods[t])}
     for name, store in problem.stores.items():
         before_mwh = store.start_mwh
         for t, period in enumerate(periods):

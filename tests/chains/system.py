@@ -7,6 +7,7 @@ to its second, whichever way round the files name them.
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
+from math import inf
 from random import Random
 from typing import Any
 
@@ -24,6 +25,24 @@ class UnitState:
     periods: int  # how long it has been on, or off
     mw: float = 0.0
     reserve_mw: float = 0.0
+
+
+@dataclass(frozen=True)
+class Outlet:
+    """Two like circuits from a unit's own bus to the rest of its area. Either may be lost."""
+
+    limit_mw: float
+    emergency_limit_mw: float  # under twice that
+    has_both: tuple[int, ...]  # It repeats every day.
+
+    def secure_mw(self, period: int) -> float:
+        """The loss of a lone circuit would split the network, and so does not count."""
+        return self.emergency_limit_mw if self.has_both[period % PERIODS] else self.limit_mw
+
+    def lines(self, days: int) -> dict[str, Any]:
+        limits = {"limit_mw": self.limit_mw, "emergency_limit_mw": self.emergency_limit_mw}
+        line = {"from": "plant", "to": "town", "reactance": 0.1} | limits
+        return {"first": line, "second": line | {"in_service": self.has_both * days}}
 
 
 @dataclass(frozen=True)
@@ -45,6 +64,10 @@ class Unit:
     removed: bool = False
     available_mw: tuple[float, ...] = ()  # These two repeat every day.
     cost_factor: tuple[float, ...] = ()
+    outlet: Outlet | None = None
+
+    def most_output_mw(self, period: int) -> float:
+        return self.outlet.secure_mw(period) if self.outlet else inf
 
     def most_mw(self, period: int) -> float:
         return min([self.maximum_mw, *self.available_mw[period % PERIODS :][:1]])
@@ -224,7 +247,22 @@ class System:
                 for label, store in self.stores.items()
                 if store.area == name and not store.removed
             },
+            **self._network(name, days),
         } | (prices if area.prices_shortage else {})
+
+    def _network(self, area: str, days: int) -> dict[str, Any]:
+        if not (outlet := self.units[f"{area}-base"].outlet):
+            return {}
+        plants: dict[str, Unit | Store] = {**self.units, **self.stores}
+        names = [name for name, each in plants.items() if each.area == area and not each.removed]
+        network = {
+            "load_share": {"town": 1, "plant": 0},
+            "lines": outlet.lines(days),
+            "contingencies": "all",
+            "generator_bus": {n: "plant" if n == f"{area}-base" else "town" for n in names},
+            "tie_bus": {name: "town" for name, tie in self.ties.items() if area in tie.ends},
+        }
+        return {"network": network}
 
 
 def random_system(rng: Random) -> System:
@@ -267,6 +305,15 @@ def with_real_features(system: System, rng: Random) -> System:
         system = system.with_unit(name, replace(unit, cost_factor=day(0.5, 1.5)))
     for name, tie in system.ties.items():
         system = system.with_tie(name, replace(tie, loss_factor=rng.choice([0, 0.02, 0.1])))
+    return system
+
+
+def with_contingencies(system: System, rng: Random) -> System:
+    for area in system.areas:
+        unit = system.units[name := f"{area}-base"]
+        has_both = tuple(int(rng.random() < 0.7) for _ in range(PERIODS))
+        outlet = Outlet(unit.minimum_mw + 70, unit.minimum_mw + 95, has_both)
+        system = system.with_unit(name, replace(unit, outlet=outlet))
     return system
 
 
