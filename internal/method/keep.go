@@ -70,7 +70,7 @@ func baseMayStand(b *branch) bool {
 	return r.Base.FlowsMW != nil && provable && !awaitsPrices(b) && (!r.Base.Fell || !r.Budget.dear() && worthHolding(b, b.Market))
 }
 
-func opensWithBase(b *branch) bool { return !b.run.Base.Tried && baseMayStand(b) }
+func opensWithBase(b *branch) bool { return b.run.Base.Warm && !b.run.Base.Tried && baseMayStand(b) }
 
 func startKeeping(b *branch) stage {
 	r, m := b.run, b.Market
