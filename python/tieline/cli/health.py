@@ -89,7 +89,7 @@ class Health:
         latest = max(status.latest_version for status in (heard, *gateways))
         recorded = {vote.area: vote for vote in heard.standing_votes}
         own = {vote.area: vote for status in gateways for vote in status.standing_votes}
-        known = own | recorded
+        known = recorded if latest else own  # A restore ends votes without the areas' knowledge.
         self.absent = list(heard.absent_areas)
         self.standing_votes = {area: votes.facts(vote, latest) for area, vote in known.items()}
         self.notes += votes.notes(known.values(), latest)

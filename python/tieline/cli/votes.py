@@ -25,10 +25,12 @@ def revoke_vote(
 
 
 def facts(vote: StandingVote, latest_version: int) -> dict[str, object]:
+    """`latest_version` is 0 if that is not known."""
+    left = max(vote.last_version - latest_version, 0) if latest_version else None
     return {
         "version": vote.version,
         "last_version": vote.last_version,
-        "versions_left": 0 if vote.revoked else max(vote.last_version - latest_version, 0),
+        "versions_left": 0 if vote.revoked else left,
         "until": vote.until.ToJsonString() if vote.HasField("until") else None,
         "covers_next_roll": vote.HasField("rolled_start"),
         "revoked": vote.revoked,

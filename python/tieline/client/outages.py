@@ -17,7 +17,7 @@ from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.common.known_fields import suggestion
 from tieline.study.documents import Source
 from tieline.study.times import read_time, time_text
-from tieline.v1.coordinator_pb2 import Schedule, TieOutage
+from tieline.v1.coordinator_pb2 import Schedule, StandingVote, TieOutage
 
 Moment = int | datetime
 
@@ -319,11 +319,24 @@ def _forget_oldest(recorded: dict[str, list[Outage]], periods: Periods) -> None:
 def _latest(gateway: Gateway, change: Change) -> Schedule:
     """A gateway that is cut off may not know the latest version. An outage by time needs none."""
     try:
+        for vote in gateway.status().standing_votes:
+            with suppress(UnavailableError):
+                return gateway.schedule(patience_s=_GLANCE_PATIENCE_S)
+            return _horizon_of(gateway, vote)
         return gateway.schedule()
     except UnavailableError:
         if change.needs_periods():
             raise
         return Schedule()
+
+
+def _horizon_of(gateway: Gateway, vote: StandingVote) -> Schedule:
+    """An area that is cut off counts periods as the plan that it follows does."""
+    voted = gateway.schedule(vote.version)
+    if vote.HasField("until") and not vote.HasField("rolled_start"):  # It may have crossed a roll.
+        length = _count_periods(gateway, voted) * timedelta(minutes=voted.period_minutes)
+        voted.start.FromDatetime(vote.until.ToDatetime(UTC) - length)
+    return voted
 
 
 def _count_periods(gateway: Gateway, latest: Schedule) -> int:
