@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 from tieline.area.tasks.responder import Responder
+from tieline.study.model_file import read_area_source
 from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, Task
 from tieline.v1.worker_pb2 import FrozenTask, GetInputsResponse, Job
 
@@ -111,6 +112,19 @@ def test_an_operators_own_solver_plans_a_tail_and_plans_again(own, monkeypatch):
     assert plan_of(tail(file, base, solver, first.plan_json, mw=5))["flows"]["ab"][-1] == 5
     assert plan_of(frozen(file, base, brief([20] * PERIODS, first=2), solver))
     assert not tail(file, base, solver, mw=900).plan_json
+
+
+def test_a_model_file_that_goes_beyond_the_horizon_plans_a_tail(tmp_path):
+    hours = range(len(DEMAND))
+    rows = [f"b{t}: gas_{t} - ab_{t} = {DEMAND[t]}" for t in hours]
+    costs, free = (f"+ 10 gas_{t}" for t in hours), (f"ab_{t} free" for t in hours)
+    lines = "Minimize", "cost:", *costs, "Subject To", *rows, "Bounds", *free, "End"
+    (tmp_path / "a.lp").write_text("\n".join(lines))
+    own = {"solver": "model-file", "model_file": "a.lp", "exports": {"ab": "ab_{t}"}}
+    (path := tmp_path / "a.json").write_text(json.dumps(own | {"typical_price": 10}))
+    file = read_area_source(path).decode() | {"start": FILE["start"]}
+    plan = plan_of(tail(file, confirmed(file, "model-file"), "model-file"))
+    assert plan["series"]["gas_{t}"] == [50, 50, 170, 70, 70, 70]
 
 
 def test_nothing_is_made_up_for_a_tail():

@@ -102,8 +102,10 @@ class ModelFileSolver(Solver):
 
     def violations(self, dispatch: Dispatch) -> Iterator[str]:
         matrix, values, named = self._matrix, self._values(dispatch), self._named
+        # Each was a series of its own while it lay beyond the horizon, as before a roll.
+        now_placed = {*named.variables} - self._open.keys()
         for name, series in dispatch.plan.items():  # It may have been made for an earlier model.
-            absent = self._open.get(name, ABSENT) == ABSENT
+            absent = (self._open.get(name, ABSENT) == ABSENT) & (name not in now_placed)
             if not name.startswith(_HISTORY) and np.any(absent & (abs(series) > TOLERANCE_MW)):
                 yield f"{name} is not zero where the model has no such variable"
         off_bounds = np.maximum(matrix.lower - values, values - matrix.upper)
