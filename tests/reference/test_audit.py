@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from tieline.reference.audit import Audit, audit
-from tieline.study import InputError, Result, Study, load_study
+from tieline.study import AreaFile, InputError, Result, Study, load_study
 
 from tests.catalogue import TINY
 
@@ -56,6 +56,25 @@ def test_an_intraday_result_keeps_the_past(study: Study) -> None:
     for result in (moved, importing(0.1)):
         assert audit(study, result, 1, WITNESS).valid
         assert rules(audit(study, result, 2, WITNESS)) == {"past"}
+
+
+def test_an_absent_area_is_judged_from_where_it_planned_again(study: Study) -> None:
+    def replanned(**changes: float) -> Result:
+        south = json.loads(WITNESS.plan_json["south"])
+        for series, mw in changes.items():
+            south["thermal"]["unit-1"][series][1] += mw
+        plans = {**WITNESS.plan_json, "south": json.dumps(south).encode()}
+        return replace(WITNESS, plan_json=plans, absent=("south",))
+
+    file = study.areas["south"]
+    assert isinstance(file, AreaFile)
+    voter = file.model_copy(update={"standing_vote": True})
+    voting, sound = replace(study, areas={**study.areas, "south": voter}), replanned(reserve_mw=1)
+    found = audit(voting, sound, 2, WITNESS)
+    assert (found.violations, found.cost) == ((), audit(study, WITNESS, 2, WITNESS).cost)
+    assert rules(audit(voting, replanned(mw=1), 2, WITNESS)) == {"balance"}
+    assert rules(audit(study, sound, 2, WITNESS)) == {"past"}
+    assert rules(audit(voting, replace(sound, absent=()), 2, WITNESS)) == {"past"}
 
 
 def test_a_base_may_lack_an_area_only_if_no_past_is_kept(study: Study) -> None:

@@ -256,6 +256,8 @@ def check(
         print(json.dumps({"valid": verdict.valid, **figures, **lists}))
     elif violations:
         print(*violations[:_SHOWN_VIOLATIONS], f"Violations: {len(violations)}.", sep="\n")
+        for area in sorted({*found.absent} & {v.where.split("/")[0] for v in verdict.violations}):
+            print(f"{area} was absent, so its plan is for the files and the scenario of its vote.")
     elif verdict.unchecked:
         print(
             f"The result lacks the plans of absent areas: {', '.join(verdict.unchecked)}. "

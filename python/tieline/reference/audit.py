@@ -14,7 +14,7 @@ from tieline.area.validator.physical import injections_at_mw
 from tieline.area.validator.system import check_flow, surplus_mw
 from tieline.common.arrays import Floats
 from tieline.reference.physics import Loaded, check_physics
-from tieline.study import InputError, Result, Study
+from tieline.study import InputError, OwnFile, Result, Study
 from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1.border_pb2 import Flow
 
@@ -77,15 +77,19 @@ def audit(
         rule = "missing" if area in study.areas else "unknown"
         findings.violations.append(Violation(rule, area, None, f"its plan is {rule}"))
     for area in (area for area in study.areas if area in result.plan_json):
-        before = _base_plan(base, area, periods, from_period) if base else None
-        starting = starting_flows(study, area, from_period, base) if base else []
-        inputs = AreaInputs.from_study(study, area, from_period, before, starting, day_ms=day_ms)
+        inputs = _inputs(study, area, from_period, base, day_ms)
         try:
             plan = Plan.from_json(area, periods, result.plan_json[area])
         except InputError as error:
             findings.violations.append(Violation("format", area, None, str(error)))
             continue
         verdict = validate(inputs, plan)
+        changed = [each.period or 0 for each in verdict.violations if each.rule == "past"]
+        if changed and area in (*result.held, *result.absent) and _gives_votes(inputs):
+            # It may have planned again by itself, in periods that had begun by the time of the run.
+            verdict = replace(
+                validate(_inputs(study, area, min(changed), base, day_ms), plan), cost=verdict.cost
+            )
         findings.violations += verdict.violations
         if also and verdict.valid:
             findings.violations += also(inputs, plan, result)
@@ -112,6 +116,23 @@ def audit(
     )
     figures = mismatch_mw, phantom_mwh, shed_mwh, reserve_short_mwh, overload_mwh, error_mw
     return Audit(tuple(findings.violations), costs, *figures, unchecked)
+
+
+def _inputs(
+    study: Study, area: str, from_period: int, base: Result | None, day_ms: int
+) -> AreaInputs:
+    before = _base_plan(base, area, study.grid.periods, from_period) if base else None
+    starting = starting_flows(study, area, from_period, base) if base else []
+    return AreaInputs.from_study(study, area, from_period, before, starting, day_ms=day_ms)
+
+
+def _gives_votes(inputs: AreaInputs) -> bool:
+    file = inputs.content
+    return (
+        bool(file.document.get("standing_vote"))
+        if isinstance(file, OwnFile)
+        else file.standing_vote
+    )
 
 
 def _day_ms(study: Study, result: Result) -> int:
