@@ -101,6 +101,8 @@ func (l *Leader) publish(r *run) {
 	warnOfDroppedScenario(record, l.latest) // Another run may have committed since this one was accepted.
 	if absent := were(proposal.Key.Absent, "absent"); absent != nil && record.Request.Scenario != "" {
 		warn(record, "%s, so the run has used standing plans, which need not take scenario %q into account", absent[0], record.Request.Scenario)
+	} else if dropped := l.pastOfProposal(r).Basis.GetScenario(); absent != nil && dropped != "" {
+		warn(record, "%s, so the run has used standing plans, which may still follow scenario %q", absent[0], dropped)
 	}
 	l.decide(r, func(ctx context.Context) (*records.Run, error) {
 		return l.Ledger.Publish(ctx, record, proposal, l.Clock)

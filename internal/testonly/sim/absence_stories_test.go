@@ -317,6 +317,18 @@ func TestARunWithAScenarioSaysThatAnAbsentAreaHasIgnoredIt(t *testing.T) {
 	}
 }
 
+func TestARunThatDropsAScenarioSaysThatAnAbsentAreaHasKeptIt(t *testing.T) {
+	s, request := newVoting(t), dayAhead(time.Minute)
+	s.must(func() error { return s.frontend(&process{}).LoadScenario(ctx, gale, nil) })
+	s.must(func() error { return s.revisePatch(s.north) })
+	request.Scenario = gale
+	s.wantCommitted(s.submit(request), 2)
+	s.lose(s.north)
+	if run := s.wantAbsent(s.goOn(), absentAfter, "north"); !strings.Contains(fmt.Sprint(run.Warnings), "may still follow") {
+		t.Errorf("its warnings are %q", run.Warnings)
+	}
+}
+
 func (s *story) wantAudited(by, text string) {
 	s.t.Helper()
 	s.must(func() error {
