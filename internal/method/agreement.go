@@ -36,7 +36,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 	mismatchCost := r.Settings.Improve.MismatchPrices * m.TypicalPrice * m.totalMismatchMW()
 	found.Score = m.refinedGap() + mismatchCost
 	found.FlowsMW = m.sumByTie(func(a *area, i, t int) float64 { return a.Ends[i].Sign * a.Latest.ExportsMW[i][t] * a.share(i) })
-	if b.Stage.name() != keepStage && !m.keepRampsAndLimits(found.FlowsMW) {
+	if !is[*keeping](b.Stage) && !m.keepRampsAndLimits(found.FlowsMW) {
 		return false
 	}
 	for _, a := range m.Areas {
@@ -45,13 +45,13 @@ func (r *Run) consider(b *branch, m *market) bool {
 	if holding(b) {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
 		found.Score = min(found.GapBound/roundingFactor, found.GapBound-r.worthwhileSaving()/2)
-		if b.Stage.name() != keepStage { // New plans that miss them must not beat ones that agree.
+		if !is[*keeping](b.Stage) { // New plans that miss them must not beat ones that agree.
 			found.Score += mismatchCost
 		}
 		baseMW := r.Base.FlowsMW[:len(r.Coupling.RealTies())]
 		// They stay if no plan is further from them than it may be from the mean.
 		driftMW := baseMW.Minus(found.FlowsMW).Largest()
-		if b.Stage.name() == keepStage || driftMW <= max(exactMW, (toleratedMW-found.MismatchMW)/2) {
+		if is[*keeping](b.Stage) || driftMW <= max(exactMW, (toleratedMW-found.MismatchMW)/2) {
 			found.FlowsMW = slices.Concat(baseMW, found.FlowsMW[len(baseMW):])
 		}
 	}

@@ -102,11 +102,11 @@ func (s *appraising) settle(r *Run, area int) {
 }
 
 // bound takes each known price as a lower bound, an upper one, both or neither. The latest prevails.
-func (s *appraising) bound(area int, prices table.Table, is func(i, t int) (lower, upper bool)) {
+func (s *appraising) bound(area int, prices table.Table, sides func(i, t int) (lower, upper bool)) {
 	lowest, highest := s.Lowest[area], s.Highest[area]
 	for i, row := range prices {
 		for t, price := range row {
-			lower, upper := is(i, t)
+			lower, upper := sides(i, t)
 			if lower && !math.IsNaN(price) {
 				lowest[i][t], highest[i][t] = price, max(highest[i][t], price)
 			}
@@ -116,8 +116,6 @@ func (s *appraising) bound(area int, prices table.Table, is func(i, t int) (lowe
 		}
 	}
 }
-
-func (*appraising) name() stageName { return appraiseStage }
 
 func (s *appraising) step(b *branch) event {
 	r := b.run

@@ -75,7 +75,7 @@ func TestKeptFlowsGetTodaysPrices(t *testing.T) {
 
 // untilAppraisal plays a run until its agreement is final, or it has ended without one.
 func untilAppraisal(m *trial) *trial {
-	goesOn := func() bool { return len(m.run.Branches) > 0 && !m.in(appraiseStage) }
+	goesOn := func() bool { return len(m.run.Branches) > 0 && !m.in(is[*appraising]) }
 	for m.run.Tick(trialDeadline - m.now); goesOn() && m.now < trialDeadline; {
 		for _, request := range m.run.Calls() {
 			m.serve(request)

@@ -58,7 +58,7 @@ func (r *Run) Receive(name CallName, answer *pb.Answer, left time.Duration) erro
 		r.Solves[a.Index]++
 		// A side branch's call may have waited for a worker, and an offer is as much work as dozens of other calls.
 		// An appraisal must not change the pace that the next run inherits.
-		if b.isMain() && !behindTwin(answer) && open.Task.task.GetOffer() == nil && !tightens(open.Task.task) && b.Stage.name() != appraiseStage {
+		if b.isMain() && !behindTwin(answer) && open.Task.task.GetOffer() == nil && !tightens(open.Task.task) && !is[*appraising](b.Stage) {
 			r.Budget.record(a.Index, open.Task.task, open.Left-left)
 		}
 	}

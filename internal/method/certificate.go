@@ -87,14 +87,16 @@ func (b *branch) concludeProof() {
 	}
 }
 
-// mayBeInfeasible reports whether an area has a shortfall, or a multiplier is running away.
-func (m *market) mayBeInfeasible() bool {
-	return m.short() || m.pricesExceed(m.settings.Price.RunawayPrices)
-}
-
-// hopelessPrices rises tenfold with each proof that a slow area has been called for in vain.
-func (r *Run) hopelessPrices() float64 {
-	return r.Settings.Price.HopelessPrices * math.Pow(10, float64(r.SlowCalls.Proofs))
+// suspectsNoAgreement reports whether a proof is worth its call, which can cost as much as all of pricing. Prices can converge on a shortfall,
+// since that is only a cost. A scarce hour has high prices too, but those stay bounded, and its flows come together.
+func (p *pricing) suspectsNoAgreement(b *branch, converged bool) bool {
+	m := b.Market
+	hopeless := m.pricesExceed(m.settings.Price.HopelessPrices) && m.largestPrice() > 10*b.run.SlowCalls.ProvenAt
+	if converged || !m.every(called) {
+		return converged && m.short() || !converged && hopeless
+	}
+	stalled := p.Stalls >= 2 && (m.pricesExceed(stalledPrices) || p.Rounds >= stalledRounds)
+	return (stalled || hopeless) && (m.short() || !p.flowsMeet(b) || m.pricesExceed(reachablePrices))
 }
 
 // askForCertificate takes the runaway multipliers as the direction. When no agreement exists they
@@ -105,7 +107,7 @@ func askForCertificate(b *branch) {
 	prices := m.prices()
 	ties, tolls := len(m.coupling.Ties), m.coupling.Tolls(m.coupling.LimitPrices(prices))
 	size := max(prices[:ties].Largest(), tolls.Largest())
-	ordinary := max(s.OrdinaryShare*size, s.OrdinaryPrices*m.TypicalPrice)
+	ordinary := max(s.OrdinaryShare*size, m.settings.Fix.TemperedPrices*m.TypicalPrice)
 	// A limit whose price runs away takes with it the ties on which it weighs only a little.
 	tolled := make([]bool, m.coupling.Periods)
 	for t := range tolled {

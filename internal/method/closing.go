@@ -52,8 +52,6 @@ func startClosing(b *branch) stage {
 	return &closing{Walls: none, Afresh: map[int]bool{}, LeastMW: math.Inf(1), Misses: make([]int, len(none))}
 }
 
-func (*closing) name() stageName { return confirmStage }
-
 func (c *closing) step(b *branch) event {
 	r, m := b.run, b.Market
 	if c.AnchorMW == nil && c.approach(b) {
@@ -185,7 +183,7 @@ func (c *closing) task(b *branch, a *area) *pb.Task {
 
 func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	if m := b.Market; task.GetSettle() != nil {
-		m.tighten(a, task.GetSettle().GetTerms(), answer)
+		m.absorb(a, task.GetSettle().GetTerms(), answer)
 		m.rescale(a, func(t int) float64 {
 			if slices.ContainsFunc(a.OffMW, func(row []float64) bool { return math.Abs(row[t]) > m.noiseMW(a) }) {
 				return 2

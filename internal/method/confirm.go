@@ -46,8 +46,6 @@ func startConfirming(b *branch) stage {
 	return &confirming{Pump: startPump(b), PinnedCalls: make([]int, len(b.Market.Areas))}
 }
 
-func (*confirming) name() stageName { return confirmStage }
-
 func (c *confirming) step(b *branch) event {
 	m := b.Market
 	if c.MismatchMW = m.totalMismatchMW(); b.StageRounds > 0 {
@@ -145,6 +143,9 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	least, negligible := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index])), 0.0
 	if c.MismatchMW > exactMW || !slices.ContainsFunc(b.Market.Areas, integerOnly) && !b.Attempt.Relieved { // Otherwise there is no mismatch yet, and the area is meant to make one.
 		negligible = s.NegligibleShare * r.Equilibrium.ValueTraded / max(c.MismatchMW, toleratedMW)
+		if a.IntegerOnly && a.Pinned { // A lesser premium would leave misses that are within the engine's own tolerance.
+			negligible *= r.Settings.SlowAreas.Premium
+		}
 	}
 	most := mostPremium
 	if b.Market.steers(a) {
@@ -163,8 +164,8 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 				premium = 1
 			}
 		}
-		if a.IntegerOnly && a.Pinned {
-			premium = c.enginePremium(b, a)
+		if a.IntegerOnly && a.Pinned && c.PinnedCalls[a.Index] == 0 { // So the flows can move to what it finds dear to change.
+			premium = 1
 		}
 		return min(c.inRelief(a, t, premium*usual), most*b.Market.TypicalPrice)
 	}

@@ -27,15 +27,13 @@ type fixing struct {
 
 func startFixing(*branch) stage { return &fixing{Stride: 1} }
 
-func (*fixing) name() stageName { return fixStage }
-
 func (f *fixing) step(b *branch) event {
 	if turnedSlow(b) {
 		return slowed
 	}
 	r, s := b.run, b.run.Settings.Fix
 	b.Market.clear()
-	before, unrest := f.stiffness(s), b.Market.estimatedGap(called)/r.Equilibrium.ValueTraded
+	before, unrest := f.Rung, b.Market.estimatedGap(called)/r.Equilibrium.ValueTraded
 	unitsAreFree, again := f.Rung <= len(s.RungsMW), f.worthRepricing(b, unrest)
 	switch {
 	case b.StageRounds == 0 && b.Attempt.Move != nil: // The first round only makes that move.
@@ -65,7 +63,7 @@ func (f *fixing) step(b *branch) event {
 	default:
 		return finished
 	}
-	growth, splitPower := f.stiffness(s)/before, 1.0
+	growth, splitPower := math.Pow(s.RungStiffening, float64(f.Rung-before)/float64(len(s.RungsMW)+1)), 1.0
 	if !r.Coupling.Meshed() && b.Market.every(called) {
 		splitPower = s.SplitPower
 	}
@@ -126,12 +124,6 @@ func (f *fixing) worthPolishing(b *branch) bool {
 		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
 }
 
-// stiffness is the factor by which the penalties have grown in this stage.
-func (f *fixing) stiffness(s FixSettings) float64 {
-	climbed := float64(f.Rung) / float64(len(s.RungsMW)+1)
-	return math.Pow(s.RungStiffening, climbed)
-}
-
 func (f *fixing) task(b *branch, a *area) *pb.Task {
 	s, deciding, move := b.run.Settings.Fix, f.Repriced == 0 && f.Polished == 0, b.Attempt.Move
 	if b.replans(a) {
@@ -181,4 +173,51 @@ func (f *fixing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		a.OffMW = nil
 	}
 	m.stiffenWhereStuck(a, earlier, asked, 1)
+}
+
+// Areas that round at the same moment can all count on the same spare capacity, so that no prices make up
+// for a rung. That rung is then taken again by one area after another. turns has the state of that.
+type turns struct {
+	// Taken counts the areas that have had their turn, in which they all round the same way.
+	Taken    int
+	Rounding pb.FixTask_Rounding
+	// Clashed has the areas as the clash left them, and ClashUnrest its estimated gap.
+	Clashed     []*area
+	ClashUnrest float64
+	// Failed says that taking turns once left the clash unresolved. The attempt then does without them, or it would
+	// blame every later rung for the same clash, at the cost of several rounds for each area.
+	Failed bool
+}
+
+// clashed reports whether the latest rung is worth taking again. An attempt that makes a move is given
+// up instead, which is quicker.
+func (f *fixing) clashed(b *branch, unrest float64) bool {
+	r, s := b.run, b.run.Settings.Fix
+	return b.Attempt.Move == nil && f.Rung > 0 && f.Turns.Taken == 0 && !f.Turns.Failed && f.Repriced == s.MostRepricing &&
+		unrest > s.ClashTolerance && r.Budget.affords(s.RoundsPerRepricing*len(r.Names))
+}
+
+// takeAgainInTurn goes back to before the rung. The areas will round away from the side on which they erred.
+func (f *fixing) takeAgainInTurn(b *branch, unrest float64) {
+	f.Turns = turns{Taken: 1, Rounding: pb.FixTask_ROUNDING_UP, Clashed: b.Market.copy().Areas, ClashUnrest: unrest}
+	risen := b.Market.sumOverEnds(func(a *area, i, t int) float64 {
+		return a.Terms.Multipliers[i][t] - f.Below[a.Index].Terms.Multipliers[i][t]
+	})
+	if risen > 0 { // The prices have fallen, so there is a surplus.
+		f.Turns.Rounding = pb.FixTask_ROUNDING_DOWN
+	}
+	b.Market, f.Repriced = b.Market.with(f.Below), 0
+}
+
+func (f *fixing) returnToClash(b *branch) {
+	b.Market = b.Market.with(f.Turns.Clashed)
+	f.Turns, f.Repriced = turns{Failed: true}, b.run.Settings.Fix.MostRepricing
+}
+
+// statesInUse names the state of an area that the stage may return to.
+func (f *fixing) statesInUse(area int) []uint64 {
+	if f.Turns.Taken == 0 {
+		return nil
+	}
+	return []uint64{f.Turns.Clashed[area].State}
 }

@@ -165,7 +165,7 @@ func TestTheFlowsLeaveASlowAreasPlanThatAQuickEngineCannotMeet(t *testing.T) {
 	east := m.traders["east"]
 	east.stubborn = true
 	m.watch = func() {
-		if m.in(confirmStage) {
+		if m.in(confirms) {
 			east.committedMW = 180
 		}
 	}
@@ -179,7 +179,7 @@ func TestAnEngineWithoutAPaceIsDueUnlessItIsHeld(t *testing.T) {
 	for _, held := range [][]string{nil, {"east"}} {
 		m := engineTrial(t, 0, "east")
 		m.traders["hub"].takes, m.traders["west"].takes = each(slowCall), each(slowCall)
-		for ; m.in(quoteStage); m.now += time.Second {
+		for ; m.in(is[*quoting]); m.now += time.Second {
 			m.run.Tick(trialDeadline - m.now)
 			for _, call := range m.run.Calls() {
 				m.serve(call)

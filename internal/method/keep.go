@@ -34,7 +34,7 @@ func (r *Run) worthwhileSaving() float64 {
 // keptCheaply reports whether the run may end on the base version's flows. If they needed new plans or new
 // prices, the data have changed. A wide gap then calls for a search, as it does in any other run.
 func keptCheaply(b *branch) bool {
-	r, unchanged := b.run, b.Stage.name() == keepStage && !pricesHaveConverged(b)
+	r, unchanged := b.run, is[*keeping](b.Stage) && !pricesHaveConverged(b)
 	return holding(b) && r.Best != nil && r.Best.GapBound <= r.allowedGap() && (unchanged || goodEnough(b) || r.Budget.anySlow() || r.Budget.dear() && r.Base.AttainedGap > r.goodEnoughGap())
 }
 
@@ -88,8 +88,6 @@ func startKeeping(b *branch) stage {
 	}
 	return k
 }
-
-func (*keeping) name() stageName { return keepStage }
 
 func (k *keeping) step(b *branch) event {
 	r, plans := b.run, b.Market.with(k.Plans)

@@ -3,16 +3,15 @@ package method
 import (
 	"math"
 
-	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
 // A flow round a loop of ties usually costs nothing, so ADMM leaves whatever its first rounds put there.
 // But the loop may also relieve an area's network, which the coordinator cannot see. The areas' prices
-// tell the two cases apart: an area that quotes the same price on two ties does not care how its export is
+// tell the two cases apart: an area that quotes the same price on its ties does not care how its export is
 // split between them. A loop is removed if that holds at every area on its way. If an area's network then
-// objects, its next prices differ, and the clearing brings back as much of the loop as is useful. Those ends
-// then stay apart for the rest of the run, or the loop would be removed and brought back again and again.
+// objects, its next prices differ, and the clearing brings back as much of the loop as is useful. It then counts
+// as congested for the rest of the run, or the loop would be removed and brought back again and again.
 
 // quotesAlike reports whether the area's latest prices show it indifferent between two ties. They cannot show
 // that for a tie with a reactance, whose flow follows Kirchhoff's laws.
@@ -21,47 +20,27 @@ func (m *market) quotesAlike(a *area, i, j, t int) bool {
 	return ties[a.Ends[i].Tie].IsControllable() && ties[a.Ends[j].Tie].IsControllable() && m.alike(prices[i][t], prices[j][t], m.settings.Price.SamePrice)
 }
 
-// junction returns the first of the area's ends at which it has always quoted the same price as at this one.
-func (a *area) junction(end, t int) int {
-	if a.Junctions == nil || len(a.Junctions[t]) == 0 {
-		return end
-	}
-	return a.Junctions[t][end]
-}
-
-// learnJunctions parts the ends at which the area's latest prices differ.
-func (m *market) learnJunctions(a *area) {
-	junctions, all := make([][]int, m.coupling.Periods), make([]int, m.coupling.Periods*len(a.Ends))
-	for t := range junctions {
-		junctions[t] = all[t*len(a.Ends):][:len(a.Ends)]
-		for i := range a.Ends {
-			first := 0
-			for first < i && !(m.quotesAlike(a, i, first, t) && (a.Junctions == nil || a.junction(first, t) == a.junction(i, t))) {
-				first++
+// learnCongestion marks the periods in which the area's latest prices differ between ties whose flows are free to choose.
+func (m *market) learnCongestion(a *area) {
+	congested, last := make([]bool, m.coupling.Periods), -1
+	copy(congested, a.Congested)
+	for i, end := range a.Ends {
+		if tie := m.coupling.Ties[end.Tie]; tie.IsControllable() && tie.LossFactor == 0 {
+			for t := range congested {
+				congested[t] = congested[t] || last >= 0 && !m.quotesAlike(a, i, last, t)
 			}
-			junctions[t][i] = first
+			last = i
 		}
 	}
-	a.Junctions = junctions
+	a.Congested = congested
 }
 
 // withoutLoops returns the market's flows without the loops that pass only through the chosen areas.
 func (m *market) withoutLoops(chosen func(*area) bool) table.Table {
-	junctions := make([]coupling.Junctions, m.coupling.Periods)
-	for t := range junctions {
-		junctions[t] = make(coupling.Junctions, len(m.coupling.Ties))
-		for k, tie := range m.coupling.Ties {
-			for n, side := range tie.Sides {
-				a, end := m.Areas[side.Area], side.End
-				if chosen(a) {
-					end = a.junction(end, t)
-				}
-				junctions[t][k][n] = 2*a.Ends[end].Tie + int(1-a.Ends[end].Sign)/2
-			}
-		}
-	}
-	return m.coupling.WithoutLoops(m.FlowsMW, junctions)
+	return m.coupling.WithoutLoops(m.FlowsMW, func(i, t int) bool { return chosen(m.Areas[i]) && m.Areas[i].hasOnePrice(t) })
 }
+
+func (a *area) hasOnePrice(t int) bool { return a.Congested != nil && !a.Congested[t] }
 
 // removeLoops moves the areas' curves and answers along with their targets, since by their own prices the
 // moved answers are just as good.

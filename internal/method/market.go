@@ -39,8 +39,8 @@ type area struct {
 	CapacityMW float64
 	// Quotes has the multipliers of its last few answers while pricing, latest first.
 	Quotes []table.Table
-	// Junctions groups its ends in each period by the prices that it has quoted there: see loops.go.
-	Junctions [][]int
+	// Congested has the periods in which it has quoted different prices on its ties: see loops.go.
+	Congested []bool
 
 	Penalty penalty
 	// Steering is, for each period, the weight on its market flows over that on its net export.
@@ -200,7 +200,7 @@ func (m *market) asked(a *area, terms *pb.Terms) point {
 func (m *market) record(a *area, answer *pb.Answer) {
 	a.Latest = m.readPoint(a, answer.GetExportsMw(), answer.GetMultipliers())
 	a.Shortfall, a.Confirmed = answer.GetShortfall(), false
-	m.learnJunctions(a)
+	m.learnCongestion(a)
 }
 
 func (m *market) readPoint(a *area, exportsMW, multipliers []float64) point {

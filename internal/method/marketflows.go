@@ -107,7 +107,7 @@ func (m *market) firmWhereStuck(a *area, wasMW, movedMW table.Table) {
 		nowMW, beforeMW, firmness := a.OffMW[i][t], wasMW[i][t], a.firmness(i, t)
 		switch {
 		case math.Abs(beforeMW) > s.StuckMW && nowMW/beforeMW > m.settings.Penalty.StuckShare && math.Abs(movedMW[i][t]) < math.Abs(nowMW)/2:
-			a.Straining = a.Straining || firmness > s.StrainingFirmness && math.Abs(nowMW) > s.StrainingMW
+			a.Straining = a.Straining || firmness > s.StrainingFirmness && math.Abs(nowMW) > m.noiseMW(a)
 			return min(firmness*s.StuckGrowth, s.MostFirmness)
 		case nowMW*beforeMW < 0:
 			return max(firmness/s.StuckGrowth, 1)
@@ -130,8 +130,6 @@ type surveying struct{}
 func needsSurvey(b *branch) bool { return b.run.Coupling.Meshed() && !b.run.Surveyed }
 
 func startSurveying(*branch) stage { return &surveying{} }
-
-func (*surveying) name() stageName { return surveyStage }
 
 func (*surveying) step(b *branch) event {
 	r, m := b.run, b.Market

@@ -118,33 +118,20 @@ func (b *branch) netBids(a *area, offeredMW []table.Table) *pb.NetBids {
 	return &pb.NetBids{EdgesMw: edgesMW.Flatten(), Shifts: shifts.Flatten()}
 }
 
-// adoptTrades puts the areas' supply curves through the flows and prices at which their offers clear.
+// adoptTrades puts the areas' supply curves through the flows at which their offers clear. The periods are cleared one
+// at a time, as far as the ramps to the next and the last allow.
 func (b *branch) adoptTrades(offeredMW []table.Table) {
-	r, m, books := b.run, b.Market, b.clearWithinRamps(offeredMW)
+	r, m := b.run, b.Market
+	m.FlowsMW = table.Unflatten(m.FlowsMW.Flatten(), len(m.FlowsMW), r.Coupling.Periods) // Other markets share the old table.
+	for n := range r.Settings.Offers.Sweeps * r.Coupling.Periods {
+		t := n % r.Coupling.Periods
+		for k, tie := range b.clearedBook(offeredMW, t, func(k int) (low, high float64) { return r.Coupling.Ties[k].RangeMW(m.FlowsMW[k], t) }).Ties {
+			m.FlowsMW[k][t] = tie.FlowMW
+		}
+	}
 	m.setFlows(m.FlowsMW)
-	for i, a := range m.Areas {
-		if own := r.ownMultipliers(a); called(a) {
-			a.Curve = point{a.Terms.ExportsMW, own.Map(func(end, t int) float64 {
-				low, high := books[t].PriceRange(i)
-				return own[end][t] + r.ownPrice(a, t) - table.Clamp(r.ownPrice(a, t), low, high)
-			})}
-			a.Latest, a.Confirmed, a.Penalty, a.OffMW = a.Curve, false, r.Equilibrium.Market.Areas[i].Penalty, nil
-		}
+	for _, a := range m.chosen(called) {
+		a.Curve.ExportsMW = a.Terms.ExportsMW
+		a.Latest, a.Confirmed, a.Penalty, a.OffMW = a.Curve, false, r.Equilibrium.Market.Areas[a.Index].Penalty, nil
 	}
-}
-
-// clearWithinRamps moves the market's flows in one period at a time, as far as the ramps to the next and the last allow.
-func (b *branch) clearWithinRamps(offeredMW []table.Table) []*book.Book {
-	c, m, wasMW := b.run.Coupling, b.Market, b.Market.FlowsMW
-	books := make([]*book.Book, c.Periods)
-	m.FlowsMW = wasMW.Map(func(k, t int) float64 { return wasMW[k][t] }) // Other markets share the old table.
-	for range b.run.Settings.Offers.Sweeps {
-		for t := range books {
-			books[t] = b.clearedBook(offeredMW, t, func(k int) (low, high float64) { return c.Ties[k].RangeMW(m.FlowsMW[k], t) })
-			for k, tie := range books[t].Ties {
-				m.FlowsMW[k][t] = tie.FlowMW
-			}
-		}
-	}
-	return books
 }

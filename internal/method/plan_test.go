@@ -133,7 +133,7 @@ func TestTheOthersPlayOnlySoManyRoundsAgainstAStandIn(t *testing.T) {
 		if hub.price = 60; m.traders["east"].calls("plan") < 2 {
 			hub.price += 30 * float64(len(hub.tasks)%2)
 		}
-		if m.in(planStage) {
+		if m.in(is[*planning]) {
 			since = hub.calls("price")
 		}
 		longest = max(longest, hub.calls("price")-since)

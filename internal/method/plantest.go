@@ -105,3 +105,11 @@ func (m *market) followLack(first bool) {
 		})
 	}
 }
+
+// worthAnotherPlan reports whether the slow areas' plans leave a wide gap, which only they can narrow, and still do.
+func (r *Run) worthAnotherPlan(e *equilibrium) bool {
+	narrowing := r.SlowCalls.LastGap == 0 || e.SlowGap < r.Settings.Settle.StalledShare*r.SlowCalls.LastGap
+	r.SlowCalls.LastGap = e.SlowGap
+	return slices.ContainsFunc(e.Market.Areas, hasTangent) && narrowing && !r.Budget.late() && !r.Budget.userTimeEndsIn(0) &&
+		e.SlowGap > max(r.Settings.Improve.GoodEnoughMoney, (r.Settings.Improve.WideGap+r.Settings.Improve.NarrowGap)*e.ValueTraded)
+}

@@ -26,8 +26,6 @@ type pricing struct {
 
 func startPricing(*branch) stage { return &pricing{} }
 
-func (*pricing) name() stageName { return priceStage }
-
 func (p *pricing) step(b *branch) event {
 	m, s, test := b.Market, b.run.Settings.Price, p.Test
 	p.Test = nil
@@ -37,6 +35,9 @@ func (p *pricing) step(b *branch) event {
 		e := test.equilibrium(m)
 		if e.LooseBound = loose; m.every(called) && (b.run.Budget.ManyTies || loose) {
 			e.SlowGap = m.optimalityResidual()
+		}
+		if b.run.worthAnotherPlan(e) {
+			return needsPlans
 		}
 		if b.run.Equilibrium = e; b.run.Best != nil {
 			b.run.Best.EarlierBounds = true
@@ -49,7 +50,7 @@ func (p *pricing) step(b *branch) event {
 		return needsPlans
 	case test != nil:
 		m.stiffen(s.Softening)
-		p.NextTest, p.FailedTests = p.Rounds+max(s.TestPause, p.Rounds/s.TestPauseDivisor), p.FailedTests+1
+		p.NextTest, p.FailedTests = p.Rounds+s.TestPause+p.FailedTests, p.FailedTests+1
 		if p.FailedTests%s.TestsForABound == s.TestsForABound-1 { // A solver's quotes may be what misleads.
 			m.forgetQuotes()
 		}
@@ -66,22 +67,11 @@ func (p *pricing) step(b *branch) event {
 		p.noteProgress(m)
 	}
 	testable := priced && p.Rounds >= p.NextTest && p.worthTesting(b)
-	// Prices can converge on a shortfall, since it is only a cost. Short of that, a slow call is too dear, until
-	// the prices are beyond any scarcity.
-	// A proof can cost as much as all of pricing, and a scarce hour has high prices too. But those stay bounded, and its flows come together.
-	stalled := m.every(called) && p.Stalls >= 2 && (m.pricesExceed(stalledPrices) || p.Rounds >= stalledRounds)
-	suspect := testable && m.short() || !testable && (stalled && m.mayBeInfeasible() || m.pricesExceed(b.run.hopelessPrices()))
-	if suspect && m.every(called) && !m.pricesExceed(reachablePrices) && !m.short() && p.flowsMeet(b) {
-		suspect = false // That is mostly a price spike. A small lack is proved after confirming.
-	}
 	switch {
-	case priced && suspect && p.Rounds >= p.NextCertificate:
+	case priced && p.Rounds >= p.NextCertificate && p.suspectsNoAgreement(b, testable):
 		askForCertificate(b)
-		p.Heard, p.NextCertificate = nil, p.Rounds+max(s.TestPause, p.Rounds/2)
-		if !m.every(called) && m.pricesExceed(b.run.hopelessPrices()) {
-			b.run.SlowCalls.Proofs++
-		}
-		if !m.every(called) { // Its direction changes little until the slow areas are heard again.
+		if p.Heard, p.NextCertificate = nil, p.Rounds+max(s.TestPause, p.Rounds/2); !m.every(called) {
+			b.run.SlowCalls.ProvenAt = m.largestPrice() // Its direction changes little until the slow areas are heard again.
 			p.NextCertificate = max(p.NextCertificate, m.settings.SlowAreas.MostStaleness)
 		}
 	case testable:
@@ -127,7 +117,7 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		earlier, asked := a.Latest, m.asked(a, task.GetPrice().GetTerms())
 		m.record(a, answer)
 		p.Heard[a.Index] = true
-		a.Curve, a.Known, a.Plan = asked.toward(a.Latest, p.relaxation(m.settings.Price)), true, nil
+		a.Curve, a.Known, a.Plan = asked.toward(a.Latest, p.relaxation(m.settings)), true, nil
 		m.followSecants(a, earlier, b.run.Solves[a.Index])
 		m.stiffenWhereStuck(a, earlier, asked, m.settings.Price.Softening)
 		a.noteQuote()
@@ -136,9 +126,9 @@ func (p *pricing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 
 // relaxation is the step of an area's curve. Over-relaxation is quicker, but can go round in circles where ramps
 // leave the prices of single periods undetermined. So pricing that keeps failing its test, or moving apart, goes on as plain ADMM.
-func (p *pricing) relaxation(s PriceSettings) float64 {
-	if max(p.FailedTests, p.Setbacks) >= s.OverRelaxedTests {
+func (p *pricing) relaxation(s *Settings) float64 {
+	if max(p.FailedTests, p.Setbacks) >= s.Price.OverRelaxedTests {
 		return admmStep
 	}
-	return s.Step
+	return s.Price.Step
 }

@@ -24,7 +24,7 @@ func TestAgreementOnWrongPricesIsNotConvergence(t *testing.T) {
 	m := newTrial(t, 1)
 	stiffened := false
 	m.watch = func() {
-		if m.in(priceStage) && !stiffened {
+		if m.in(is[*pricing]) && !stiffened {
 			stiffened = true
 			m.main().Market.stiffen(1e4)
 			m.main().Market.clear()
@@ -37,7 +37,7 @@ func TestPricingRecoversFromPenaltiesThatAreFarTooSoft(t *testing.T) {
 	m := newTrial(t, 1)
 	softened := false
 	m.watch = func() {
-		if m.in(priceStage) && !softened {
+		if m.in(is[*pricing]) && !softened {
 			softened = true
 			m.main().Market.stiffen(m.run.Settings.Penalty.Softest)
 			m.main().Market.clear()
@@ -139,7 +139,7 @@ func TestRoundingNoiseIsNotTakenForThePrice(t *testing.T) {
 	m := newTrial(t, 1)
 	m.traders["east"].price, m.traders["hub"].price = 1e-14, 1e-14
 	m.watch = func() {
-		if price := m.main().Market.TypicalPrice; m.in(priceStage) && price != m.traders["west"].price {
+		if price := m.main().Market.TypicalPrice; m.in(is[*pricing]) && price != m.traders["west"].price {
 			t.Fatalf("the typical price is %g", price)
 		}
 	}

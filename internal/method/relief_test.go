@@ -9,7 +9,7 @@ func TestWithNoTimeForImprovingOnlyReliefDelaysTheFirstAgreement(t *testing.T) {
 			settings.Improve.MostTime = 0
 			grid, fleets := day.study(seed)
 			m, late := day.trial(t, Problem{Grid: grid, Settings: settings}, fleets), false
-			m.watch = func() { late = late || m.run.canPublish() && !m.in(appraiseStage) && !m.run.relieving() }
+			m.watch = func() { late = late || m.run.canPublish() && !m.in(is[*appraising]) && !m.run.relieving() }
 			if m.playUntilDeadline(); late {
 				t.Errorf("with seed %d the run called an area although it had an agreement", seed)
 			}

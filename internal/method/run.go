@@ -39,7 +39,7 @@ type Run struct {
 	Surveyed bool
 	// Repricing says that the run has gone back to pricing by its own choice, with what a later stage had shown.
 	Repricing bool
-	// Rises says, by area, how much its answers have raised the prices: see blame.go.
+	// Rises says, by area, how much its answers have raised the prices: see reasons.go.
 	Rises []float64
 
 	// Branches are those that are under way, the main one first. The run is over when there are none.
@@ -66,7 +66,8 @@ func New(problem Problem) *Run {
 	for k, tie := range r.Coupling.RealTies() {
 		copy(r.PastMW[k], tie.FlowIn(problem.Base))
 	}
-	if r.Failure = r.contradiction(); r.Failure != nil {
+	if atFault := r.Coupling.Reconcile(); atFault != nil {
+		r.Failure = &Failure{Refusal: pb.Run_REFUSAL_NO_AGREEMENT, Reason: "no agreement exists: no flows that the ties allow can keep " + r.describeLimits(atFault)}
 		r.link()
 		return r
 	}
@@ -124,7 +125,7 @@ func (r *Run) advance() {
 // mustEnd reports whether the run has failed, or must make do with the agreement that it has. The base
 // version's flows do not count as one that it has found.
 func (r *Run) mustEnd(b *branch) bool {
-	return r.Failure != nil || b.Stage != nil && b.Stage.name() != appraiseStage && r.canPublish() && !r.relieving() &&
+	return r.Failure != nil || b.Stage != nil && !is[*appraising](b.Stage) && r.canPublish() && !r.relieving() &&
 		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough() && (!r.Best.ByTwins || r.Budget.userTimeEndsIn(0)))
 }
 

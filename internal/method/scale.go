@@ -92,8 +92,6 @@ func knowsNoPrices(b *branch) bool { return b.Market.TypicalPrice == 0 }
 
 func startQuoting(*branch) stage { return &quoting{} }
 
-func (*quoting) name() stageName { return quoteStage }
-
 func (*quoting) step(b *branch) event {
 	m := b.Market
 	if b.StageRounds == 0 {

@@ -1,375 +1,217 @@
 package method
 
-import "time"
+import (
+	"encoding/json"
+	"reflect"
+	"time"
+)
 
-// Settings holds every tuned number of the method. DefaultSettings gives the values, and
-// journal/ablation.md shows what is lost without each heuristic. Money is always measured against the
-// typical price or the value traded, so no number here depends on the currency.
+// Settings holds the tuned numbers of the method, each with its value and its reason. journal/ablation.md shows what is lost
+// without each heuristic. Gaps and tolerances are shares of the value traded, so no number here depends on the currency.
 type Settings struct {
-	Penalty   PenaltySettings
-	Price     PriceSettings
-	Fix       FixSettings
-	Settle    SettleSettings
-	Confirm   ConfirmSettings
-	Improve   ImproveSettings
-	Offers    OfferSettings
-	Warm      WarmSettings
-	Time      TimeSettings
-	SlowAreas SlowAreaSettings
+	// Penalty shapes the weights. See journal/penalty-rule.md.
+	Penalty struct {
+		OpeningSlope      float64 `is:"0.5"`  // typical prices by which the opening weight moves the price over an area's tie capacity
+		OpeningSplitShare float64 `is:"0.3"`  // of the weight on net export, at which each tie's own weight opens
+		LeastSplitShare   float64 `is:"0.01"` // of the same, so that flows round a loop stay determined
+		Softest           float64 `is:"1e-3"` // opening weights; beyond this and the next, solvers lose their accuracy
+		Stiffest          float64 `is:"1e6"`
+		Trust             float64 `is:"0.5"` // the power of its ratio to the latest secant by which a weight moves
+		FadingAnswers     float64 `is:"20"`  // halve that trust, as ADMM's convergence proof needs (He et al. 2000)
+		StuckShare        float64 `is:"0.7"` // of its distance from its targets that an area keeps if it is stuck
+		StuckGrowth       float64 `is:"4"`   // of the weight there, and the most by which a secant moves one
+		NoiseDivisor      float64 `is:"200"` // of tie capacity: a smaller move shows only a solver's piecewise-linear penalty
+		LeastNoiseMW      float64 `is:"0.05"`
+		MostNoiseMW       float64 `is:"2"`
+	}
 
-	IntegerOnly IntegerOnlySettings
-	Kirchhoff   KirchhoffSettings
-}
+	// Price is for the price stage. See journal/stopping-test.md.
+	Price struct {
+		Step              float64   `is:"0.75"`     // of a curve toward its answer: over one half is over-relaxation (Eckstein and Bertsekas 1992)
+		OverRelaxedTests  int       `is:"2"`        // failed tests or setbacks that end it
+		MismatchTolerance float64   `is:"2e-2"`     // the stopping test on the primal residual
+		ResidualTolerance float64   `is:"1e-3"`     // and on the sum of the optimality residuals
+		TestsForABound    int       `is:"4"`        // failed tests after which the dual residual may take their place
+		EstimateTolerance float64   `is:"1e-4"`     // of an estimate of them, at which the test is worth its call
+		PatientRounds     int       `is:"20"`       // after which no estimate holds it up, and flows that have not met get stiffer weights
+		Stiffening        float64   `is:"2"`        // by this factor
+		Softening         float64   `is:"0.5"`      // of the weights after a failed test, since the flows agree on wrong prices
+		TestPause         int       `is:"3"`        // rounds before the next test, and one more for each that has failed
+		ValuationRange    float64   `is:"10"`       // about the typical price, so that neither a scarce period nor a free one decides a test
+		LeastTradedShare  float64   `is:"0.05"`     // of their ties that idle areas are taken to use, or no test could pass
+		MostLeniency      float64   `is:"4"`        // by which any tolerance widens when calls are dear or time is short
+		SamePrice         float64   `is:"1e-6"`     // the share by which an area's equal prices may differ
+		ZoneSpreads       []float64 `is:"[0.01,0]"` // within which ties that meet get one price for a bound; each failed test tries the next
+		HopelessPrices    float64   `is:"1e4"`      // typical prices that suggest that none can bring agreement
+		OrdinaryShare     float64   `is:"0.05"`     // of the largest multiplier, below which a certificate leaves one out
+	}
 
-// PenaltySettings shape the weights. See journal/penalty-rule.md.
-type PenaltySettings struct {
-	// The opening weight lets the price move by this many typical prices over an area's tie capacity.
-	OpeningSlope float64
-	// The weight on each tie opens at this share of the weight on net export, and never falls below
-	// the second share, so that flows round a loop stay determined.
-	OpeningSplitShare, LeastSplitShare float64
-	// Weights stay within these multiples of the opening weight, which keeps solvers accurate.
-	Softest, Stiffest float64
-	// While pricing, a weight moves toward the slope between the area's last two answers. Their ratio
-	// is raised to the power Trust, which has halved after FadingAnswers. The moves must fade for
-	// ADMM's convergence proof to apply (He et al. 2000).
-	Trust, FadingAnswers float64
-	// An area is stuck where it is still this share as far off its targets as it was. The weight then
-	// grows by StuckGrowth, and no secant moves a weight by more than that either.
-	StuckShare, StuckGrowth float64
-	// A move of an area's tie capacity divided by this, within the two limits, says more of the breakpoints in
-	// a solver's piecewise-linear penalty than of the area's costs.
-	NoiseDivisor, LeastNoiseMW, MostNoiseMW float64
-}
+	// Fix is for the fix stage. See journal/rungs.md.
+	Fix struct {
+		RungsMW            []float64 `is:"[1000,600,400,250,150,100,50,25]"` // each fixes the units of at least its size, and a last one all
+		MostRepricing      int       `is:"6"`                                // rounds after a rung
+		CalmTolerance      float64   `is:"1e-4"`                             // the estimated gap that ends them
+		ClashTolerance     float64   `is:"0.01"`                             // the gap that shows after them that roundings clash
+		RoundsPerRepricing int       `is:"20"`                               // for which there must be time before each
+		RoundsPerRung      int       `is:"4"`                                // for which there must be time, or rungs are taken together
+		Stiffness          float64   `is:"0.6"`                              // of pricing's weights at first, or an area starts a unit for what others could spare
+		RungStiffening     float64   `is:"3"`                                // of the weights over all rungs, since fixed units respond less to prices
+		SplitPower         float64   `is:"3"`                                // of that for the split between ties, since no later unit mends a full line
+		PolishRounds       int       `is:"8"`                                // in which the areas take turns
+		TemperedPrices     float64   `is:"4"`                                // usual prices: any higher one is a shortfall's, and would mislead the others
+	}
 
-// PriceSettings are those of the price stage. The tolerances are shares of the value traded. See
-// journal/stopping-test.md.
-type PriceSettings struct {
-	// An area's curve moves this share of the way from its terms to its answer. One half is ADMM,
-	// and more is over-relaxation (Eckstein and Bertsekas 1992), which ends once so many stopping tests have failed.
-	Step             float64
-	OverRelaxedTests int
-	// The stopping test: on the primal residual, and on the sum of the areas' optimality residuals.
-	MismatchTolerance, ResidualTolerance float64
-	// After so many failed tests, the dual residual may meet ResidualTolerance in place of the optimality residuals.
-	TestsForABound int
-	// The optimality residuals take a call, so they are asked for only when an estimate of them is this
-	// small.
-	EstimateTolerance float64
-	// After so many rounds the estimate no longer holds up the test. In every so many in which the flows
-	// have not met, the penalties are multiplied by Stiffening.
-	PatientRounds int
-	Stiffening    float64
-	// After a failed test the flows agree on wrong prices, so the penalties are multiplied by this.
-	Softening float64
-	// The next test then waits for so many rounds, or for the rounds so far divided by the second number.
-	TestPause, TestPauseDivisor int
-	// The tests value a MW within this factor of the typical price, so that neither a scarce period nor a free one
-	// decides alone. Areas that hardly trade are taken to use this share of their ties, or no test could ever pass.
-	ValuationRange, LeastTradedShare float64
-	// When calls are dear or time is short, the tolerances widen by at most this factor.
-	MostLeniency float64
-	// An area's prices on two ties are the same if they differ by less than this share: see loops.go.
-	SamePrice float64
-	// For a bound, ties that meet get one price if theirs differ by less than one of these shares: see zones.go.
-	// Prices that are close may still be truly different, so each failed test tries the next.
-	ZoneSpreads []float64
-	// A price at which a slow area has proven its bound gives way to the others only by this share.
-	TangentLeeway float64
-	// Multipliers of this many typical prices suggest that no price can bring agreement. At the second number
-	// it is worth a slow area's call to find out.
-	RunawayPrices, HopelessPrices float64
-	// A certificate of that leaves out the multipliers within so many typical prices, or this share of the largest.
-	OrdinaryPrices, OrdinaryShare float64
-}
+	// Settle ends that stage.
+	Settle struct {
+		Tolerance    float64 `is:"1e-5"` // of the estimated gap, times the square of the rounds so far
+		StalledShare float64 `is:"0.8"`  // of a residual that a step leaves if it has stalled
+		MostRounds   int     `is:"10"`
+	}
 
-// FixSettings are those of the fix stage. See journal/rungs.md and journal/polishing.md.
-type FixSettings struct {
-	// A rung fixes every unit of at least its size. After these comes one that fixes all.
-	RungsMW []float64
-	// After a rung the areas price again, at most so often, until their estimated gap is within the
-	// first share of the value traded. If it is still over the second, their roundings clash.
-	MostRepricing                 int
-	CalmTolerance, ClashTolerance float64
-	// Each of those rounds needs time for so many more. Rungs are taken together unless each has time for the second number.
-	RoundsPerRepricing, RoundsPerRung int
-	// Then, unless their residuals are small, the areas take turns to reconsider their decisions.
-	PolishRounds int
-	// The stage starts from this multiple of pricing's penalties.
-	Stiffness float64
-	// As units are fixed the system responds less to prices, and an area that rounds should count on
-	// it less. So the penalties grow by this factor over the rungs. To be stiff sooner makes an area
-	// start a unit for what its neighbours could spare.
-	// The weights on the split between ties grow by a power of that, since no later unit can mend a full line.
-	RungStiffening, SplitPower float64
-	// An area that a rounding has left short quotes the price of shortfall, which would have the others
-	// fix the wrong units. So no multiplier counts for more than so many usual prices.
-	TemperedPrices float64
-}
+	// Confirm is for the pump. See journal/pump.md.
+	Confirm struct {
+		OwnPriceShare     float64  `is:"0.3"`             // of a period's price that its first premium has, besides the typical one
+		PremiumGrowth     float64  `is:"3"`               // with each round that it stays open, since a fleet's last MW can cost anything
+		NegligibleShare   float64  `is:"4e-4"`            // that the whole mismatch is always worth, since the last MW do not merit a round each
+		Tilt              float64  `is:"0.5"`             // of the premium, against a tie's last move, so that a gap is passed on and not back
+		RoundsBeforeJumps int      `is:"9"`               // after which an open period is going in a circle
+		RoundsPerTry      int      `is:"3"`               // between jumps, and between the areas' ways of searching
+		MarginPeriods     []uint32 `is:"[2,2,4,8,16,32]"` // about a miss in which an area may change its units, by try
+		ExactRounds       int      `is:"5"`               // before the tolerated mismatch is accepted over all ties together
+		StrictRounds      int      `is:"12"`              // before it is on each, searches become thorough, and a mere improvement is given up
+		Patience          int      `is:"24"`              // rounds before any attempt is, and a try more for each that closed periods
+	}
 
-// SettleSettings are those of the settle stage.
-type SettleSettings struct {
-	// The stage ends when the estimated gap is within this share of the value traded times the square of its earlier rounds, when a round
-	// leaves over the second share of the primal residual, or after MostRounds.
-	Tolerance, StalledShare float64
-	MostRounds              int
-}
+	// Improve is for the search for a cheaper agreement. See journal/improving.md.
+	Improve struct {
+		NarrowGap float64 `is:"3e-3"` // needs no tighter bounds and no second settling
+		WideGap   float64 `is:"5e-3"` // is good enough
+		// So is this amount. It is off, since no default would suit every currency, and its gain was not measured. Give it with
+		// --good-enough-gap to end a search that is not worth its time where little is traded: see journal/unusual-days.md.
+		GoodEnoughMoney float64       `is:"0"`
+		SideAttempts    int           `is:"5"`    // beside the main one, on spare workers
+		Patience        float64       `is:"12"`   // fruitless attempts for each multiple of the good-enough gap
+		MostFailures    int           `is:"400"`  // and in all
+		WorthwhileGain  float64       `is:"0.01"` // of the best gap, below which an attempt is fruitless
+		MostTime        time.Duration `is:"-1ns"` // after which a run publishes the agreement that it has; if negative, the next four decide
+		UsualTime       time.Duration `is:"2m"`
+		UsualShare      float64       `is:"0.25"` // of the run's time, if that is less
+		UsualRounds     int           `is:"85"`   // after the first agreement, if those take longer
+		MostShare       float64       `is:"0.57"` // of the run's time
+		ShortestWindow  float64       `is:"0.15"` // horizons that a move decides afresh
+		LongestWindow   float64       `is:"2.5"`
+		ReverseShare    float64       `is:"0.6"`  // of the moves, in which an area reverses a decision
+		KeptStiffness   float64       `is:"10"`   // of the weights outside the window, where no unit can respond
+		MostRepricing   int           `is:"10"`   // rounds after a move's rung
+		Cutoff          float64       `is:"1.05"` // best gaps, at which it is given up
+		MismatchPrices  float64       `is:"100"`  // typical prices that a MW of mismatch counts for between agreements
+	}
 
-// ConfirmSettings are those of the confirm stage. See journal/pump.md.
-type ConfirmSettings struct {
-	// A period's premium starts at the typical price plus a share of its own. It grows with each round
-	// that the period stays open, since a fleet's last MW can cost almost anything.
-	OwnPriceShare, PremiumGrowth float64
-	// It is never so low that all the remaining mismatch would be worth less than this share of the
-	// value traded. The last few MW are not worth a round each.
-	NegligibleShare float64
-	// The prices on a tie are tilted by up to this share of the premium against the way that it last
-	// moved, so that an area passes a gap on and does not hand it back.
-	Tilt float64
-	// A period that has been open for so many rounds is going in a circle, and its flows jump.
-	RoundsBeforeJumps int
-	// Every so many rounds the flows jump again, and the areas search in a new way.
-	RoundsPerTry int
-	// An area may change its unit commitment within so many periods of a miss, by try.
-	MarginPeriods []uint32
-	// After the first number of rounds the tolerated mismatch is accepted over all ties together, and
-	// after the second on each. A stage that would only better an agreement has no more than that.
-	// Any other has the areas search thoroughly from then on, and exactly once in so many rounds.
-	ExactRounds, StrictRounds int
-	// Otherwise it gives up after so many rounds, and a try more for each round that it took to get the
-	// open periods down to their fewest.
-	Patience int
-}
+	// Offers is for trading in turns. See journal/offers.md.
+	Offers struct {
+		Levels         int     `is:"16"`   // of price on each side of an area's own
+		HighestFactor  float64 `is:"200"`  // times that price
+		LowestPrices   float64 `is:"3"`    // typical prices below zero
+		Share          float64 `is:"0.85"` // of the attempts that are turns of several neighbours, at first
+		MostInTurn     int     `is:"4"`
+		FailuresAnArea int     `is:"25"` // fruitless attempts that end the search
+		MostAreas      int     `is:"16"` // a book takes under 1 ms to clear with 12, but up to 0.25 s with 60
+		Sweeps         int     `is:"4"`  // over the periods, to clear them within the ties' ramps
+	}
 
-// ImproveSettings say when an agreement is good enough. The gaps are shares of the value traded.
-type ImproveSettings struct {
-	// A gap this narrow needs no polishing and no second settling.
-	NarrowGap float64
-	// A gap within this share, or within this amount of money, is good enough.
-	// The amount is off, at 0, since no default would suit every currency. It ends a search that is not worth its
-	// time, but the gain was not measured. Give it with --good-enough-gap where little is traded, so that the share is
-	// tiny. journal/unusual-days.md describes that case, and journal/improving.md the rule for stopping.
-	WideGap, GoodEnoughMoney float64
-	// Otherwise attempts go on, with so many side by side on spare workers, until Patience attempts for each
-	// multiple of that gap, or MostFailures, have not narrowed the best by WorthwhileGain of itself.
-	SideAttempts, MostFailures int
-	Patience, WorthwhileGain   float64
-	// A run that has an agreement publishes it once it has taken so long. If this is negative, it may take
-	// the UsualTime, or the UsualShare of its own if that is less. Where rounds are slow it gets UsualRounds
-	// after its first agreement, within MostShare of its time.
-	MostTime, UsualTime   time.Duration
-	UsualRounds           int
-	UsualShare, MostShare float64
-	// A move decides a window of periods afresh, whose length is drawn between these multiples of the horizon.
-	ShortestWindow, LongestWindow float64
-	// In this share of the moves an area reverses a decision.
-	ReverseShare float64
-	// Outside the window the penalties are this many times stiffer, since no unit can respond there.
-	KeptStiffness float64
-	// A move may price again so often after each rung, and is given up at this multiple of the best gap.
-	MostRepricing int
-	Cutoff        float64
-	// Between agreements, a MW of mismatch counts as this many typical prices.
-	MismatchPrices float64
-}
+	// Warm governs a run that follows a version. See journal/warm-starts.md.
+	Warm struct {
+		WorthwhileSaving float64 `is:"2e-3"` // for which its flows move
+		UnevenGap        float64 `is:"1.5"`  // times their even share of its gap that the remaining periods may hold
+		HoldingShare     float64 `is:"0.7"`  // of the allowed gap, within which an estimate calls for new plans at those flows
+		HoldingRounds    int     `is:"8"`    // before those are given up
+		TrialPremium     float64 `is:"0.2"`  // usual prices by which the flows must be too dear for an area to change its units
+		HoldingPremium   float64 `is:"20"`   // usual prices for which it then meets them
+		WeightRange      float64 `is:"10"`   // about the opening weight, so that a chain of runs cannot carry the weights off
+		MisleadingFactor float64 `is:"4"`    // between the areas' prices and the typical one, at which they quote afresh
+	}
 
-// OfferSettings are for the attempts in which areas commit their units against the others' offers. See
-// journal/offers.md.
-type OfferSettings struct {
-	// An area offers at so many levels of price on each side of its own. The highest is HighestFactor times that,
-	// and the lowest is LowestPrices typical prices below zero.
-	Levels                      int
-	HighestFactor, LowestPrices float64
-	// After each gain, every area takes a turn alone. Of the other attempts, this share are turns of two to MostInTurn neighbours.
-	// The run then stops once FailuresAnArea attempts for each of them have gained nothing.
-	Share                      float64
-	MostInTurn, FailuresAnArea int
-	// A run of more areas makes no offers. A book takes under a millisecond to clear with 12, but up to 0.25 s with 60.
-	MostAreas int
-	// The periods are cleared one after another, within the ties' ramps, so many times over.
-	Sweeps int
-}
+	// Time divides the time until the deadline. See journal/deadline.md.
+	Time struct {
+		Reserve       float64       `is:"0.1"` // of it, for publication and for a failover
+		LateShare     float64       `is:"0.5"` // that is left when a run is late; the later stages never claim more
+		DearRound     time.Duration `is:"1s"`  // so long that a user cares how many there are
+		LaterCalls    int           `is:"6"`   // to the slowest area, for which pricing leaves time
+		LaterRounds   int           `is:"60"`  // of the others
+		SearchesToEnd int           `is:"16"`  // that must fit into the time left
+		AmpleSearch   time.Duration `is:"10s"` // an area is not told of such a limit, so its answers do not depend on the clock
+	}
 
-// WarmSettings govern a run that follows a version. See journal/warm-starts.md.
-type WarmSettings struct {
-	// The base version's flows move only for a saving of this share of the value traded: see allowedGap.
-	// The remaining periods may hold the second number times their even share of the base's own gap.
-	WorthwhileSaving, UnevenGap float64
-	// New plans for those flows are tried if their estimated gap is within this share of the allowed one. They
-	// are given up after so many rounds.
-	HoldingShare  float64
-	HoldingRounds int
-	// An area looks for a better unit commitment wherever the flows cost it more than the first number of usual
-	// prices beyond the border's. It then meets them for a premium of the second.
-	TrialPremium, HoldingPremium float64
-	// Inherited weights lie within this factor of the opening weight, so that a chain of runs cannot
-	// carry them off, and an hour that was scarce does not stay stiff.
-	WeightRange float64
-	// A warm start is given up if the areas' prices are this many times higher or lower than its
-	// typical price.
-	MisleadingFactor float64
-}
+	// SlowAreas says which those are, and how the run goes on round them. See journal/plan-first.md.
+	SlowAreas struct {
+		Factor         float64       `is:"5"`    // by which their calls lengthen a round
+		BriefCall      time.Duration `is:"3s"`   // is never slow
+		OverdueCall    time.Duration `is:"6s"`   // a first call is waited for at least so long
+		LagFactor      float64       `is:"1.6"`  // by which a quote lengthens the first round before the others go on
+		LongCall       time.Duration `is:"20s"`  // one is evidence enough
+		LongFactor     float64       `is:"3"`    // in place of Factor for such a call
+		ManyTies       int           `is:"9"`    // of any area, with which it takes two in a row
+		RestShare      float64       `is:"0.2"`  // of the stand-ins' estimated gap, within which the others are at rest
+		MostStaleness  int           `is:"20"`   // rounds between two calls
+		MostDistance   float64       `is:"2e-3"` // the stopping test on that gap
+		StrainShare    float64       `is:"0.01"` // that an area must lose by closing a mismatch, to be relieved
+		FirstSoftening float64       `is:"0.5"`  // of the first terms, since the area may have far to go
+		SteepestShare  float64       `is:"0.02"` // of tie capacity, within which no stand-in's price doubles
+		SplitShare     float64       `is:"0.1"`  // of its weight on net export that each tie has
+		Premium        float64       `is:"30"`   // by which its ties are dearer to move, and its premium grows with each call
+		HeldRounds     int           `is:"6"`    // for which the others try to follow its plan
+	}
 
-// TimeSettings divide the time until the deadline. See journal/deadline.md.
-type TimeSettings struct {
-	// This share of a run's time is kept for publication and for a failover.
-	Reserve float64
-	// With less than this share left the run is late. The stages after pricing never claim more than that for their rounds.
-	LateShare float64
-	// A round that takes so long is dear: a user cares how many there are.
-	DearRound time.Duration
-	// Pricing ends in time for so many calls to the slowest area, and so many rounds of the others.
-	LaterCalls, LaterRounds int
-	// A search may take the time left divided by this. An area is not told of a limit that is ample,
-	// so that its answers do not depend on the clock.
-	SearchesToEnd int
-	AmpleSearch   time.Duration
-}
+	// IntegerOnly is for engines that return only whole plans. See journal/integer-only.md and journal/one-stand-in.md.
+	IntegerOnly struct {
+		NetShare         float64 `is:"0.7"`  // of the weight on net export that is folded into each bid
+		BlindStiffness   float64 `is:"15"`   // of the first terms where no area could quote, since their price is a guess
+		RestShare        float64 `is:"0.09"` // of an engine's call for which the others price
+		QuickRounds      int     `is:"4"`    // of a quick engine between two calls to a slow area
+		Growth           float64 `is:"0.1"`  // of the weights in each round of plans
+		LastingCalls     float64 `is:"3"`    // in a row that find a lack if it lasts
+		LastingShare     float64 `is:"0.4"`  // of it that a call must leave for the weights to grow
+		Convexity        float64 `is:"1.5"`  // the power of its first price by which a period's weights open
+		MostLumps        float64 `is:"0.01"` // that the stopping test allows for whole units
+		DualTolerance    float64 `is:"0.04"` // of the usual price: the test on the mean dual residual
+		BalanceTolerance float64 `is:"5e-4"` // the test on the primal residual of a period whose lack lasts
+		StrictCalls      float64 `is:"5"`    // before those tolerances widen
+	}
 
-// SlowAreaSettings say which areas are slow, and how the run goes on round them. See
-// journal/plan-first.md.
-type SlowAreaSettings struct {
-	// An area is slow if its calls make a round this many times as long as it would otherwise be, unless a call is brief.
-	// After OverdueCall its first call is not waited for.
-	Factor                 float64
-	BriefCall, OverdueCall time.Duration
-	// The others begin to price once its quote has made the first round this many times as long.
-	LagFactor float64
-	// No run can wait for a LongCall in every round, so one such call is evidence enough, at LongFactor.
-	// Once any area has ManyTies, only two such calls in a row are.
-	ManyTies   int
-	LongCall   time.Duration
-	LongFactor float64
-	// It is called again once the others' estimated gap is within the first share of the value traded,
-	// or within the second share of its distance from its last answer, or after MostStaleness rounds.
-	RestTolerance, RestShare float64
-	MostStaleness            int
-	// It is not called again while that distance is within this share of the value traded.
-	MostDistance float64
-	// An area that has lost this share of the value traded by closing a mismatch is relieved.
-	StrainShare float64
-	// Its first terms are this much softer than the others' curve, since it may have far to go.
-	FirstSoftening float64
-	// Neither its stand-in nor its terms let a price double within less than this share of its ties'
-	// capacity, and each tie has at least the second share of the weight on net export.
-	SteepestShare, SplitShare float64
-	// This many typical prices hold the flows between two slow areas while both plan. A neighbour's
-	// premium is this many times higher on a slow area's tie, and that area's own grows so with each call.
-	Premium float64
-	// While confirming, the flows at its ties stay for so many rounds, while the others try to close.
-	HeldRounds int
-}
-
-// IntegerOnlySettings are for areas whose engines return only whole plans. See journal/integer-only.md.
-type IntegerOnlySettings struct {
-	// This share of the weight on net export is folded into each bid.
-	NetShare float64
-	// Where no area could quote, the first terms are this much stiffer, because their price is only a guess.
-	BlindStiffness float64
-	// A plan's prices count as within so many usual prices of those that were offered.
-	TemperedPrices float64
-	// The other areas price for at least this share of the time that an engine's call takes.
-	RestShare float64
-	// Where several such areas plan at once, their weights grow by this share in each call.
-	Growth float64
-	// The stopping test allows for whole units, by at most this share of what is traded.
-	MostLumps float64
-	// The mean dual residual must be within this share of the usual price.
-	DualTolerance float64
-	// In a period whose price is still on its way, their primal residual must be worth at most this share of the value traded.
-	BalanceTolerance float64
-	// A lack lasts once so many calls in a row have found it. The weights grow where a call leaves this share of it.
-	LastingCalls, LastingShare float64
-	// After the first plans, a period's weights are about this power of its price, since supply grows steep near its end.
-	Convexity float64
-	// A quick engine plans so often between two calls to a slow area.
-	QuickRounds int
-	// After so many calls the tolerances begin to widen.
-	StrictCalls float64
-	// An area confirms first under a premium of one typical price. The next makes the remaining mismatch worth
-	// FirmShare of the value traded, but is at most MostPremium, since an engine may lose its accuracy.
-	FirmShare, MostPremium float64
-}
-
-// KirchhoffSettings are for ties that have a reactance. See journal/loop-law.md.
-type KirchhoffSettings struct {
-	// The weight on an area's market flows opens at this multiple of that on its net export, and then follows
-	// the secants, within the other two multiples.
-	OpeningSteering, LeastSteering, MostSteering float64
-	// A row that is stuck more than StuckMW off its target grows StuckGrowth times firmer, up to MostFirmness,
-	// and one that overshoots becomes as much softer again.
-	StuckMW, StuckGrowth, MostFirmness float64
-	// Pricing goes on while a row of over StrainingFirmness is stuck more than StrainingMW off, up to StrainingRounds.
-	StrainingFirmness, StrainingMW float64
-	StrainingRounds                int
-	// The prices for a bound come from so many clearings with this share of the weights on the split between ties.
-	ProvingSplit     float64
-	ProvingClearings int
-	// Their weights are this many times higher while units are fixed, since pricing ends on soft ones, under which
-	// an area that rounds would count on flows that the law does not allow. A full line can have a very high true
-	// price, so theirs are tempered less than in FixSettings.
-	FixStiffness, TemperedPrices float64
-	// Settling goes on for up to so many rounds, until such areas are within StuckMW of all their targets.
-	SettleRounds int
-	// While confirming, the premium on a market flow is this share of that on an export.
-	PremiumShare float64
-	// A slow area's terms weigh each tie and each market flow at these multiples of its net export.
-	PlanSplit, PlanSteering float64
-	// In place of the UsualTime, a run may improve for ImprovingTime, or for so many times as long as its first
-	// agreement took. Much of a gap round loops is the relaxation's own, so it stays wide whatever is found.
-	ImprovingTime   time.Duration
-	ImprovingFactor float64
+	// Kirchhoff is for networks whose ties have a reactance. See journal/loop-law.md.
+	Kirchhoff struct {
+		OpeningSteering   float64       `is:"2"` // weights on net export, at which that on market flows opens
+		LeastSteering     float64       `is:"0.03"`
+		MostSteering      float64       `is:"100"`
+		StuckMW           float64       `is:"1"`   // off its target, beyond which a row can be stuck
+		StuckGrowth       float64       `is:"1.5"` // of its firmness then
+		MostFirmness      float64       `is:"1e4"`
+		StrainingFirmness float64       `is:"8"`    // beyond which a stuck row holds up the stopping test
+		StrainingRounds   int           `is:"160"`  // but for no longer
+		ProvingSplit      float64       `is:"1e-3"` // of the weights on the split, in the clearings that give a bound's prices
+		ProvingClearings  int           `is:"3"`
+		FixStiffness      float64       `is:"5"`   // or an area that rounds counts on flows that the law does not allow
+		TemperedPrices    float64       `is:"30"`  // since a full line can have a very high true price
+		SettleRounds      int           `is:"30"`  // to come within StuckMW of all targets
+		PremiumShare      float64       `is:"0.1"` // of the premium on an export, on a market flow
+		PlanSplit         float64       `is:"5"`   // weights on net export, on each tie in a slow area's terms
+		PlanSteering      float64       `is:"0.5"` // and on each market flow
+		ImprovingTime     time.Duration `is:"50s"` // in place of UsualTime, since much of a gap round loops is the relaxation's own
+		ImprovingFactor   float64       `is:"3"`   // or so many times the wait for the first agreement
+	}
 }
 
 // DefaultSettings returns the settings that every figure in the documentation was measured with.
 func DefaultSettings() *Settings {
-	return &Settings{
-		Penalty: PenaltySettings{
-			OpeningSlope: 0.5, OpeningSplitShare: 0.3, LeastSplitShare: 0.01, Softest: 1e-3, Stiffest: 1e6,
-			Trust: 0.5, FadingAnswers: 20, StuckShare: 0.7, StuckGrowth: 4,
-			NoiseDivisor: 200, LeastNoiseMW: 0.05, MostNoiseMW: 2,
-		},
-		Price: PriceSettings{
-			Step: 0.75, OverRelaxedTests: 2, TestsForABound: 4, MismatchTolerance: 2e-2, ResidualTolerance: 1e-3, EstimateTolerance: 1e-4,
-			PatientRounds: 20, Stiffening: 2, Softening: 0.5, MostLeniency: 4, SamePrice: 1e-6, ZoneSpreads: []float64{0.01, 0},
-			RunawayPrices: 20, HopelessPrices: 1e4, OrdinaryPrices: 5, OrdinaryShare: 0.05,
-			TestPause: 3, TestPauseDivisor: 5, ValuationRange: 10, LeastTradedShare: 0.05, TangentLeeway: 1e-3,
-		},
-		Fix: FixSettings{
-			RungsMW: []float64{1000, 600, 400, 250, 150, 100, 50, 25}, MostRepricing: 6, CalmTolerance: 1e-4, ClashTolerance: 0.01,
-			RoundsPerRepricing: 20, RoundsPerRung: 4, PolishRounds: 8,
-			Stiffness: 0.6, RungStiffening: 3, SplitPower: 3, TemperedPrices: 4,
-		},
-		Settle: SettleSettings{Tolerance: 1e-5, StalledShare: 0.8, MostRounds: 10},
-		Confirm: ConfirmSettings{
-			OwnPriceShare: 0.3, PremiumGrowth: 3, NegligibleShare: 4e-4, Tilt: 0.5,
-			RoundsBeforeJumps: 9, RoundsPerTry: 3, MarginPeriods: []uint32{2, 2, 4, 8, 16, 32},
-			ExactRounds: 5, StrictRounds: 12, Patience: 24,
-		},
-		Improve: ImproveSettings{
-			NarrowGap: 3e-3, WideGap: 5e-3, SideAttempts: 5, MostFailures: 400, Patience: 12, WorthwhileGain: 0.01,
-			MostTime: -1, UsualTime: 2 * time.Minute, UsualRounds: 85, UsualShare: 0.25, MostShare: 0.57,
-			ShortestWindow: 0.15, LongestWindow: 2.5, ReverseShare: 0.6, KeptStiffness: 10,
-			MostRepricing: 10, Cutoff: 1.05, MismatchPrices: 100,
-		},
-		Offers: OfferSettings{Levels: 16, HighestFactor: 200, LowestPrices: 3, Share: 0.85, MostInTurn: 4, FailuresAnArea: 25, MostAreas: 16, Sweeps: 4},
-		Warm:   WarmSettings{WorthwhileSaving: 2e-3, UnevenGap: 1.5, HoldingShare: 0.7, HoldingRounds: 8, TrialPremium: 0.2, HoldingPremium: 20, WeightRange: 10, MisleadingFactor: 4},
-		Time:   TimeSettings{Reserve: 0.1, LateShare: 0.5, DearRound: time.Second, LaterCalls: 6, LaterRounds: 60, SearchesToEnd: 16, AmpleSearch: 10 * time.Second},
-		SlowAreas: SlowAreaSettings{
-			Factor: 5, BriefCall: 3 * time.Second, OverdueCall: 6 * time.Second, LagFactor: 1.6, RestTolerance: 4e-4, RestShare: 0.2, MostStaleness: 20,
-			MostDistance: 2e-3, StrainShare: 0.01, FirstSoftening: 0.5, SteepestShare: 0.02, SplitShare: 0.1,
-			Premium: 30, HeldRounds: 6, ManyTies: 9, LongCall: 20 * time.Second, LongFactor: 3,
-		},
-		IntegerOnly: IntegerOnlySettings{
-			NetShare: 0.7, BlindStiffness: 15, TemperedPrices: 3, RestShare: 0.09, Growth: 0.1,
-			MostLumps: 0.01, DualTolerance: 0.04, BalanceTolerance: 5e-4, LastingCalls: 3, LastingShare: 0.4, Convexity: 1.5, QuickRounds: 4, StrictCalls: 5, FirmShare: 4e-3, MostPremium: 3000,
-		},
-		Kirchhoff: KirchhoffSettings{
-			OpeningSteering: 2, LeastSteering: 0.03, MostSteering: 100,
-			StuckMW: 1, StuckGrowth: 1.5, MostFirmness: 1e4, StrainingFirmness: 8, StrainingMW: 2,
-			ProvingSplit: 1e-3, ProvingClearings: 3, StrainingRounds: 160, FixStiffness: 5, TemperedPrices: 30,
-			SettleRounds: 30, PremiumShare: 0.1, PlanSplit: 5, PlanSteering: 0.5,
-			ImprovingTime: 50 * time.Second, ImprovingFactor: 3,
-		},
+	settings := &Settings{}
+	for _, group := range reflect.ValueOf(settings).Elem().Fields() {
+		for field, value := range group.Fields() {
+			if duration, err := time.ParseDuration(field.Tag.Get("is")); err == nil && value.Kind() == reflect.Int64 {
+				value.SetInt(int64(duration))
+			} else if err := json.Unmarshal([]byte(field.Tag.Get("is")), value.Addr().Interface()); err != nil {
+				panic(err)
+			}
+		}
 	}
+	return settings
 }

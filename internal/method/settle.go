@@ -19,7 +19,7 @@ func startSettling(b *branch) stage {
 }
 
 // worthSettlingAgain reports whether confirming had work to do that may have been costly. It moves
-// flows to where they fit, not to where they are cheapest. A first attempt among quick areas has settled long enough.
+// flows to where they fit, not to where they are cheapest. A first attempt has settled long enough.
 func worthSettlingAgain(b *branch) bool {
 	r := b.run
 	// Offers know nothing of an area's network, so their flows are settled too, if they come near to being the best.
@@ -27,7 +27,7 @@ func worthSettlingAgain(b *branch) bool {
 		return false
 	}
 	lost := b.Market.gap() > (1+r.Settings.Improve.WorthwhileGain)*b.Market.with(b.Attempt.Fixed).optimalityResidual()
-	return (b.StageRounds > 1 && lost && (b.Attempt.Number > 0 || !b.Market.every(called)) || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
+	return (b.StageRounds > 1 && lost && b.Attempt.Number > 0 || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
 		!r.within(r.Best.GapBound, r.Settings.Improve.NarrowGap) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
 }
 
@@ -46,8 +46,6 @@ func (m *market) withCurvesOf(earlier []*area) *market {
 	}
 	return other
 }
-
-func (*settling) name() stageName { return settleStage }
 
 func (s *settling) step(b *branch) event {
 	r, m, was := b.run, b.Market, s.Residual
@@ -77,11 +75,11 @@ func (s *settling) step(b *branch) event {
 }
 
 func (*settling) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
-	b.Market.tighten(a, task.GetSettle().GetTerms(), answer)
+	b.Market.absorb(a, task.GetSettle().GetTerms(), answer)
 }
 
-// tighten takes in an answer as plain ADMM does, but the weights grow wherever the area is stuck.
-func (m *market) tighten(a *area, terms *pb.Terms, answer *pb.Answer) {
+// absorb is an area's half of a round of ADMM. Its curve moves toward its answer, and its weights grow wherever it is stuck.
+func (m *market) absorb(a *area, terms *pb.Terms, answer *pb.Answer) {
 	earlier, asked := a.Latest, m.asked(a, terms)
 	m.record(a, answer)
 	a.Curve = asked.toward(a.Latest, admmStep)

@@ -91,11 +91,7 @@ func (m *market) usualPrice(a *area, multipliers table.Table, t int) float64 {
 }
 
 func mean(areas []*area, term func(*area) float64) float64 {
-	sum := 0.0
-	for _, a := range areas {
-		sum += term(a) / float64(len(areas))
-	}
-	return sum
+	return (&market{Areas: areas}).sum(term) / float64(max(len(areas), 1))
 }
 
 // distance is the estimated gap of the stand-ins: how far their targets and multipliers have moved from
@@ -112,7 +108,7 @@ func (p *pricing) readyForPlans(b *branch) bool {
 	}
 	// Bids describe the others better for each round, so they take those that are brief beside an engine's call.
 	free := slices.ContainsFunc(m.Areas, integerOnly) && float64(p.Rounds)*float64(b.run.Budget.roundTime()) <= m.settings.IntegerOnly.RestShare*float64(b.run.Budget.dearCall())
-	rested := p.Rounds > 1 && !free && m.estimatedGap(called) <= max(s.RestTolerance*m.valueTraded(), s.RestShare*m.estimatedGap(standIn))
+	rested := p.Rounds > 1 && !free && (p.looksConverged(b) || m.estimatedGap(called) <= s.RestShare*m.estimatedGap(standIn))
 	return !m.every(called) && (p.Rounds >= s.MostStaleness || rested && !plansAreNear(b))
 }
 
@@ -136,10 +132,7 @@ func (a *area) confirmedState() uint64 {
 // pinPlans pins the plans that the others are to follow. An integer-only area whose plan was only a round of
 // ADMM, or whose calls are quick, will be called again to confirm, and keeps its stand-in until then.
 func pinPlans(b *branch) {
-	for _, a := range b.Market.Areas {
-		if !a.StandIn {
-			continue
-		}
+	for _, a := range b.Market.chosen(standIn) {
 		p := a.Plan
 		a.Pinned, a.Latest.ExportsMW, a.Shortfall = true, p.ExportsMW, p.Shortfall
 		if a.Residual, a.State, a.Confirmed = p.Residual, p.BoundState, p.Confirmed; a.meshed() { // No neighbour could follow its plan tie by tie.
@@ -165,23 +158,14 @@ func presumeSlowAreas(b *branch) {
 // pinned leaves out an area whose plan has been left behind, since it has to be called again anyway.
 func pinned(a *area) bool { return a.Pinned && (a.Confirmed || a.Plan == nil && !a.meshed()) }
 
-// turnedSlow reports whether an area that is called in every round has been slow twice running, and
-// should rather be asked for a plan. That throws an attempt away, and an area on the verge of slow would
-// have it done again and again. So each time the area must be twice as slow as the last.
+// turnedSlow reports whether an area that is called in every round has been slow twice running, and should rather be
+// asked for a plan. That throws an attempt away, so it is done once in a run.
 func turnedSlow(b *branch) bool {
-	r := b.run
-	return slices.ContainsFunc(b.Market.Areas, func(a *area) bool {
-		return called(a) && r.Budget.slow(a.Index) && r.Budget.Paces[a.Index].usual() > 2*r.SlowCalls.InterruptedAt
-	})
+	return !b.run.SlowCalls.Interrupted && !b.Market.every(func(a *area) bool { return a.StandIn || !b.run.Budget.slow(a.Index) })
 }
 
 func interruptAttempt(b *branch) stage {
-	calls := &b.run.SlowCalls
-	for _, a := range b.Market.Areas {
-		if called(a) {
-			calls.InterruptedAt = max(calls.InterruptedAt, b.run.Budget.Paces[a.Index].usual())
-		}
-	}
+	b.run.SlowCalls.Interrupted = true
 	return returnToPricing(b)
 }
 

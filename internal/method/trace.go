@@ -35,7 +35,7 @@ func (b *branch) beginRound(task *pb.Task) {
 		net, split = append(net, a.Penalty.Net...), append(split, a.Penalty.Split...)
 	}
 	b.Tracing = &pb.Progress_Sample{
-		Round: b.Round, Branch: b.Number, Stage: b.Stage.name().public(), Task: KindOf(task),
+		Round: b.Round, Branch: b.Number, Stage: public(b.Stage), Task: KindOf(task),
 		NetWeight: single(median(net)), TieWeight: single(median(split)),
 	}
 }
@@ -52,7 +52,7 @@ func (b *branch) endRound() {
 	if m.TypicalPrice != 0 {
 		line.PrimalResidual, line.DualResidual = single(m.primalResidual()), single(m.dualResidual())
 	}
-	if line.Task == "bound" && b.Stage.name() == priceStage {
+	if line.Task == "bound" && is[*pricing](b.Stage) {
 		line.GapBound = proto.Float32(single(m.optimalityResidual()))
 	} else if b.run.Best != nil {
 		line.GapBound = proto.Float32(single(b.run.Best.provenGap()))

@@ -82,27 +82,16 @@ func (r *Run) trades(a *area) bool {
 	return inBooks && called(a) && a.Ties > 0 && !r.isHeld(a.Index) && !r.NoOffer[a.Index]
 }
 
-// drawNeighbours grows a connected group of at most so many areas from one.
-func (r *Run) drawNeighbours(m *market, first *area, most int, random *rand.Rand) []int {
-	group := []int{first.Index}
-	for len(group) < most {
-		var beyond []int
-		for _, member := range group {
-			for end := range m.Areas[member].Ends {
-				if other, _ := m.neighbour(m.Areas[member], end); r.trades(other) && !slices.Contains(group, other.Index) {
-					beyond = append(beyond, other.Index)
-				}
-			}
+// drawNeighbours returns at most so many areas that a short random walk from one passes.
+func (r *Run) drawNeighbours(m *market, a *area, most int, random *rand.Rand) []int {
+	group := []int{a.Index}
+	for range most * most {
+		if a, _ = m.neighbour(a, random.IntN(a.Ties)); len(group) < most && r.trades(a) && !slices.Contains(group, a.Index) {
+			group = append(group, a.Index)
 		}
-		if len(beyond) == 0 {
-			break
-		}
-		group = append(group, beyond[random.IntN(len(beyond))])
 	}
 	return group
 }
-
-func (*trading) name() stageName { return tradeStage }
 
 func (s *trading) step(b *branch) event {
 	switch {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -17,7 +18,8 @@ func (m *market) passesTransit(a *area, t int) bool {
 	if !a.StandIn || a.Plan == nil || a.IntegerOnly || a.meshed() || a.Ties < 2 {
 		return false
 	}
-	return (a.Confirmed || !a.Pinned && a.Plan.Confirmed) && len(a.Junctions[t]) > 0 && slices.Max(a.Junctions[t]) == 0
+	return (a.Confirmed || !a.Pinned && a.Plan.Confirmed) && a.hasOnePrice(t) &&
+		!slices.ContainsFunc(a.Ends, func(end coupling.End) bool { return m.coupling.Ties[end.Tie].LossFactor > 0 })
 }
 
 func (a *area) plannedMW() table.Table {
@@ -73,13 +75,11 @@ func (m *market) learnTransit(a *area, task *pb.TransitTask, answer *pb.Answer) 
 	}
 }
 
-// stopTransits parts all the area's ends in some periods, as if it had quoted different prices on them.
+// stopTransits takes the area to be congested in some periods.
 func (a *area) stopTransits(in func(t int) bool) {
-	a.Junctions = slices.Clone(a.Junctions)
-	for t := range a.Junctions {
-		if in(t) {
-			a.Junctions[t] = nil
-		}
+	a.Congested = slices.Clone(a.Congested)
+	for t, was := range a.Congested {
+		a.Congested[t] = was || in(t)
 	}
 }
 

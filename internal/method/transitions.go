@@ -1,7 +1,6 @@
 package method
 
 import (
-	"cmp"
 	"fmt"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -9,7 +8,6 @@ import (
 
 // A stage is one part of the method. Its type holds all the state that only it needs.
 type stage interface {
-	name() stageName
 	// step opens the next round and returns pending, or returns the event that ends the stage. It is
 	// called whenever no call is open.
 	step(b *branch) event
@@ -17,22 +15,16 @@ type stage interface {
 	learn(b *branch, a *area, task *pb.Task, answer *pb.Answer)
 }
 
-type stageName int
+// is reports whether a stage is of some type.
+func is[T stage](s stage) bool {
+	_, same := s.(T)
+	return same
+}
 
-const (
-	anyStage      stageName = iota
-	surveyStage             // learn the reactances that the loop law needs
-	quoteStage              // find the money scale
-	keepStage               // see whether the base version is still good enough
-	priceStage              // find prices at which the areas' convex relaxations agree
-	planStage               // have the slow areas solve their whole problems
-	probeStage              // have engines correct their approximate twins
-	fixStage                // fix the units on or off, a few at a time
-	tradeStage              // have areas choose their unit commitments in turn, against the others' offers
-	settleStage             // bring the flows together with every unit fixed
-	confirmStage            // close what is left, and have each area validate its plan
-	appraiseStage           // have each area state the marginal costs of its plan, once the others have ended the run
-)
+func anyStage(stage) bool { return true }
+
+// confirms holds for the two stages that end in an agreement.
+func confirms(s stage) bool { return is[*confirming](s) || is[*closing](s) }
 
 type event int
 
@@ -49,7 +41,7 @@ const (
 
 // A transition leads to a new stage, or ends the branch if `to` returns nil.
 type transition struct {
-	from stageName
+	from func(stage) bool
 	on   event
 	when func(*branch) bool
 	to   func(*branch) stage
@@ -62,49 +54,49 @@ var transitions = []transition{
 	{anyStage, started, opensWithBase, startKeeping},
 	{anyStage, started, always, startPricing},
 
-	{quoteStage, finished, always, startPricing},
+	{is[*quoting], finished, always, startPricing},
 
-	{keepStage, finished, keptCheaply, endRun},
-	{keepStage, finished, always, negotiate},
-	{keepStage, needsPlans, twinsAreUntried, negotiate},
-	{keepStage, needsPlans, always, startHolding},
-	{keepStage, stuck, always, negotiate},
+	{is[*keeping], finished, keptCheaply, endRun},
+	{is[*keeping], finished, always, negotiate},
+	{is[*keeping], needsPlans, twinsAreUntried, negotiate},
+	{is[*keeping], needsPlans, always, startHolding},
+	{is[*keeping], stuck, always, negotiate},
 
-	{priceStage, needsPlans, always, startPlanning},
-	{priceStage, finished, needsProbe, startProbing},
-	{priceStage, finished, baseMayStand, startKeeping},
-	{priceStage, finished, always, startAttempt},
+	{is[*pricing], needsPlans, always, startPlanning},
+	{is[*pricing], finished, needsProbe, startProbing},
+	{is[*pricing], finished, baseMayStand, startKeeping},
+	{is[*pricing], finished, always, startAttempt},
 
-	{planStage, finished, always, startPricing},
+	{is[*planning], finished, always, startPricing},
 
-	{probeStage, finished, always, startPricing},
+	{is[*probing], finished, always, startPricing},
 
-	{fixStage, slowed, (*branch).isMain, interruptAttempt},
-	{fixStage, slowed, always, endBranch},
-	{fixStage, finished, always, startSettling},
+	{is[*fixing], slowed, (*branch).isMain, interruptAttempt},
+	{is[*fixing], slowed, always, endBranch},
+	{is[*fixing], finished, always, startSettling},
 
-	{tradeStage, declined, always, startDiving},
-	{tradeStage, finished, always, confirmTrades},
+	{is[*trading], declined, always, startDiving},
+	{is[*trading], finished, always, confirmTrades},
 
-	{settleStage, finished, always, startConfirming},
+	{is[*settling], finished, always, startConfirming},
 
-	{confirmStage, finished, keptCheaply, endRun},
-	{confirmStage, finished, holding, negotiate},
-	{confirmStage, finished, firmTargetsWereDear, priceWithoutTwins},
-	{confirmStage, finished, onlyTwins, endRun},
-	{confirmStage, finished, worthSettlingAgain, startSettlingAgain},
-	{confirmStage, finished, goodEnough, endRun},
-	{confirmStage, finished, worthAnotherAttempt, startMoreAttempts},
-	{confirmStage, finished, always, endBranch},
-	{confirmStage, strained, always, startRelieving},
-	{confirmStage, stuck, holding, negotiate},
-	{confirmStage, stuck, twinsHaveFailed, priceWithoutTwins},
-	{confirmStage, stuck, mayRepairBase, startRepairing},
+	{confirms, finished, keptCheaply, endRun},
+	{confirms, finished, holding, negotiate},
+	{confirms, finished, firmTargetsWereDear, priceWithoutTwins},
+	{confirms, finished, onlyTwins, endRun},
+	{confirms, finished, worthSettlingAgain, startSettlingAgain},
+	{confirms, finished, goodEnough, endRun},
+	{confirms, finished, worthAnotherAttempt, startMoreAttempts},
+	{confirms, finished, always, endBranch},
+	{confirms, strained, always, startRelieving},
+	{confirms, stuck, holding, negotiate},
+	{confirms, stuck, twinsHaveFailed, priceWithoutTwins},
+	{confirms, stuck, mayRepairBase, startRepairing},
 
 	{anyStage, stuck, worthAnotherAttempt, startMoreAttempts},
 	{anyStage, stuck, always, endBranch},
 
-	{appraiseStage, finished, always, endRun},
+	{is[*appraising], finished, always, endRun},
 }
 
 func always(*branch) bool { return true }
@@ -125,26 +117,31 @@ func endRun(b *branch) stage {
 // next returns the stage that follows an event, or nil if the branch is over.
 func next(b *branch, e event) stage {
 	for _, row := range transitions {
-		if row.on == e && (row.from == anyStage || row.from == b.Stage.name()) && row.when(b) {
+		if row.on == e && row.from(b.Stage) && row.when(b) {
 			return row.to(b)
 		}
 	}
-	panic(fmt.Sprintf("method: stage %d has no transition for event %d", b.Stage.name(), e))
+	panic(fmt.Sprintf("method: stage %T has no transition for event %d", b.Stage, e))
 }
 
-// public is the stage as a client is told it.
-func (s stageName) public() pb.Progress_Stage {
-	return cmp.Or(map[stageName]pb.Progress_Stage{
-		fixStage: pb.Progress_STAGE_FIX, tradeStage: pb.Progress_STAGE_FIX, settleStage: pb.Progress_STAGE_SETTLE,
-		confirmStage: pb.Progress_STAGE_CONFIRM, appraiseStage: pb.Progress_STAGE_CONFIRM,
-	}[s], pb.Progress_STAGE_PRICE)
+// public is a stage as a client is told it.
+func public(s stage) pb.Progress_Stage {
+	switch s.(type) {
+	case *fixing, *trading:
+		return pb.Progress_STAGE_FIX
+	case *settling:
+		return pb.Progress_STAGE_SETTLE
+	case *confirming, *closing, *appraising:
+		return pb.Progress_STAGE_CONFIRM
+	}
+	return pb.Progress_STAGE_PRICE
 }
 
 // publicStage returns to pricing only if the run has had to start over. So holding the base version's flows
 // counts as pricing, and taking up the prices again after an attempt counts as committing.
 func (r *Run) publicStage() pb.Progress_Stage {
 	main := r.Branches[0]
-	switch stage := main.Stage.name().public(); {
+	switch stage := public(main.Stage); {
 	case stage != pb.Progress_STAGE_PRICE && !holding(main):
 		return stage
 	case r.Attempts > 0 || r.Repricing:

@@ -120,7 +120,7 @@ func newTrial(t *testing.T, moneyScale float64) *trial {
 // main is the run's first branch, which it has only until it ends.
 func (m *trial) main() *branch { return m.run.Branches[0] }
 
-func (m *trial) in(stage stageName) bool { return m.main().Stage.name() == stage }
+func (m *trial) in(kind func(stage) bool) bool { return kind(m.main().Stage) }
 
 func (m *trial) area(name string) *area {
 	return m.main().Market.Areas[slices.Index(m.run.Names, name)]

@@ -22,11 +22,9 @@ import (
 // cost. The others' bounds fit that best at the prices that a curve as flat as the tangent would give.
 func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table.Table {
 	m = m.copy()
-	leeway := slices.Repeat([]float64{1}, len(m.coupling.Ties))
-	for _, a := range m.Areas {
-		if byTangent(a) {
-			m.setPenalty(a, func(int) (net, split float64) { return 0, 0 })
-		}
+	weights := slices.Repeat([]float64{1}, len(m.coupling.Ties))
+	for _, a := range m.chosen(byTangent) {
+		m.stiffenArea(a, 0)
 	}
 	if slices.ContainsFunc(m.Areas, byTangent) {
 		m.clear()
@@ -40,18 +38,16 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 		prices, spread = m.coupling.FitToQuotes(prices, m.FlowsMW, quotes, quoteNoise*m.TypicalPrice), 0
 	}
 	tolls := m.coupling.Tolls(m.coupling.LimitPrices(prices))
-	for _, a := range m.Areas {
+	for _, a := range m.chosen(byTangent) {
 		for i, end := range a.Ends {
-			if byTangent(a) {
-				floats.AddScaledTo(prices[end.Tie], a.BoundMultipliers[i], -end.Sign/2, tolls[end.Tie])
-				leeway[end.Tie] = m.settings.Price.TangentLeeway
-			}
+			floats.AddScaledTo(prices[end.Tie], a.BoundMultipliers[i], -end.Sign/2, tolls[end.Tie])
+			weights[end.Tie] = m.settings.Penalty.Stiffest // Its price hardly gives way to the others'.
 		}
 	}
 	for t := range m.coupling.Periods {
-		z := zoning{market: m, t: t, tolls: tolls, ties: make([]zonedTie, len(leeway))}
+		z := zoning{market: m, t: t, tolls: tolls, ties: make([]zonedTie, len(weights))}
 		for k := range z.ties {
-			z.ties[k] = zonedTie{zone: k, price: prices[k][t], weight: 1 / (leeway[k] * leeway[k]), free: m.isFree(k, t)}
+			z.ties[k] = zonedTie{zone: k, price: prices[k][t], weight: weights[k], free: m.isFree(k, t)}
 		}
 		z.joinAlike(prices, spread, false)
 		z.joinAlike(prices, spread, true)

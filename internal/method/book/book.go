@@ -4,7 +4,6 @@
 package book
 
 import (
-	"cmp"
 	"math"
 	"slices"
 )
@@ -78,17 +77,7 @@ func (b *Book) Bids(area int) (leastMW float64, steps []Step) {
 		leastMW -= step.MW
 	}
 	slices.Reverse(steps)
-	steps = append(steps, b.walk(area, selling)...)
-	// One trade may make room on a limit for a better one.
-	slices.SortStableFunc(steps, func(s, other Step) int { return cmp.Compare(other.Price, s.Price) })
-	return leastMW, steps
-}
-
-// PriceRange has the prices in an area at which the cleared flows are an equilibrium.
-func (b *Book) PriceRange(area int) (low, high float64) {
-	_, bid := b.partner(area, selling)
-	_, asked := b.partner(area, buying)
-	return bid.Price, asked.Price
+	return leastMW, append(steps, b.walk(area, selling)...)
 }
 
 // walk has an area trade all that it can in one direction, in a copy of the book.
@@ -107,10 +96,10 @@ func (b *Book) walk(area int, direction float64) (steps []Step) {
 // partner finds the best step among the areas that an area can sell to, or buy from, itself included.
 func (b *Book) partner(area int, direction float64) (other int, best Step) {
 	other, best.Price = -1, math.Inf(int(-direction))
-	via := b.paths(area, direction)
-	for reached := range via {
+	_, roomsMW := b.paths(area, direction)
+	for reached, roomMW := range roomsMW {
 		step, offers := b.next(reached, -direction)
-		if offers && via[reached] != unreached && direction*step.Price > direction*best.Price {
+		if offers && roomMW > 0 && direction*step.Price > direction*best.Price {
 			other, best = reached, step
 		}
 	}
@@ -138,51 +127,38 @@ func (b *Book) move(k int, mw float64) {
 	tie.FlowMW, b.netsMW[tie.From], b.netsMW[tie.To] = tie.FlowMW+mw, b.netsMW[tie.From]+mw, b.netsMW[tie.To]-mw
 }
 
-const (
-	unreached = -1
-	origin    = -2
-)
-
-// paths searches breadth first along the ties that have room, and returns the one by which each area was reached.
-func (b *Book) paths(from int, direction float64) (via []int) {
-	via = slices.Repeat([]int{unreached}, len(b.Offers))
-	via[from] = origin
-	for queue := append(make([]int, 0, len(via)), from); len(queue) > 0; queue = queue[1:] {
+// paths searches breadth first along the ties that have room. For each area it returns the tie by which it was reached,
+// and how much that path can carry, which is zero if there is none.
+func (b *Book) paths(from int, direction float64) (via []int, roomsMW []float64) {
+	via, roomsMW = make([]int, len(b.Offers)), make([]float64, len(b.Offers))
+	roomsMW[from] = math.Inf(1)
+	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
 		for _, k := range b.ties[queue[0]] {
-			if tie := b.Ties[k]; via[tie.beyond(queue[0])] == unreached && tie.roomMW(direction*tie.outward(queue[0])) > noiseMW {
-				via[tie.beyond(queue[0])] = k
-				queue = append(queue, tie.beyond(queue[0]))
+			tie := b.Ties[k]
+			other, sign := tie.beyond(queue[0])
+			if mw := max(sign*direction*(tie.HighMW-tie.FlowMW), sign*direction*(tie.LowMW-tie.FlowMW)); roomsMW[other] == 0 && mw > noiseMW {
+				via[other], roomsMW[other], queue = k, min(mw, roomsMW[queue[0]]), append(queue, other)
 			}
 		}
 	}
-	return via
+	return via, roomsMW
 }
 
 // send has an area trade with another along one path, and returns the amount that the path had room for.
 func (b *Book) send(from, to int, direction, mw float64) float64 {
-	via := b.paths(from, direction)
-	for area := to; via[area] != origin; area = b.Ties[via[area]].beyond(area) {
-		mw = min(mw, b.Ties[via[area]].roomMW(-direction*b.Ties[via[area]].outward(area)))
-	}
-	for area := to; via[area] != origin; area = b.Ties[via[area]].beyond(area) {
-		b.move(via[area], -direction*b.Ties[via[area]].outward(area)*mw)
+	via, roomsMW := b.paths(from, direction)
+	for mw = min(mw, roomsMW[to]); to != from; {
+		before, sign := b.Ties[via[to]].beyond(to)
+		b.move(via[to], -sign*direction*mw)
+		to = before
 	}
 	return mw
 }
 
-// outward is the sign that turns the flow into the export of an area at one of its ends.
-func (t Tie) outward(area int) float64 {
+// beyond returns the area at the tie's other end, and the sign that turns the flow into an export to it.
+func (t Tie) beyond(area int) (other int, sign float64) {
 	if area == t.From {
-		return 1
+		return t.To, 1
 	}
-	return -1
-}
-
-func (t Tie) beyond(area int) int { return t.From + t.To - area }
-
-func (t Tie) roomMW(sign float64) float64 {
-	if sign > 0 {
-		return t.HighMW - t.FlowMW
-	}
-	return t.FlowMW - t.LowMW
+	return t.From, -1
 }

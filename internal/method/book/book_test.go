@@ -16,15 +16,10 @@ func chain() *Book {
 	}
 }
 
-func TestAFullTieSeparatesThePrices(t *testing.T) {
+func TestClearingFillsTheTieFromTheCheapestArea(t *testing.T) {
 	b := chain()
 	if b.Clear(); b.Ties[0].FlowMW != 0 || b.Ties[1].FlowMW != -30 {
 		t.Fatalf("the ties are %v", b.Ties)
-	}
-	for area, want := range []float64{50, 50, 10} {
-		if low, high := b.PriceRange(area); low != want || high != want {
-			t.Errorf("area %d has prices from %g to %g, want %g", area, low, high, want)
-		}
 	}
 }
 

@@ -72,8 +72,7 @@ func TestProjectedFlowsKeepEverythingAndSoDoTheyWithoutTheirLoops(t *testing.T) 
 		withLimits(c, curves, random, 1+random.IntN(60))
 		wantedMW := table.Of(len(c.Ties), c.Periods, func(int, int) float64 { return 300 * random.NormFloat64() })
 		nearestMW := c.ProjectSparing(wantedMW, func(area, _ int) bool { return area < trial%3 })
-		byArea := Junctions(mapped(c.Ties, func(tie Tie) [2]int { return [2]int{tie.Sides[0].Area, tie.Sides[1].Area} }))
-		for _, flowsMW := range []table.Table{nearestMW, c.WithoutLoops(nearestMW, slices.Repeat([]Junctions{byArea}, c.Periods))} {
+		for _, flowsMW := range []table.Table{nearestMW, c.WithoutLoops(nearestMW, func(int, int) bool { return true })} {
 			if mw := worstExcessMW(c, flowsMW); mw > projectedMW || !near(flowsMW.Flatten(), c.Project(flowsMW).Flatten()) {
 				t.Errorf("trial %d: the flows are not allowed, and pass a limit by %g MW", trial, mw)
 			}
@@ -159,7 +158,6 @@ func BenchmarkRound(b *testing.B) {
 			n++
 		}
 		clearNext()
-		byArea := Junctions(mapped(c.Ties, func(tie Tie) [2]int { return [2]int{tie.Sides[0].Area, tie.Sides[1].Area} }))
 		measure := func(name string, work func()) {
 			b.Run(fmt.Sprintf("%d ties×%d periods, %d limits/%s", len(c.Ties), c.Periods, size[2], name), func(b *testing.B) {
 				b.ReportAllocs()
@@ -177,6 +175,6 @@ func BenchmarkRound(b *testing.B) {
 		measure("bound", func() {
 			c.Bound(mapped(curves, func(c Curve) table.Table { return c.Multipliers }), c.LimitPrices(rents))
 		})
-		measure("loops", func() { c.WithoutLoops(flowsMW, slices.Repeat([]Junctions{byArea}, c.Periods)) })
+		measure("loops", func() { c.WithoutLoops(flowsMW, func(int, int) bool { return true }) })
 	}
 }

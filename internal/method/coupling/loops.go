@@ -9,20 +9,15 @@ import (
 	"tieline/internal/method/table"
 )
 
-// Junctions says where the ties meet in one period. It has two numbers for each tie, one for each of its
-// sides, and power can pass freely between the sides that have the same number.
-type Junctions [][2]int
-
 // WithoutLoops takes off the ties whatever goes round in a circle, as far as all limits and ramps allow.
-// Opposing flows on parallel ties are the shortest such circle. No junction's net export changes, and no
+// Opposing flows on parallel ties are the shortest such circle. It passes only through the open areas. No net export changes, and no
 // flow grows. This is the cycle cancelling of flow decomposition (Ahuja, Magnanti and Orlin 1993, section 3.5).
-func (c *Coupling) WithoutLoops(flowsMW table.Table, junctions []Junctions) table.Table {
-	flowsMW = mapped(flowsMW, slices.Clone)
-	exits, arcs, due := make([][]*arc, 2*len(c.Ties)+len(c.Ends)), make([]arc, len(c.RealTies())), slices.Repeat([]bool{true}, c.Periods)
+func (c *Coupling) WithoutLoops(flowsMW table.Table, open func(area, t int) bool) table.Table {
+	flowsMW, due := mapped(flowsMW, slices.Clone), slices.Repeat([]bool{true}, c.Periods)
 	// A ramp may hold a loop in one period until that of the next has gone.
 	for pass := 0; slices.Contains(due, true) && pass < c.Periods; pass++ {
 		for t := range due {
-			if due[t] && c.cancelLoops(flowsMW, t, c.findExits(flowsMW, t, junctions[t], arcs, exits)) {
+			if due[t] && c.cancelLoops(flowsMW, t, open) {
 				due[max(t-1, 0)], due[min(t+1, c.Periods-1)] = true, true
 			}
 			due[t] = false
@@ -37,25 +32,19 @@ type arc struct {
 	sign, spareMW float64
 }
 
-// findExits lists the arcs that leave each junction.
-func (c *Coupling) findExits(flowsMW table.Table, t int, junctions Junctions, arcs []arc, exits [][]*arc) [][]*arc {
-	for node := range exits {
-		exits[node] = exits[node][:0]
-	}
+// cancelLoops walks along the arcs that leave each area, and drops those that are used up or lead to a dead end.
+func (c *Coupling) cancelLoops(flowsMW table.Table, t int, open func(area, t int) bool) (changed bool) {
+	exits, arcs := make([][]*arc, len(c.Ends)), make([]arc, len(c.RealTies()))
 	for k := range slices.Backward(arcs) {
-		if tie, mw := &c.Ties[k], flowsMW[k][t]; tie.IsControllable() {
+		tie, mw := &c.Ties[k], flowsMW[k][t]
+		if from, to := tie.Sides[0].Area, tie.Sides[1].Area; tie.IsControllable() && open(from, t) && open(to, t) {
 			low, high := tie.RangeMW(flowsMW[k], t)
-			if arcs[k] = (arc{k, junctions[k][0], junctions[k][1], 1, mw - max(low, 0)}); mw < 0 {
-				arcs[k] = arc{k, junctions[k][1], junctions[k][0], -1, min(high, 0) - mw}
+			if arcs[k] = (arc{k, from, to, 1, mw - max(low, 0)}); mw < 0 {
+				arcs[k] = arc{k, to, from, -1, min(high, 0) - mw}
 			}
 			exits[arcs[k].from] = append(exits[arcs[k].from], &arcs[k])
 		}
 	}
-	return exits
-}
-
-// cancelLoops walks along the arcs that leave each junction, and drops those that are used up or lead to a dead end.
-func (c *Coupling) cancelLoops(flowsMW table.Table, t int, exits [][]*arc) (changed bool) {
 	var path []*arc
 	for start := range exits {
 		for node := start; len(exits[node]) > 0 || len(path) > 0; {

@@ -85,62 +85,40 @@ func scatterOf(quotes []table.Table, offered table.Table, t int, noise float64) 
 // zero if rounding leaves no solution.
 func (c *Coupling) fitShifts(scatters []scatter, joined []bool) (shifts, rents []float64) {
 	shifts, rents = make([]float64, len(joined)), make([]float64, len(joined))
-	place, unknowns := make([]int, len(joined)), 1 // The first is a dummy, since a matrix cannot be empty.
+	// A joined tie has one unknown, and any other one for each end.
+	first, unknowns := make([]int, len(joined)), 0
 	for k := range joined {
-		if joined[k] {
-			place[k], unknowns = unknowns, unknowns+1
+		if first[k], unknowns = unknowns, unknowns+2; joined[k] {
+			unknowns--
 		}
 	}
-	normal, right := mat.NewSymDense(unknowns, nil), mat.NewVecDense(unknowns, nil)
-	normal.SetSym(0, 0, 1)
-	var factors mat.Cholesky
-	weights := make([]mat.SymDense, len(scatters))
+	place := func(end End) int {
+		if joined[end.Tie] || end.Sign > 0 {
+			return first[end.Tie]
+		}
+		return first[end.Tie] + 1
+	}
+	normal, right := mat.NewSymDense(unknowns+1, nil), mat.NewVecDense(unknowns+1, nil)
+	normal.SetSym(unknowns, unknowns, 1) // A matrix cannot be empty.
 	for area, s := range scatters {
-		ends := c.Ends[area]
-		if len(ends) == 0 {
-			continue
-		}
-		among := mat.NewSymDense(len(ends), nil) // Its other ends are free to follow.
-		for i, end := range ends {
-			for j, other := range ends[:i+1] {
-				if i == j || joined[end.Tie] && joined[other.Tie] {
-					among.SetSym(i, j, s.spread.At(i, j))
-				}
-			}
-		}
-		if !factors.Factorize(among) || factors.InverseTo(&weights[area]) != nil {
+		var factors mat.Cholesky
+		var weights mat.SymDense
+		if s.spread != nil && (!factors.Factorize(s.spread) || factors.InverseTo(&weights) != nil) {
 			return shifts, rents
 		}
-		for i, end := range ends {
-			for j, other := range ends {
-				if p, q := place[end.Tie], place[other.Tie]; p > 0 && q > 0 {
-					right.SetVec(p, right.AtVec(p)+weights[area].At(i, j)*s.mean[j])
-					if p <= q {
-						normal.SetSym(p, q, normal.At(p, q)+weights[area].At(i, j))
-					}
+		for i, end := range c.Ends[area] {
+			for j, other := range c.Ends[area] {
+				p, q := place(end), place(other)
+				if right.SetVec(p, right.AtVec(p)+weights.At(i, j)*s.mean[j]); p <= q {
+					normal.SetSym(p, q, normal.At(p, q)+weights.At(i, j))
 				}
 			}
 		}
 	}
-	if !factors.Factorize(normal) || factors.SolveVecTo(right, right) != nil {
-		return shifts, rents
-	}
-	for area, s := range scatters {
-		ends := c.Ends[area]
-		if len(ends) == 0 {
-			continue
-		}
-		off := mat.NewVecDense(len(ends), nil)
-		for i, end := range ends {
-			if joined[end.Tie] {
-				off.SetVec(i, right.AtVec(place[end.Tie])-s.mean[i])
-			}
-		}
-		off.MulVec(&weights[area], off)
-		off.MulVec(s.spread, off)
-		for i, end := range ends {
-			shifts[end.Tie] += (s.mean[i] + off.AtVec(i)) / 2
-			rents[end.Tie] += end.Sign * (s.mean[i] + off.AtVec(i))
+	if factors := (mat.Cholesky{}); factors.Factorize(normal) && factors.SolveVecTo(right, right) == nil {
+		for k := range joined {
+			from, to := right.AtVec(place(End{k, 1})), right.AtVec(place(End{k, -1}))
+			shifts[k], rents[k] = (from+to)/2, from-to
 		}
 	}
 	return shifts, rents
