@@ -156,6 +156,19 @@ def test_after_a_trip_the_other_units_keep_the_flows_and_the_past_stays(solver, 
     assert plan["thermal"]["cheap"]["mw"] == [50, 50, 50, 50, 0, 0]
 
 
+def test_a_pypsa_network_keeps_the_periods_before_a_change():
+    """With hindsight it would have saved its water."""
+    unit = {"bus": "bus", "p_nom": 300}
+    units = {"gas": unit | {"marginal_cost": 10}, "oil": unit | {"marginal_cost": 90}}
+    lake = {"bus": "bus", "p_nom": 20, "max_hours": 8, "p_min_pu": 0, "standing_loss": 0.001}
+    file = PYPSA | {"generators": units, "loads": {"town": {"bus": "bus", "p_set": 30}}}
+    file["storage_units"] = {"lake": lake | {"state_of_charge_initial": 100}}
+    base = confirmed(file, "pypsa", None)
+    tripped = file | {"recorded_outages": {"gas": {"from": 4}}}
+    series = plan_of(frozen(tripped, base, brief([20] * PERIODS, None), "pypsa"))["series"]
+    assert series["generators/gas/p"] == [*json.loads(base)["series"]["generators/gas/p"][:4], 0, 0]
+
+
 @SOLVERS
 @pytest.mark.parametrize("prices", [{}, {"shedding_price": 1000}])
 def test_no_vote_rests_on_unserved_load(solver, prices):

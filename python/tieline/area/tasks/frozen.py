@@ -4,6 +4,7 @@ It is the plan for the next roll, or a new one after the area's files have chang
 journal/standing-plans.md has the measurements.
 """
 
+import re
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from copy import deepcopy
@@ -103,14 +104,12 @@ class FrozenJob:
         """The old plan, or else as much of it as comes before the change, or else a new one."""
         inputs = self._inputs(self._file, self._brief.from_period)
         yield from _if_checkable(inputs, self._base)
-        if not inputs.own:
-            broken = [each.period or 0 for each in validate(inputs, self._base).violations]
-            if (first := min(broken, default=0)) > self._brief.from_period:
-                later = self._inputs(self._file, first)
-                # Without times nothing says that the change is still ahead, so a unit may trip.
-                judged = inputs if self._brief.start_unix_ms else later
-                with suppress(NoSolutionError, InfeasibleAreaError):
-                    yield from ((judged, plan) for plan in self._plans(later, guided=True))
+        if (first := _first_broken(inputs, self._base)) > self._brief.from_period:
+            later = self._inputs(self._file, first)
+            # Without times nothing says that the change is still ahead, so a unit may trip.
+            judged = inputs if self._brief.start_unix_ms else later
+            with suppress(NoSolutionError, InfeasibleAreaError):
+                yield from ((judged, plan) for plan in self._plans(later, guided=True))
         yield from ((inputs, plan) for plan in self._plans(inputs, guided=True))
 
     def _plans(self, inputs: AreaInputs, *, guided: bool) -> Iterator[Plan]:
@@ -157,6 +156,18 @@ def _at_own_flows(task: FrozenTask, base: Plan) -> Brief:
 def _if_checkable(inputs: AreaInputs, old: Plan) -> Iterator[_Candidate]:
     if not inputs.own or verdict_on_old_plan(inputs, old):
         yield inputs, old
+
+
+def _first_broken(inputs: AreaInputs, old: Plan) -> int:
+    """Of the checks that answer in text, only these two are known to number periods as we do."""
+    verdict, file = verdict_on_old_plan(inputs, old), inputs.content
+    is_ours = isinstance(file, OwnFile) and file.solver in ("pypsa", "model-file")
+
+    def period(fault: Violation) -> int:
+        named = re.search(r" in period (\d+)", fault.message) if is_ours else None
+        return int(named[1]) if named else fault.period or 0
+
+    return min(map(period, verdict.violations if verdict else ()), default=0)
 
 
 def _unmeasured(file: AreaFile | OwnFile) -> AreaFile | OwnFile:

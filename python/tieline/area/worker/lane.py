@@ -184,7 +184,7 @@ class PublishingLane(Lane):
 
 
 def _report(job: pb.Job, fate: str, took_s: float, solving_s: float) -> None:
-    kind = job.task.WhichOneof("kind") or "unknown"
+    kind = "frozen" if job.HasField("frozen") else job.task.WhichOneof("kind") or "unknown"
     monitor.JOB_SECONDS.labels(kind, fate).observe(took_s)
     times = {"took_s": round(took_s, 4), "solving_s": round(solving_s, 4)}
     log.info("job", extra={"run": job.run, "kind": kind, "fate": fate, **times})
