@@ -150,7 +150,7 @@ faults-chains: install ## Random chains of rolls, trips, holds and restores, wit
 planted: install ## Show that the fault harness catches bugs planted in the daemon
 	tests/faults/planted/catch build/planted
 
-ablations: install ## Show that each heuristic of the method has a test that fails without it
+ablations: install ## Show that each heuristic of an area's search has a test that fails without it
 	python -m bench ablations --jobs $(JOBS) $(ARGS)
 
 lint: install ## Check formats, types, tidiness, and that the generated code is current

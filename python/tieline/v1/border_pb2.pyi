@@ -873,14 +873,9 @@ class PlanTask(_message.Message):
     TERMS_FIELD_NUMBER: _builtins.int
     PREMIUMS_FIELD_NUMBER: _builtins.int
     EXPLORING_FIELD_NUMBER: _builtins.int
-    SAME_BOUND_FIELD_NUMBER: _builtins.int
     PROBE_FIELD_NUMBER: _builtins.int
     exploring: _builtins.bool
     """The area will be called again, so this plan may break the ties' ramps."""
-    same_bound: _builtins.bool
-    """Measure the residual against the bound that the area already has, so that it can be compared with
-    that of its earlier plan.
-    """
     probe: _builtins.bool
     """The plan only serves to correct the area's twin, which answers the next rounds again."""
     @_builtins.property
@@ -895,12 +890,11 @@ class PlanTask(_message.Message):
         terms: Global___Terms | None = ...,
         premiums: _abc.Iterable[_builtins.float] | None = ...,
         exploring: _builtins.bool = ...,
-        same_bound: _builtins.bool = ...,
         probe: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["terms", b"terms"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["exploring", b"exploring", "premiums", b"premiums", "probe", b"probe", "same_bound", b"same_bound", "terms", b"terms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["exploring", b"exploring", "premiums", b"premiums", "probe", b"probe", "terms", b"terms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -2077,9 +2077,6 @@ type PlanTask struct {
 	Premiums []float64 `protobuf:"fixed64,2,rep,packed,name=premiums,proto3" json:"premiums,omitempty"`
 	// The area will be called again, so this plan may break the ties' ramps.
 	Exploring bool `protobuf:"varint,3,opt,name=exploring,proto3" json:"exploring,omitempty"`
-	// Measure the residual against the bound that the area already has, so that it can be compared with
-	// that of its earlier plan.
-	SameBound bool `protobuf:"varint,4,opt,name=same_bound,json=sameBound,proto3" json:"same_bound,omitempty"`
 	// The plan only serves to correct the area's twin, which answers the next rounds again.
 	Probe         bool `protobuf:"varint,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2133,13 +2130,6 @@ func (x *PlanTask) GetPremiums() []float64 {
 func (x *PlanTask) GetExploring() bool {
 	if x != nil {
 		return x.Exploring
-	}
-	return false
-}
-
-func (x *PlanTask) GetSameBound() bool {
-	if x != nil {
-		return x.SameBound
 	}
 	return false
 }
@@ -4832,14 +4822,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
 	"\vmultipliers\x18\x02 \x03(\x01R\vmultipliers\x12'\n" +
-	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05termsJ\x04\b\x04\x10\x05\"\xa2\x01\n" +
+	"\x05terms\x18\x03 \x01(\v2\x11.tieline.v1.TermsR\x05termsJ\x04\b\x04\x10\x05\"\x89\x01\n" +
 	"\bPlanTask\x12'\n" +
 	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\x12\x1a\n" +
 	"\bpremiums\x18\x02 \x03(\x01R\bpremiums\x12\x1c\n" +
-	"\texploring\x18\x03 \x01(\bR\texploring\x12\x1d\n" +
-	"\n" +
-	"same_bound\x18\x04 \x01(\bR\tsameBound\x12\x14\n" +
-	"\x05probe\x18\x05 \x01(\bR\x05probe\",\n" +
+	"\texploring\x18\x03 \x01(\bR\texploring\x12\x14\n" +
+	"\x05probe\x18\x05 \x01(\bR\x05probeJ\x04\b\x04\x10\x05\",\n" +
 	"\vTransitTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\"\x0e\n" +

@@ -199,9 +199,7 @@ class Tasks:
         terms = replace(terms, pin_price=self._terms.table(task.plan.premiums))
         relaxed = self._engine.solve(terms, _nothing_fixed(state))
         multipliers, bound = self._engine.tangent() or (relaxed.multipliers, -np.inf)
-        if task.plan.same_bound:
-            multipliers, bound = state.bound_multipliers, state.bound
-        elif bound > -np.inf:
+        if bound > -np.inf:
             bound = self._with_bound(task, multipliers, state, bound).bound
         state = replace(state, bound=bound, bound_multipliers=multipliers)
         # The area gets no other turn to polish, so it takes one now.
