@@ -1,6 +1,7 @@
 """The default solver: the fast one, with the plain one behind it."""
 
 import logging
+from contextlib import suppress
 from copy import copy
 from dataclasses import replace
 from functools import cached_property
@@ -17,6 +18,7 @@ from tieline.solvers.columns.relaxation import ColumnRelaxation
 from tieline.solvers.money import typical_price
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem
+from tieline.solvers.program import SolverError
 from tieline.solvers.relaxation import (
     FREE,
     Fixings,
@@ -83,8 +85,7 @@ class BackedRelaxation:
         if not (price and self._problem.lines):
             return -np.inf, 0.0
         solver = self._fast.rough.twin() if self._fast.rough else Equilibrium(self._problem, price)
-        bound, pockets = solver.pockets(prices)
-        return bound, pockets.gain(least_stake, prices.shortfall_price, search_s)
+        return solver.pocket_bound(prices, least_stake, search_s)
 
     def searcher(self) -> "BackedDispatcher":
         """Return a solver for dives and plans, which starts at this one's prices."""
@@ -136,6 +137,12 @@ class BackedDispatcher:
         twin._fast, twin._ends = self._fast.twin(), []
         twin._rough = self._rough and self._rough.twin()
         return twin
+
+    def pocket_fixings(self, least_stake: float, search_s: float) -> Fixings | None:
+        """The last solve must have had nothing fixed. A dive can do without them."""
+        with suppress(ImpossibleFixingsError, SolverError):
+            return self._rough.pocket_fixings(least_stake, search_s) if self._rough else None
+        return None
 
     def with_ties(self, problem: AreaProblem) -> Self:
         twin = copy(self)

@@ -5,9 +5,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from tieline.solvers.backed import BackedRelaxation
+from tieline.solvers.columns.equilibrium import Equilibrium
 from tieline.solvers.plain import PlainRelaxation
 from tieline.solvers.problem import AreaProblem, Line, Startup, Unit
-from tieline.solvers.relaxation import FREE, prices_only
+from tieline.solvers.relaxation import FREE, ON, prices_only
 
 from tests.solvers.columns.cases import random_area, random_terms
 from tests.solvers.columns.test_equilibrium import with_store
@@ -21,7 +22,9 @@ def test_a_pocket_that_needs_a_tenth_of_a_unit_pays_for_all_of_it():
     units = cheap, replace(cheap, bus=1), replace(cheap, bus=2, curve_cost=cheap.curve_cost + 500)
     lines = Line(0, 1, 1, 999 * ones), Line(1, 2, 1, 40 * ones)
     area = AreaProblem(3, 100 * ones, 0 * ones, np.array([0.5, 0, 0.5]), lines, units, (), ())
-    bound, gain = BackedRelaxation(area).pocket_bound(prices_only(np.zeros((0, 3)), 1e4), 0, 60)
+    solver = Equilibrium(area, typical_price=10)
+    bound, gain = solver.pocket_bound(prices_only(np.zeros((0, 3)), 1e4), 0, 60)
+    assert (solver.pocket_fixings(1, 60).T == [FREE, FREE, ON]).all()
     assert bound == pytest.approx(3 * (1000 + 50), rel=1e-3)
     assert bound + gain == pytest.approx(3 * (1000 + 500), rel=1e-3)
 

@@ -145,6 +145,8 @@ class BuiltinEngine:
             settings = replace(settings, patient_work=work)
         diver = Diver(self._searcher, self._problem, terms, task.seed, search_s, settings)
         node = diver.solve(fixings)
+        if task.share and diver.large and node.is_rough and (fixings == FREE).all():
+            node = self._with_whole_pockets(diver, node)
         if task.rounding:
             state = ON if task.rounding == task.ROUNDING_UP else OFF
             node = diver.lean(node, task.least_unit_mw, state)
@@ -160,6 +162,17 @@ class BuiltinEngine:
             node = polish(diver, node)
         optimum = self._optimum(terms, node.solution)
         return node.fixings, replace(optimum, timed_out=not diver.left_s)
+
+    def _with_whole_pockets(self, diver: Diver, root: Node) -> Node:
+        """Rounding is poor where nothing can make up for a dear unit, so HiGHS decides those."""
+        if not isinstance(self._searcher, BackedDispatcher):
+            return root
+        least_stake = root.share(self._settings.backtrack_share)
+        search_s = min(diver.left_s / 2, self._settings.exact_search_s)
+        fixings = self._searcher.pocket_fixings(least_stake, search_s)
+        if fixings is None or (fixings == FREE).all():
+            return root
+        return diver.fix(fixings, []) or root
 
     def reverse(self, terms: Terms, fixings: Fixings, on: Bools, seed: int) -> Fixings:
         return reverse_one(self._diver(terms, seed, np.inf), fixings, on, seed)

@@ -39,7 +39,6 @@ _LINES_AT_ONCE = 3  # to watch in each period; relieving the worst often relieve
 # These are in typical prices.
 _UNSEEN_PRICE = 0.03  # the error counted for a MW on a line that had no row
 _STEPS = 1e-5 * 3.5 ** np.arange(14)  # of the virtual supply
-_COARSE_STEPS = _STEPS[5:]
 _ROUNDING = 1e-6
 
 

@@ -19,6 +19,7 @@ from tieline.solvers.problem import AreaProblem
 from tieline.solvers.relaxation import OFF, ON, Fixings, Solution, Tangent, Terms, prices_only
 
 _PRICE_NOISE = 1e-3  # in typical prices
+_NO_SHORTFALL = 100  # times its price: no later flows could cure one in a pocket
 
 
 class Equilibrium:
@@ -90,12 +91,22 @@ class Equilibrium:
         duals = coupling.without_tie_duals(coupling.vertex.duals)
         return Tangent(multipliers, self._proven(coupling, duals))
 
-    def pockets(self, prices: Terms) -> tuple[float, Pockets]:
-        """Return the Lagrangian bound at these prices, and the pockets that could raise it."""
+    def pocket_bound(
+        self, prices: Terms, least_stake: float, search_s: float
+    ) -> tuple[float, float]:
+        """Return a bound at these prices, and how much more whole units cost in pockets."""
         coupling, _ = self._converge(prices, self._own_masks, strictness=1)
         values = self._least_values(coupling, coupling.vertex.duals)
         bound = coupling.least_value(coupling.vertex.duals) + float(values.sum())
-        return bound, Pockets(coupling, self._flows.mixture.on, values)
+        pockets = Pockets(coupling, self._flows.mixture.on, prices.shortfall_price)
+        return bound, pockets.gain(values, least_stake, search_s)
+
+    def pocket_fixings(self, least_stake: float, search_s: float) -> Fixings:
+        """Decide the pockets at the prices of the last solve, which had nothing fixed."""
+        coupling, price = copy(self.last_coupling or self._coupling), self._terms.shortfall_price
+        coupling.set_terms(prices_only(-coupling.marginal_cost(coupling.vertex.duals), price))
+        pockets = Pockets(coupling, self._flows.mixture.on, _NO_SHORTFALL * price)
+        return pockets.fixings(least_stake, search_s)
 
     def _proven(self, coupling: Coupling, duals: Floats) -> float:
         return coupling.least_value(duals) + float(self._least_values(coupling, duals).sum())

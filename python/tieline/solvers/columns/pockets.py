@@ -17,26 +17,30 @@ from scipy.sparse.csgraph import connected_components
 from tieline.common.arrays import Bools, Floats, Ints
 from tieline.solvers.columns.coupling import Coupling
 from tieline.solvers.plain import PlainRelaxation
+from tieline.solvers.plain.search import Commitment
 from tieline.solvers.problem import AreaProblem, Component, Quantity, Rule
-from tieline.solvers.relaxation import FREE, prices_only
+from tieline.solvers.relaxation import FREE, Fixings, prices_only
 
 _ROUNDING_FACTOR = 1e-9
 _MOST_UNITS = 16  # that a row may concern
+_LEAST_FRACTION = 0.01
 _PERIODS_A_START = 10
 _GAP = 1e-5  # of an objective that is mostly rents
 
 
 class _Pocket(NamedTuple):
-    stake: float  # roughly what it costs to round its units
+    stake: float  # roughly what it costs to round its units up
     sites: Ints
+    units: Ints
     rows: Ints  # among the watched lines
+    is_full: Bools  # [period]
 
 
 class Pockets:
     """Those of an optimum at prices alone, whose units are on by these fractions."""
 
-    def __init__(self, coupling: Coupling, on: Floats, least_values: Floats) -> None:
-        self._coupling, self._on, self._least_values = coupling, on, least_values
+    def __init__(self, coupling: Coupling, on: Floats, shortfall_price: float) -> None:
+        self._coupling, self._on, self._shortfall_price = coupling, on, shortfall_price
         self._problem, lines = coupling.problem, coupling.lines
         self._sites = np.array([unit.bus for unit in self._problem.units])
         self._period, self._rents = lines.limits.period, -coupling.line_duals()
@@ -45,22 +49,35 @@ class Pockets:
         self._factors = np.column_stack([lines.factors, 0 * usual]) - usual[:, None]
         self._limits_mw = lines.limits.limit_mw - usual * self._problem.demand_mw[self._period]
 
-    def gain(self, least_stake: float, shortfall_price: float, search_s: float) -> float:
-        """Return by how much the bound may be raised."""
+    def gain(self, least_values: Floats, least_stake: float, search_s: float) -> float:
+        """Return by how much the bound may be raised, to which the units added these values."""
+        return sum(
+            max(found.bound - least - float(least_values[pocket.units].sum()), 0.0)
+            for pocket, found, least in self._searched(least_stake, search_s)
+        )
+
+    def fixings(self, least_stake: float, search_s: float) -> Fixings:
+        """Decide each pocket's units in the periods in which its lines are full."""
+        fixings = np.full(self._on.shape, FREE, np.int8)
+        for pocket, found, _ in self._searched(least_stake, search_s):
+            if found.on is not None and found.objective - found.bound < least_stake:
+                fixings[pocket.units] = np.where(pocket.is_full, found.on, FREE)
+        return fixings
+
+    def _searched(
+        self, least_stake: float, search_s: float
+    ) -> Iterator[tuple[_Pocket, Commitment, float]]:
         if self._coupling.lines.overloads or not len(self._period):
-            return 0.0
+            return
         found = [each for each in self._pockets() if each.stake > least_stake]
-        until_s, total = time.monotonic() + search_s, 0.0
+        until_s = time.monotonic() + search_s
         for pocket in sorted(found, key=lambda each: -each.stake):
             if (left_s := until_s - time.monotonic()) <= 0:
-                break
+                return
             problem, least = self._alone(pocket, len(found))
-            terms = prices_only(np.zeros((0, problem.periods)), shortfall_price)
+            terms = prices_only(np.zeros((0, problem.periods)), self._shortfall_price)
             free = np.full((len(problem.units), problem.periods), FREE, np.int8)
-            total += max(
-                PlainRelaxation(problem).commit(terms, free, left_s, _GAP).bound - least, 0
-            )
-        return float(total)
+            yield pocket, PlainRelaxation(problem).commit(terms, free, left_s, _GAP), least
 
     def _pockets(self) -> Iterator[_Pocket]:
         concerns: Bools = np.abs(self._factors[:, :-1]) > _ROUNDING_FACTOR
@@ -70,18 +87,19 @@ class Pockets:
         costs = [
             u.curve_cost[0] + u.startups[-1].cost / _PERIODS_A_START for u in self._problem.units
         ]
-        stakes = np.minimum(self._on, 1 - self._on) * np.abs(costs)[:, None]
+        sizes_mw = np.array([unit.maximum_mw for unit in self._problem.units])
         for each in np.unique(group[binding.any(axis=0)]):
-            inside = group == each
+            inside, units = group == each, np.flatnonzero(group[self._sites] == each)
             rows = np.flatnonzero(concerns.any(axis=1) & ~concerns[:, ~inside].any(axis=1))
-            dear = np.unique(self._period[rows][self._rents[rows] > 0])
-            stake = float(stakes[inside[self._sites]][:, dear].sum())
-            yield _Pocket(stake, np.flatnonzero(inside), rows)
+            rent, on = self._by_period(rows, self._rents.clip(min=0)), self._on[units]
+            whole = np.minimum(np.abs(costs)[units, None], np.outer(sizes_mw[units], rent))
+            stake = float(((on > _LEAST_FRACTION) * (1 - on) * whole).sum())
+            yield _Pocket(stake, np.flatnonzero(inside), units, rows, rent > 0)
 
     def _alone(self, pocket: _Pocket, pockets: int) -> tuple[AreaProblem, float]:
-        """Return the pocket as an area that trades at the duals, and its share of their bound."""
+        """Return the pocket as an area that trades at the duals, and its sources' least value."""
         problem, coupling, sites = self._problem, self._coupling, pocket.sites.tolist()
-        prices, own = coupling.prices(coupling.vertex.duals), np.isin(self._sites, sites)
+        prices, least = coupling.prices(coupling.vertex.duals), 0.0
         units = [replace(u, bus=sites.index(u.bus)) for u in problem.units if u.bus in sites]
         none = np.zeros(problem.periods)
         ample_mw = none + sum(unit.maximum_mw for unit in units)
@@ -90,7 +108,6 @@ class Pockets:
             (Quantity(none, ample_mw, -prices.energy[site], supply_mw=-1, bus=bus), site, 1.0)
             for bus, site in enumerate(sites)
         ]
-        least = float(self._least_values[own].sum())
         for source, site, mw in coupling.reduced_sources():
             if site in (*sites, -1) and mw:
                 price = source.price / (1 if site in sites else pockets)  # All share the loads.
@@ -112,7 +129,7 @@ class Pockets:
             rules.append(Rule(weights | {f"slack {rank}": none + 1}, {}, limit_mw, limit_mw))
         shares, rest = np.ones(len(sites)) / len(sites), Component("rest", quantities, (*rules,))
         alone = AreaProblem(len(none), none, none, shares, (), (*units,), (), ())
-        return replace(alone, components=(rest,)), least
+        return replace(alone, components=(rest,)), float(least)
 
     def _layers(self, rows: Ints) -> Iterator[Ints]:
         """Deal rows into sets that have at most one in each period."""
