@@ -69,6 +69,7 @@ A second checker accepted every result. Each held plan and its flows were identi
 
 The last version cost 0.0004% more than the first, on the same data. With one area held it had cost 0.018% more.
 A held version hands on the warm start of the last version in which every area took part, since its own has no real prices on the held ties.
+That has [since changed](standing-votes.md#measurements) for warm runs.
 
 With the same study and one area at 40 s a call, nobody was held in a cold run (54 s) or an intraday one (45 s) with a deadline of 900 s. With a
 deadline of 30 s that area was held, and the run committed after 21 s. Small areas, a scarce day, two areas only and integer-only engines gave valid results too.

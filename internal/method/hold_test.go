@@ -24,3 +24,11 @@ func TestARunCanSettleOnlyForAnAgreementThatItHas(t *testing.T) {
 		t.Errorf("it ended with the states %v and the calls %v", agreement.States, m.run.Calls())
 	}
 }
+
+func TestAHeldAreaCountsAsQuickButKeepsItsOwnPace(t *testing.T) {
+	r := newTrial(t, 1).run
+	r.Budget.Paces[0], r.HeldAreas = pace{Last: time.Minute, Counted: [2]time.Duration{time.Minute, time.Minute}}, r.Names[:1]
+	if r.setHeldPaces(); r.Budget.Paces[0].usual() != 0 || r.Budget.Paces[0].Held != time.Minute {
+		t.Errorf("its pace is %+v", r.Budget.Paces[0])
+	}
+}

@@ -116,7 +116,10 @@ func coordinatorChanges(c *cluster) changeable {
 			},
 			{sending(c, g, coordinatorAPI.SetTimetable, &pb.SetTimetableRequest{Timetable: timetable}), sending(c, g, coordinatorAPI.SetTimetable, &pb.SetTimetableRequest{})},
 		},
-		lasting: []changer{sending(c, g, coordinatorAPI.ConfirmFiles, &pb.ConfirmFilesRequest{})},
+		lasting: []changer{
+			sending(c, g, coordinatorAPI.ConfirmFiles, &pb.ConfirmFilesRequest{}),
+			sending(c, g, coordinatorAPI.RevokeStandingVote, &pb.RevokeStandingVoteRequest{Area: "north"}),
+		},
 		mark: func() string {
 			return must(call(c.Context(), g, coordinatorAPI.ListScenarios, &pb.ListScenariosRequest{}))(c).Mark
 		},
@@ -156,6 +159,7 @@ func gatewayChanges(c *cluster) changeable {
 
 func TestEveryChangeTakesEffectAtMostOnceAndNeverAfterALaterOne(t *testing.T) {
 	c := startCluster(t, toy.Method(2), 1, timedGrid(5))
+	c.outcome(c.submit(&pb.SubmitRunRequest{Deadline: durationpb.New(time.Minute)})) // Only an area of a version has votes to revoke.
 	tried, drawn := map[string]bool{}, 0
 	for _, group := range []changeable{
 		coordinatorChanges(c), folderChanges(c, coordinatorChanges(c), identity.Identity{Role: identity.Dispatcher, Name: "d"}),

@@ -254,6 +254,19 @@ func TestAHoldKeepsTheCallOfAnAreaThatIsNoNeighbour(t *testing.T) {
 	s.wantHeld(run, 5*time.Minute, "north")
 }
 
+func TestAWarmRunThatHoldsAnAreaHandsOnItsOwnPrices(t *testing.T) {
+	s := newHolding(t)
+	s.dismiss(s.north)
+	s.must(func() error { return s.loadArea(s.west) })
+	s.wantHeld(s.goOn(), 8*time.Second, "north")
+	s.do(func() {
+		before, _ := s.ledger().Base(ctx, 1)
+		if after, _ := s.ledger().Base(ctx, 2); bytes.Equal(before.Basis.WarmStart, after.Basis.WarmStart) {
+			t.Error("version 2 hands on the prices of version 1")
+		}
+	})
+}
+
 func TestAHeldRunGoesOnAfterAFailover(t *testing.T) {
 	s := newHolding(t)
 	s.must(func() error { return s.loadArea(s.west) })

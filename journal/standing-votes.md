@@ -1,0 +1,81 @@
+# Standing votes
+
+**The problem.** No version committed without every area's vote. So one area whose gateways were cut off had every run refused, and only at
+its deadline. Holding did not help, since a held area's gateway still votes. With 60 areas this is the commonest failure.
+
+**The decision.** An area may let its vote stand for the next 96 versions that leave its flows alone. It is opt-in, because such an area can no longer
+name the latest version while it is cut off. [standing-plans.md](standing-plans.md) has the area's solver's part.
+
+## Why each rule is there
+
+An exhaustive search of a model with three areas found no violation in 56 million states, and a counter-example to each of 18 simpler designs.
+The model left out replication, replanning, shared limits and archives. `internal/testonly/sim/absence_stories_test.go` plays each counter-example against the real code.
+
+| Simplification | What goes wrong | The rule instead |
+|---|---|---|
+| Answer alone; revoke locally | A cut-off area calls an old version the latest. | With a listed vote it must ask, even if it has revoked that vote. |
+| Substitute the vote for a missing one | Flows commit that the area never confirmed. | The run negotiates again with its ties frozen. |
+| An island plan too | The area cannot tell which plan is in force. | One set of flows. |
+| Volatile; replace on vote | The area has no plan for a version. | The plans are stored with the vote, and replace the old ones only at the install. |
+| Own tail; fresh tail; roll uncovered | Absent neighbours disagree, or new periods are unconfirmed. | The coordinator chooses the tail, and it is frozen too. |
+| Zero the dead tie; ignore limits | Unconfirmed flows, or flows on a tie that is out. | The run is refused. |
+| Check at the start | A revoked vote commits. | The deciding write compares the revocations. |
+| Revoke the current vote | A vote that awaits its decision outlives the trip. | A revocation reaches one version further while a run is open. |
+| Restore without the absent area | It follows other flows than its neighbours. | The restore waits for it. |
+| A restore keeps the votes | The backup lacks a revocation. | It ends them all. |
+| No carry-over | A tie between two absent areas is lost. | It is copied from the version before. |
+| Today's doubt; skip one number | A number is used twice. | Every number that the intact areas' votes allow is given up. |
+
+Three rules are tighter than the model's, and rest on argument and the simulator alone:
+
+- **A revocation covers the next version only if an open run could have a vote on the old files.** Otherwise the first run after every trip would leave the area without a vote.
+- **If every member is intact, a restore gives up one number at most.** Some member of the base version must vote in person, and would still have that plan. The model gives up 97 whenever all have prepared.
+- **An area whose vote has expired answers alone again.**
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When is the tail confirmed? | Before the vote, as one more job that the gateway gives. The method knows nothing of it. | After the commit. That takes it off the critical path, but an area that is cut off just after a run could not cross the roll. Not built. |
+| Which rolls does a vote cover? | The one to the next midnight. | Any shift. The gateway would have to splice plans and derive initial states, and it never reads a model. |
+| Holding and absence | One path freezes the ties and negotiates again. They differ in who answers whether the plan stands. | Dropping the held area's vote. An area that has not opted in could then no longer be held. |
+| An uncovered absence | A run by hand is refused after 15 s if the area has opted in. Any other run says why it is stuck, and waits. | Always refusing. A slot has nobody to submit it again, and the area may return. |
+| A new leader | It listens 2 s for an area that the latest version lacks. Silence is counted in its own ticks. | 15 s after every failover. By the wall clock, a leader that was paused takes everybody for absent. |
+| Replanning | In the workers' lanes for what-ifs, 2 s after a change, or up to 30 s if a run is under way. | As a publishing job. The run that usually follows would have to stop it, and restart the solver. |
+
+## Measurements
+
+Each figure is from one run on three cores.
+
+**The tail's flows.** The study had 60 areas of 100 units, 150 ties, 120 shared limits and 192 quarter-hours, on seed 1.
+
+| Tail | Areas that could not meet it | A run with nothing new: its rounds, then its votes |
+|---|---|---|
+| The same hours of the day before | 2, both in the tail's first period | 12 s, then 34 s |
+| The same, easing from the last flow over six hours | 0 | 23 s on a busier machine, then 0.6 s |
+
+A plan ends with only the units on that its last period needs, so it cannot follow a step. A search that fails took up to 30 s, and was repeated in every run.
+It is now not repeated on the same plan, files and flows. The easing was not tried on another seed at this size. With 12 full areas, all met their
+tails on three studies, and on a scarce day one did not: the day before's flows do not serve a tighter day. Such a vote covers its own horizon only.
+
+A cold tail is dear. In that study the first run took 85 s for its rounds and 103 s for its tails. That is paid once a day.
+
+My first guess was that fitting the tail to the shared limits was slow. It is under 1% of the coordinator's time. The coordinator did use most of a core
+while it waited for votes, because it put the agreement together again on every tick. It now keeps it.
+
+**The warm start.** A version with frozen areas used to hand on the last prices in which all had taken part. It now hands on its own, if the run was warm.
+The table has rounds, with three of 12 full areas absent.
+
+| Study | Runs with nothing new, before | After | The run on their return, before | After |
+|---|---|---|---|---|
+| Seed 6 | 12, 11, 12, 12 | 4, 4, 4, 4 | 23 | 18 |
+| Seed 4, solar | 4, 4, with a bound of 301,000 | 4, 4, with 146,000 | 21 | 20 |
+
+**Returning.** `BenchmarkReturnAfter96Versions` has three replicas a group, 150 ties, 192 periods and a warm start of 4 MB. From the start of the
+gateways to the commit of the next run took 1.8 and 1.6 s. It has no archive, which only the simulator covers.
+
+## What the simulator found
+
+Its random schedules check at each commit that an absent area has a confirmed plan for those flows on its disk, that the vote is in date and
+unrevoked, and that the flows fit. They catch six planted bugs. They first missed a restore that skips only one number, and now have a case in which
+the only witness of some versions is lost. They found no broken promise in the protocol, and one panic in the method, where a cold run started over after its quotes.
