@@ -114,6 +114,8 @@ ended about 0.4% off.
 
 ## A surplus that no margin reaches
 
+[Switching single units](rounding.md) has since replaced this rule.
+
 Two solar studies (192q, eight ties, seeds 503 and 804) were stopped unconfirmed after 20 to 40 rounds. A surplus of 30
 to 40 MW at noon went from area to area, with every unit at its minimum. We blamed the bound on the search's work, but
 the cause was its window. The units that could stop need changes far from noon. With 8 periods freed on each side, no

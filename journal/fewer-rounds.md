@@ -51,6 +51,8 @@ That is far from half. Relief now acts in 4 of 400 runs of the day that was made
 
 ## Price spikes and jumps
 
+[fitted-prices.md](fitted-prices.md) has the later rule for spikes.
+
 A scarce day in quarter-hours (12 areas, 100 buses) had one period at 38,000 a MW, settled to 1% by round 22. The value traded counts it at ten typical
 prices, but the solvers' errors there count in full, so the residuals stayed at 4.0, 2.7 and 1.0% against a tolerance of 0.4%. At 60 areas pricing never ended.
 Counting the spike after a failed test ends it in round 32. The run commits in 69 rounds, but with a gap of 0.21%, over half of which was there when pricing ended.
