@@ -156,6 +156,17 @@ def test_after_a_trip_the_other_units_keep_the_flows_and_the_past_stays(solver, 
     assert plan["thermal"]["cheap"]["mw"] == [50, 50, 50, 50, 0, 0]
 
 
+@pytest.mark.parametrize(("booked", "before_mw"), [(False, 50), (True, 10)])
+def test_ahead_of_the_clock_a_unit_ramps_down_for_maintenance_but_not_for_a_trip(booked, before_mw):
+    file = json.loads(json.dumps(FILE))
+    file["thermal_generators"]["cheap"]["ramp_shutdown_limit"] = 10
+    base = confirmed(file)
+    file["recorded_outages"] = {"cheap": {"from": "2030-01-02T08:00Z", "x-booked": booked}}
+    again = frozen(file, base, brief([20] * PERIODS))
+    assert plan_of(again)["thermal"]["cheap"]["mw"][3:] == [before_mw, 0, 0]
+    assert plan_of(tail(file, again.plan_json))["thermal"]["cheap"]["mw"][:2] == [before_mw, 0]
+
+
 def test_a_pypsa_network_keeps_the_periods_before_a_change():
     """With hindsight it would have saved its water."""
     unit = {"bus": "bus", "p_nom": 300}

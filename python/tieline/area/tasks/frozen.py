@@ -24,13 +24,15 @@ from tieline.area.model.rolling import Row, roll
 from tieline.area.tasks.standing import verdict_on_old_plan
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import TOLERANCE_MW
+from tieline.client.unit_outages import BOOKED, in_force
 from tieline.common.arrays import Floats
 from tieline.external.program import ExternalProgram
 from tieline.solvers.problem import InfeasibleAreaError
 from tieline.solvers.relaxation import FREE
 from tieline.study import AreaFile, InputError, OwnFile, parse_area
+from tieline.study.documents import Source
 from tieline.study.meshed import meshed_ties
-from tieline.study.times import start_of
+from tieline.study.times import read_time, start_of, unix_ms
 from tieline.v1.border_pb2 import Answer, Brief, ConfirmTask, FixTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, FrozenTask, GetInputsResponse
 
@@ -66,6 +68,7 @@ class FrozenJob:
         self._file = parse_area(
             self._name, task.brief, message.area_json, message.patch_json, solver
         )
+        self._trips = _periods_of_trips(message.area_json, task.brief)
 
     def do(self) -> FinishJobRequest:
         """Answer with the first plan that the validator accepts."""
@@ -92,7 +95,8 @@ class FrozenJob:
         """A run's first open period has allowances, as for a unit that trips. The roll that uses
         this plan begins earlier, so the tail must follow from the rest without any."""
         shift = self._brief.periods - self._brief.from_period
-        judged = self._inputs(self._file, max(self._run.from_period - shift, 0))
+        tripped = (period for period in self._trips if period < self._brief.from_period)
+        judged = self._inputs(self._file, max(self._run.from_period - shift, 0, *tripped))
         inputs = self._inputs(_unmeasured(self._file), self._brief.from_period)
         if self._hint:
             inputs = replace(inputs, base=_spliced(inputs, self._hint))
@@ -107,7 +111,7 @@ class FrozenJob:
         if (first := _first_broken(inputs, self._base)) > self._brief.from_period:
             later = self._inputs(self._file, first)
             # Without times nothing says that the change is still ahead, so a unit may trip.
-            judged = inputs if self._brief.start_unix_ms else later
+            judged = inputs if self._brief.start_unix_ms and first not in self._trips else later
             with suppress(NoSolutionError, InfeasibleAreaError):
                 yield from ((judged, plan) for plan in self._plans(later, guided=True))
         yield from ((inputs, plan) for plan in self._plans(inputs, guided=True))
@@ -151,6 +155,18 @@ def _at_own_flows(task: FrozenTask, base: Plan) -> Brief:
             mw = np.where(is_own, own_mw, mw)
         tie.limit_mw[:], tie.reverse_limit_mw[:] = mw.tolist(), (-mw).tolist()
     return brief
+
+
+def _periods_of_trips(area_json: bytes, brief: Brief) -> set[int]:
+    """Where an outage begins that lay ahead of the clock, and yet was recorded as a trip."""
+    if not brief.start_unix_ms or BOOKED.encode() not in area_json:
+        return set()
+    return {
+        (unix_ms(read_time(outage["from"])) - brief.start_unix_ms) // brief.period_ms
+        for outages in in_force(Source("the area's file", area_json).decode()).values()
+        for outage in outages
+        if outage.get(BOOKED) is False and isinstance(outage.get("from"), str)
+    }
 
 
 def _if_checkable(inputs: AreaInputs, old: Plan) -> Iterator[_Candidate]:
