@@ -72,3 +72,32 @@ over the simplex, the line flows and NumPy. So a wholly compiled loop could gain
 simplex has half the time, since each store ties all periods together.
 
 Not tried: merging identical units, vectors across units, an hourly start, and flows kept from run to run.
+
+## Stores without the simplex
+
+With stores, N-1 and losses, the simplex had 60 to 75% of the time, and most strict solves ran to their limit of work. A trace showed that each clearing of the stores
+*raised* the error, tenfold near the end. The rows then stiffened up to their cap. So that clearing is gone, and two rows of the table above are history.
+
+Replayed calls of four areas (seeds 7101 to 7103: ordinary, scarce, solar) give the counts.
+
+| Change | Gain by itself |
+|---|---|
+| A Newton step on each store's levels, whose Hessian is tridiagonal, in place of that clearing | 204 simplex solves became 71, for 20% more passes |
+| The sources' own rows 13 times stiffer, which that step allows | 726 passes became 539 |
+| A row begins as stiff as its dual is large, and that of net export as its weight | 322 passes became about 225 in the scarce area, and no fewer elsewhere |
+| Under weights, the last simplex solve holds the stores | Its time fell by a factor of 2 to 7 |
+| A strict solve eases off after eight passes | Not measured alone |
+
+Together, eight areas priced in 27 s, not 58, on the ordinary day, and their pricing calls took 53 s, not 159, on the scarce one. In one area of a scarce continent without
+stores, pricing and fixing fell from 33 s to 10.
+
+**Dropping the last simplex solve** halved the time of a call, but pricing took 7 to 40% more rounds, and with losses it set off certificates. Closing with sweeps over the
+sources alone mended the latter only. Between ties of light weight, descent is slow to find the right split. Remembering the stiffness, softening faster and
+tighter tolerances each changed the rounds of five hard hourly studies by little, except in one, where every change helped.
+
+On `case3022_goc` a call now takes about 1 s, and the first-order method 0.15 s, so that stays.
+
+## Small fleets
+
+A dive went over to the dispatch once 24 units or fewer were free. With reservoirs such a solve took up to 2.8 s, against 0.06 s here. Without that rule, RTS-GMLC's winter day
+rehearses in 42 s, and in 46 s with reactances. Its slowest call fell from 20 s to 6 s. The dispatch now also counts its pivots as work, which had cost 53 to 262 ns a unit.

@@ -46,4 +46,4 @@ part of a large unit, and in dear small units that make up for a rounding.
 | Branching for a bound on whole units | It takes 5 s, and does not enter the published bound | no |
 
 On the seed that we tuned on, a like change gave 0.150% in 51 s for 0.205% in 25 s. So the time is within a minute, and the gap is not yet within 0.1%. In one area a single rung cost 0.6% of
-the area's cost however long the dive took. That points to the bound, and cuts for pockets are the next thing to try.
+the area's cost however long the dive took. That points to the bound, which [pockets](pockets.md) have since raised.

@@ -31,7 +31,7 @@ direction. At a negative price the cost is concave where a tie is idle. No price
 
 With losses of 20% and negative prices, the hull is weak. One tiny study had a `gap_bound` of 746, and was 3 above the optimum.
 
-An operator's own engine is refused a tie with losses. Rewriting its bids from outside would make them non-convex at negative prices.
+An operator's own engine was at first refused a tie with losses. See [below](#engines-on-ties-with-losses).
 
 ## What it costs
 
@@ -89,3 +89,27 @@ At d5569cf4, seeds 5000 to 5999 of the differential check gave 1,785 published r
 One feasible and four infeasible runs reached the limit of processor time. **Two prices were rejected** (seeds 5410 and 5517), and so was one in
 **chain 123**, of chains 100 to 149. All three are negative prices in an area whose lossy tie is within 0.5 MW of idle. The loss is concave there, so a
 one-sided marginal cost does not support the plan, which is what both checks test. We changed neither the checks nor the appraisal.
+
+## The price of a nearly idle tie
+
+That explanation was half wrong. In seed 5410 the area imported 0.445 MW, and the appraisal's half a MW of room turned the tie round. So the price of *exports* was published.
+An end price is now the price at the bus, times the factor of the plan's own direction.
+
+Both checks now extend that direction's loss through zero, at a negative price. The chains' check had allowed the turn, which pays at any price, so that no price could pass.
+`check --prices` had not judged such a tie at all, and now does. Seeds 5400 to 5559 and 6000 to 6199, and chain 123, had no finding.
+
+## Burning hides a surplus
+
+On a solar day (16 areas, 192 quarter-hours, seed 7132) the hull let the areas burn energy in five periods while they fixed their units. Confirming then had to get rid of it, and the
+gap was 1.27%. Now only pricing may burn. The schedule became 0.65% cheaper, and the gap 0.62%, but fixing took 52 rounds in place of 8.
+The hull itself accounts for 0.19% there, which no multipliers on flows can remove.
+
+## Engines on ties with losses
+
+Each export has one *draw* at the bus, so bids and charges are restated for the draw, with one more step at zero, and the engine needs no change.
+At a negative price the restated prices would rise there. They are levelled to the concave hull, and the engine's bound is lowered by the difference.
+
+A ramp is not linear in the draws. Narrowing it would have cut off targets at the ramp's limit and made bounds false. So it is widened by the loss, and a plan that then breaks it is not confirmed.
+
+In 20 runs of three LP files, half of them with negative prices, every plan was valid and every bound and price right. Relaxable models ended within 0.01% of the central optimum. With one that
+takes bids it was 0.04%, and up to 1% at negative prices.
