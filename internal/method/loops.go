@@ -37,7 +37,20 @@ func (m *market) learnCongestion(a *area) {
 
 // withoutLoops returns the market's flows without the loops that pass only through the chosen areas.
 func (m *market) withoutLoops(chosen func(*area) bool) table.Table {
-	return m.coupling.WithoutLoops(m.FlowsMW, func(i, t int) bool { return chosen(m.Areas[i]) && m.Areas[i].hasOnePrice(t) })
+	return m.coupling.WithoutLoops(m.FlowsMW, func(i, t int) bool {
+		return chosen(m.Areas[i]) && m.Areas[i].hasOnePrice(t) && !m.gainsByLosses(m.Areas[i], t)
+	})
+}
+
+// gainsByLosses says whether an area has a tie with losses at a negative price. A loop then pays, and to remove it
+// in every round would keep the prices from converging.
+func (m *market) gainsByLosses(a *area, t int) bool {
+	for i := range a.Ties {
+		if m.coupling.Ties[a.Ends[i].Tie].LossFactor*a.Latest.Multipliers[i][t] > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *area) hasOnePrice(t int) bool { return a.Congested != nil && !a.Congested[t] }
