@@ -62,6 +62,12 @@ imbalance of hundreds of MW. Its value now counts too. These are first agreement
 | All of it | 44; 0.355 | 42; 0.295 | 74; 0.235 | 52; 0.138 |
 | 0.3, and at most two rungs at once | 46; 0.366 | 45; 0.325 | Over 100 | 48; 0.169 |
 
+On ordinary days that doubled the rounds of fixing, for 0.005%. So only what a price has beyond four typical ones counts. Those four days then had gaps of
+0.210, 0.238, 0.516 and 0.082%, which shows how much of the table is luck.
+
+Where the residuals are over 0.3%, repricing is four times stricter. On the solar continent six more rounds of it halved the mismatch that confirming
+found. The gap was 0.106% against 0.116 to 0.121%, and the wait no longer.
+
 A second settling took 14 s of the solar continent and gained 0.004%, so a first attempt among quick areas has none.
 
 ## Premiums among many areas

@@ -37,6 +37,7 @@ Each step is one dispatch. It goes on from a step that was worse, since a stop m
 | 18 areas: wait, core-seconds and gap | 16.1 s; 51; 0.087% | 3.3 s; 14; 0.082% |
 | 60 areas, with somewhat different rungs | 52 s; 435; 0.198% | 17 s; 125; 0.146% |
 
+Repairing held plans by switches took a third of the time, but two of three small updates then had to negotiate afresh. So those still dive.
 A dive remains for a shortfall that switches leave, and once in twelve rounds after the first 23.
 
 Using switches to polish a plan against its relaxation (925ecd91) halved one area's residual. But it took 4 s of the run, and the gap was

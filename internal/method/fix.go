@@ -86,7 +86,9 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 	}
 	if hasRoom(b) {
 		const imbalanceShare = 0.3 // Roughly so much of it is lost if it is left to confirming.
-		tolerance = s.CalmTolerance * r.Settings.Price.MostLeniency * float64(1+f.Repriced)
+		if tolerance = s.CalmTolerance * float64(1+f.Repriced); r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap) || r.Budget.lastRound() > r.Settings.SlowAreas.BriefCall {
+			tolerance *= r.Settings.Price.MostLeniency
+		}
 		unrest = max(unrest, imbalanceShare*b.Market.imbalance()/r.Equilibrium.ValueTraded)
 	}
 	if b.Attempt.Move != nil {

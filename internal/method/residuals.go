@@ -59,7 +59,11 @@ func (m *market) primalResidual() float64 {
 // imbalance is the value of what the areas together make too much or too little, period by period. Under soft weights that
 // moves no price at first, so the estimated gap overlooks it.
 func (m *market) imbalance() (value float64) {
-	worth := m.sumByTie(func(a *area, i, t int) float64 { return a.Terms.Multipliers[i][t] * a.offTargetMW(i, t) })
+	ordinary := m.settings.Fix.TemperedPrices * m.TypicalPrice // Up to that, smaller units will make up for it.
+	worth := m.sumByTie(func(a *area, i, t int) float64 {
+		multiplier := a.Terms.Multipliers[i][t]
+		return (multiplier - table.Clamp(multiplier, -ordinary, ordinary)) * a.offTargetMW(i, t)
+	})
 	for t := range m.coupling.Periods {
 		value += math.Abs(worth.Net(t))
 	}
