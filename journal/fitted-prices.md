@@ -76,6 +76,9 @@ On an unseen scarce continent (seed 41006), the last MW wandered while its premi
 reached an area with room. After four rises, a premium now triples once in as many rounds as there are dozens of areas. That took six more short
 rounds, and the gap from 0.475 to 0.154%.
 
+An area that is short keeps the quick rise: one stayed 0.06 MW over a line's limit for eight rounds without it. That update then began six more attempts, because
+its calls took under a second. Beyond 16 areas, attempts now count as dear whatever the clock says.
+
 ## What failed in confirming
 
 - **Walls.** Each miss gave a cut, and the flows were projected inside all cuts. On the solar continent the mismatch rose from 32,000 to 1,500,000 MW in eight rounds.

@@ -120,7 +120,7 @@ func worthAnotherAttempt(b *branch) bool {
 	if r.Best == nil {
 		return true
 	}
-	if r.Best.Held && r.Attempts == 1 && !r.Budget.dear() && !r.Budget.late() {
+	if r.Best.Held && r.Attempts == 1 && !r.attemptsAreDear() && !r.Budget.late() {
 		return true // One unlucky attempt is too little evidence that flows with a wide gap should stay.
 	}
 	patience := min(s.Patience*r.Best.provenGap()/r.goodEnoughGap(), float64(s.MostFailures))
@@ -134,6 +134,10 @@ func worthAnotherAttempt(b *branch) bool {
 		patience = math.Floor(patience / (crowd * crowd * crowd))
 	}
 	return float64(r.Attempts-r.LastGainAt) < patience && r.Budget.mayImprove()
+}
+
+func (r *Run) attemptsAreDear() bool {
+	return r.Budget.dear() || len(r.Names) > r.Settings.Offers.MostAreas
 }
 
 // startMoreAttempts has the main branch's next attempt made beside some others, on the areas' spare workers.

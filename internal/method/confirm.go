@@ -153,7 +153,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	}
 	beyond := func(i, t int) float64 {
 		usual := b.Market.TypicalPrice + s.OwnPriceShare*math.Abs(converged[i][t])
-		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, c.Pump.rises(t, len(b.Market.Areas))), least, negligible/usual)
+		premium := max(cmp.Or(b.Attempt.FirstPremium, 1)*math.Pow(s.PremiumGrowth, c.Pump.rises(a, t, len(b.Market.Areas))), least, negligible/usual)
 		if i >= a.Ties { // A market flow need only be near its target, but must stay in a closed period or a slow area's second call.
 			if c.PinnedCalls[a.Index] == 0 && (!a.Confirmed || !a.meets(len(a.Ends), t)) {
 				premium = r.Settings.Kirchhoff.PremiumShare * min(math.Pow(s.PremiumGrowth, float64(c.Pump.Misses[t])), most)

@@ -35,7 +35,7 @@ func (r *Run) worthwhileSaving() float64 {
 // prices, the data have changed. A wide gap then calls for a search, as it does in any other run.
 func keptCheaply(b *branch) bool {
 	r, unchanged := b.run, is[*keeping](b.Stage) && !pricesHaveConverged(b)
-	return holding(b) && r.Best != nil && r.Best.GapBound <= r.allowedGap() && (unchanged || goodEnough(b) || r.Budget.anySlow() || r.Budget.dear() && r.Base.AttainedGap > r.goodEnoughGap())
+	return holding(b) && r.Best != nil && r.Best.GapBound <= r.allowedGap() && (unchanged || goodEnough(b) || r.Budget.anySlow() || r.attemptsAreDear() && r.Base.AttainedGap > r.goodEnoughGap())
 }
 
 // worthHolding reports whether new plans at the base version's flows may yet end the run, by an estimate of

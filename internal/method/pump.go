@@ -108,9 +108,12 @@ func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
 
 // rises counts the times that a period's premium has grown. A mismatch moves on by one area a round. Among many it must
 // have the time to find one with room, before another starts a very dear unit for its last MW.
-func (p *pump) rises(t, areas int) float64 {
+func (p *pump) rises(a *area, t, areas int) float64 {
 	const quickRises, areasARise = 4, 12
 	misses := max(p.Misses[t], p.LeastMisses)
+	if a.shortIn(t) { // Nobody else can cure that, and its price follows the premium.
+		return float64(misses)
+	}
 	return min(float64(misses), quickRises+float64(max(misses-quickRises, 0)*areasARise)/float64(areas))
 }
 
