@@ -18,7 +18,7 @@ import (
 
 // checkpointFormat begins every checkpoint. Change it when a field changes its meaning: gob would
 // otherwise read an old checkpoint as far as the names match.
-const checkpointFormat = "tieline method 7\n"
+const checkpointFormat = "tieline method 8\n"
 
 func init() {
 	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &appraising{}} {
@@ -40,7 +40,7 @@ func (r *Run) Checkpoint() []byte {
 		cells += len(ends) * r.Coupling.Periods
 	}
 	if (len(r.Branches)+1)*cells*marketCellBytes <= mostWholeBytes {
-		if whole := encode(essentials{Run: *r, Whole: true}); len(whole) <= mostWholeBytes {
+		if whole := encode(r); len(whole) <= mostWholeBytes {
 			return compressed(whole, flate.NoCompression)
 		}
 	}
@@ -59,14 +59,13 @@ func compressed(encoded []byte, level int) []byte {
 
 // Restore continues from a Checkpoint. After a whole one, the calls that were open then are open again.
 func Restore(checkpoint []byte) (*Run, error) {
-	var e essentials
+	r := &Run{}
 	if rest, known := bytes.CutPrefix(checkpoint, []byte(checkpointFormat)); !known {
 		return nil, errors.New("reading a checkpoint: it was written by another release")
-	} else if err := gob.NewDecoder(flate.NewReader(bytes.NewReader(rest))).Decode(&e); err != nil {
+	} else if err := gob.NewDecoder(flate.NewReader(bytes.NewReader(rest))).Decode(r); err != nil {
 		return nil, fmt.Errorf("reading a checkpoint: %w", err)
 	}
-	r := &e.Run
-	if r.link(); !e.Whole {
+	if r.link(); r.Thinned {
 		r.resume()
 	}
 	for _, b := range r.Branches {
@@ -116,18 +115,10 @@ func (s *storedTask) GobDecode(encoded []byte) error {
 // to recompute: the prices, the best agreement, and where the first attempt stands. The unit commitments are in the
 // areas' states, so a new leader repeats at most the open round. journal/small-checkpoints.md has the measurements.
 
-// essentials is what such a checkpoint holds.
-type essentials struct {
-	// Run has at most its main branch, which has no stage if that cannot be resumed.
-	Run Run
-	// Whole says that nothing had to be left out after all.
-	Whole bool
-}
-
-func (r *Run) essentials() essentials {
-	e := essentials{Run: *r}
-	run := &e.Run
-	run.Branches = nil
+// essentials is what such a checkpoint holds. It has at most the main branch, which has no stage if that cannot be resumed.
+func (r *Run) essentials() *Run {
+	run := new(*r)
+	run.Branches, run.Thinned = nil, true
 	if r.Equilibrium != nil {
 		run.Equilibrium = new(*r.Equilibrium)
 		run.Equilibrium.Market = r.Equilibrium.Market.thinned(false)
@@ -137,7 +128,7 @@ func (r *Run) essentials() essentials {
 		run.Best.Areas = nil
 	}
 	if len(r.Branches) == 0 {
-		return e
+		return run
 	}
 	main := r.Branches[0].interrupted()
 	if run.Branches = []*branch{main}; r.canPublish() {
@@ -145,7 +136,7 @@ func (r *Run) essentials() essentials {
 	} else if main.Stage == nil {
 		run.Repricing, run.SlowCalls = r.publicStage() != pb.Progress_STAGE_PRICE, slowCalls{}
 	}
-	return e
+	return run
 }
 
 // interrupted returns a thin copy of the branch, in which only the slow areas' plans are still awaited.
@@ -245,7 +236,7 @@ func (r *Run) refill(m *market, withPlans bool) {
 }
 
 func (r *Run) resume() {
-	if r.Equilibrium != nil {
+	if r.Thinned = false; r.Equilibrium != nil {
 		r.refill(r.Equilibrium.Market, false)
 	}
 	if len(r.Branches) == 0 {

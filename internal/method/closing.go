@@ -94,9 +94,7 @@ func (c *closing) approach(b *branch) bool {
 	if b.Attempt.FromBase == nil && c.Approaches < min(mostApproaches, int(longestApproach/b.run.Budget.roundTime())) {
 		if m.clear(); !m.every(func(a *area) bool { return a.within(m.noiseMW(a)) }) {
 			c.Approaches++
-			b.askAside(func(a *area) *pb.Task {
-				return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms()}}}
-			})
+			b.askAside(m.settleTask)
 			return true
 		}
 	}

@@ -53,8 +53,6 @@ var (
 	scarceDay   = day{areas: 3, units: 5, periods: 3, largestMW: 1200, limitMW: 1500, spread: 0.05, load: 0.97, call: dearCall}
 	// The areas' solvers misstate their prices a little, and the ties are far from full.
 	inexactDay = day{areas: 3, units: 10, periods: 3, largestMW: 400, limitMW: 1500, spread: 0.4, load: 0.8, call: brisk, quoteError: 0.002}
-	// The base version had a scarce period, which has since become an ordinary one.
-	reliefDay = day{areas: 4, units: 10, periods: 3, largestMW: 150, limitMW: 1500, spread: 0.05, load: 0.97, call: brisk, update: -0.3}
 
 	// After some roundings an area quotes the price of a shortfall.
 	spikyDay = day{areas: 3, units: 10, periods: 1, largestMW: 400, limitMW: 400, spread: 0.4, load: 0.8, call: brisk, spikes: true}

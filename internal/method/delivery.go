@@ -54,10 +54,7 @@ func (b *branch) deliverable(m *market, scheduleMW table.Table) bool {
 
 // physicalFlows returns those of the best agreement, on the ties that have a reactance.
 func (r *Run) physicalFlows() (flows []*pb.Flow) {
-	flowsMW := r.Best.FlowsMW
-	if r.Coupling.Meshed() {
-		flowsMW = r.Coupling.Physical(flowsMW)
-	}
+	flowsMW := r.Coupling.Physical(r.Best.FlowsMW)
 	for k, tie := range r.Coupling.RealTies() {
 		if tie.Reactance != 0 {
 			flows = append(flows, &pb.Flow{Tie: tie.Name, Mw: flowsMW[k]})
@@ -73,11 +70,7 @@ func (m *market) doubtsMW(scheduleMW table.Table) []float64 {
 	apartMW := m.sumByTie(func(a *area, i, t int) float64 {
 		return math.Abs(a.Latest.ExportsMW[i][t] - a.Ends[i].Sign*scheduleMW[a.Ends[i].Tie][t])
 	})
-	doubtsMW := make([]float64, m.coupling.Periods)
-	for t := range doubtsMW {
-		doubtsMW[t] = 2*apartMW.Net(t) + validatorsMW
-	}
-	return doubtsMW
+	return table.Row(m.coupling.Periods, func(t int) float64 { return 2*apartMW.Net(t) + validatorsMW })
 }
 
 // tiesDeliver reports whether a period's physical flows are so near to its schedule, and keep a margin from
@@ -101,7 +94,7 @@ func (b *branch) askToCheckLines(m *market, flowsMW table.Table, doubtsMW []floa
 	b.askAside(func(a *area) *pb.Task {
 		exportsMW, state := m.coupling.Exports(a.Index, flowsMW)[:a.Ties], m.Areas[a.Index].confirmedState()
 		was := a.Lines
-		if !a.meshed() || m.coupling.Meshes[a.Index].OneBus || was.State == state && slices.EqualFunc(was.ExportsMW, exportsMW, slices.Equal) {
+		if !m.steers(a) || was.State == state && slices.EqualFunc(was.ExportsMW, exportsMW, slices.Equal) {
 			return nil
 		}
 		a.Lines = lineCheck{State: state, ExportsMW: exportsMW}

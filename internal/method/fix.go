@@ -215,11 +215,3 @@ func (f *fixing) returnToClash(b *branch) {
 	b.Market = b.Market.with(f.Turns.Clashed)
 	f.Turns, f.Repriced = turns{Failed: true}, b.run.Settings.Fix.MostRepricing
 }
-
-// statesInUse names the state of an area that the stage may return to.
-func (f *fixing) statesInUse(area int) []uint64 {
-	if f.Turns.Taken == 0 {
-		return nil
-	}
-	return []uint64{f.Turns.Clashed[area].State}
-}

@@ -43,10 +43,8 @@ func keptCheaply(b *branch) bool {
 // take the areas as long to find that out as to negotiate afresh.
 func worthHolding(b *branch, m *market) bool {
 	r, gap := b.run, 0.0
-	for _, a := range m.Areas {
-		if called(a) && a.Known {
-			gap += a.lossAt(r.Coupling.Exports(a.Index, r.Base.FlowsMW))
-		}
+	for _, a := range m.chosen(func(a *area) bool { return called(a) && a.Known }) {
+		gap += a.lossAt(r.Coupling.Exports(a.Index, r.Base.FlowsMW))
 	}
 	return !r.Base.Held && gap <= r.Settings.Warm.HoldingShare*r.allowedGap()
 }

@@ -220,7 +220,7 @@ func TestPlansThatSwingBecomeRoundsOfADMM(t *testing.T) {
 	}
 }
 
-func TestAShortageOfTimeWidensASlowAreasToleranceNoMoreThanAnyOther(t *testing.T) {
+func TestAShortageOfTimeDoesNotWidenASlowAreasTolerance(t *testing.T) {
 	widest := 0.0
 	for seed := range uint64(40) {
 		grid, fleets := slowScarceDay.study(seed)
@@ -231,7 +231,19 @@ func TestAShortageOfTimeWidensASlowAreasToleranceNoMoreThanAnyOther(t *testing.T
 			widest = max(widest, priced.distance()/m.run.toleratedLoss(priced))
 		}
 	}
-	if widest == 0 || widest > 4 {
+	if widest == 0 || widest > 1 {
 		t.Errorf("the farthest plan that passed was at %.2f times the tolerance", widest)
+	}
+}
+
+func TestASlowAreaIsCalledAgainOnlyWhileThatNarrowsItsGap(t *testing.T) {
+	plans := func(lumpLoss float64) int {
+		m := slowTrial(t, "east")
+		m.traders["east"].lumpLoss = lumpLoss
+		m.version()
+		return m.traders["east"].calls("plan")
+	}
+	if narrow, wide := plans(0), plans(1e4); wide != narrow+1 {
+		t.Errorf("it made %d plans with a narrow gap, and %d with a wide one", narrow, wide)
 	}
 }

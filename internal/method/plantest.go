@@ -20,7 +20,7 @@ func plansAreNear(b *branch) bool {
 	if !r.Budget.anySlow() {
 		leniency /= 2
 	}
-	if most := r.Settings.Price.MostLeniency; leniency > most || r.Budget.hurried() {
+	if most := r.Settings.Price.MostLeniency; leniency > most || r.Budget.hurried() && slices.ContainsFunc(m.Areas, integerOnly) {
 		leniency = most
 	}
 	return m.estimatedGap(standIn) <= leniency*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance &&

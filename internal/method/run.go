@@ -37,6 +37,7 @@ type Run struct {
 	// NoOffer marks the areas that have declined to make an offer.
 	NoOffer  []bool
 	Surveyed bool
+	Thinned  bool // only in a small checkpoint
 	// Repricing says that the run has gone back to pricing by its own choice, with what a later stage had shown.
 	Repricing bool
 	// Rises says, by area, how much its answers have raised the prices: see reasons.go.
@@ -142,8 +143,8 @@ func (r *Run) StatesInUse(name string) (states []uint64) {
 		if b.Attempt.Traded { // An area may wait several rounds for its turn, in the state of an earlier best agreement.
 			states = append(states, b.Market.Areas[i].State)
 		}
-		if f, ok := b.Stage.(*fixing); ok {
-			states = append(states, f.statesInUse(i)...)
+		if f, ok := b.Stage.(*fixing); ok && f.Turns.Taken > 0 {
+			states = append(states, f.Turns.Clashed[i].State)
 		}
 	}
 	return states

@@ -65,13 +65,15 @@ func (s *settling) step(b *branch) event {
 	if done && !m.stillSteering(rounds, b.failedAttempts()) || !r.Budget.affords(settings.MostRounds) || turnedSlow(b) || m.every(standIn) {
 		return finished
 	}
-	b.ask(func(a *area) *pb.Task {
-		if a.StandIn {
-			return m.transitTask(a)
-		}
-		return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms()}}}
-	})
+	b.ask(m.settleTask)
 	return pending
+}
+
+func (m *market) settleTask(a *area) *pb.Task {
+	if a.StandIn {
+		return m.transitTask(a)
+	}
+	return &pb.Task{Kind: &pb.Task_Settle{Settle: &pb.SettleTask{Terms: a.terms()}}}
 }
 
 func (*settling) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {

@@ -40,10 +40,8 @@ func (p *pricing) flowsMeet(b *branch) bool {
 func (p *pricing) converged(b *branch) bool {
 	m, leniency := b.Market, p.leniency(b)
 	residual := m.distance() / 2
-	for _, a := range m.Areas {
-		if called(a) {
-			residual += max(a.Residual-a.forgoneRent(), 0)
-		}
+	for _, a := range m.chosen(called) {
+		residual += max(a.Residual-a.forgoneRent(), 0)
 	}
 	if !m.every(called) { // To fail may cost a slow call.
 		leniency = m.settings.Price.MostLeniency
@@ -57,10 +55,8 @@ func (p *pricing) converged(b *branch) bool {
 func (p *pricing) onlyTheBoundIsLoose(b *branch) bool {
 	m, s, leniency := b.Market, b.run.Settings.Price, p.leniency(b)
 	offPrices := m.sumOverEnds(func(a *area, i, t int) float64 {
-		if a.StandIn { // It has passed its own test, in plansAreNear.
-			return 0
-		}
-		if i >= a.Ties && !m.steers(a) { // Its market flows are zero at any price, so it quotes none.
+		// A stand-in has passed its own test, and market flows that are always zero have no price.
+		if a.StandIn || i >= a.Ties && !m.steers(a) {
 			return 0
 		}
 		return math.Abs(a.offPrice(i, t)) * max(math.Abs(a.Terms.ExportsMW[i][t]), s.LeastTradedShare*a.CapacityMW/float64(a.Ties))
@@ -177,13 +173,9 @@ func (b *branch) returnToEquilibrium() {
 	b.Market = m
 }
 
-// continueFrom has the areas go on from their states in a later market, which hold the same bounds, because a
-// gateway does not keep old states for ever.
 func (m *market) continueFrom(later *market) {
-	for i, a := range m.Areas {
-		if called(a) {
-			a.State, a.ConfirmedResidual = later.Areas[i].State, later.Areas[i].ConfirmedResidual
-		}
+	for _, a := range m.chosen(called) {
+		a.State, a.ConfirmedResidual = later.Areas[a.Index].State, later.Areas[a.Index].ConfirmedResidual
 	}
 }
 

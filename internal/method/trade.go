@@ -64,13 +64,6 @@ func (r *Run) tradingShare(failures int) float64 {
 	return s.Share * (1 - float64(failures)/float64(len(r.Names)*s.FailuresAnArea))
 }
 
-// confirmTrades goes straight to the flows at which the offers clear. Those respect the limits of every area's
-// units to the MW, which a few rounds of ADMM do not.
-func confirmTrades(b *branch) stage {
-	b.Attempt.Fixed = b.Market.copy().Areas
-	return startConfirming(b)
-}
-
 // traders lists the areas that may take a turn.
 func (r *Run) traders() []*area {
 	return slices.DeleteFunc(slices.Clone(r.Best.Areas), func(a *area) bool { return !r.trades(a) })
@@ -103,6 +96,7 @@ func (s *trading) step(b *branch) event {
 		s.giveTurn(b)
 	case !s.Futile:
 		b.adoptTrades(s.OfferedMW)
+		b.Attempt.Fixed = b.Market.copy().Areas
 		return finished
 	default:
 		return stuck

@@ -76,7 +76,7 @@ var transitions = []transition{
 	{is[*fixing], finished, always, startSettling},
 
 	{is[*trading], declined, always, startDiving},
-	{is[*trading], finished, always, confirmTrades},
+	{is[*trading], finished, always, startConfirming}, // Offers respect the units' limits to the MW, which settling does not.
 
 	{is[*settling], finished, always, startConfirming},
 

@@ -12,34 +12,28 @@ const (
 	// A core is worth waking for so many ties times periods, and more than mostCores gain nothing.
 	cellsForACore = 3000
 	mostCores     = 8
-	// Neighbouring periods share a line of the cache.
-	batch = 4
 )
 
 // each makes n independent calls, on several cores if the grid is large. So no result depends on their number.
 // A panic reaches the caller, who may be able to end just the one run.
 func (c *Coupling) each(n int, call func(i int)) {
-	var (
-		next    atomic.Int64
-		failure atomic.Value
-		others  sync.WaitGroup
-	)
-	work := func() {
+	var failure atomic.Value
+	var others sync.WaitGroup
+	cores := max(min(runtime.GOMAXPROCS(0), mostCores, len(c.Ties)*c.Periods/cellsForACore), 1)
+	work := func(core int) {
 		defer func() {
 			if cause := recover(); cause != nil {
 				failure.Store(fmt.Sprintf("%v\n%s", cause, debug.Stack()))
 			}
 		}()
-		for end := int(next.Add(batch)); end-batch < n; end = int(next.Add(batch)) {
-			for i := end - batch; i < min(end, n); i++ {
-				call(i)
-			}
+		for i := core * n / cores; i < (core+1)*n/cores; i++ {
+			call(i)
 		}
 	}
-	for range min(runtime.GOMAXPROCS(0), mostCores, len(c.Ties)*c.Periods/cellsForACore) - 1 {
-		others.Go(work)
+	for core := range cores - 1 {
+		others.Go(func() { work(core) })
 	}
-	work()
+	work(cores - 1)
 	if others.Wait(); failure.Load() != nil {
 		panic(failure.Load())
 	}

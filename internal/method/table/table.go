@@ -56,18 +56,14 @@ func (m Table) Minus(other Table) Table {
 	return m.Map(func(i, t int) float64 { return m[i][t] - other[i][t] })
 }
 
-// Net sums one period over all rows.
-func (m Table) Net(t int) float64 {
-	sum := 0.0
+func (m Table) Net(t int) (sum float64) {
 	for _, row := range m {
 		sum += row[t]
 	}
 	return sum
 }
 
-// Dot sums the products of the two tables' entries.
-func (m Table) Dot(other Table) float64 {
-	sum := 0.0
+func (m Table) Dot(other Table) (sum float64) {
 	for i, row := range m {
 		for t, value := range row {
 			sum += value * other[i][t]
@@ -77,8 +73,7 @@ func (m Table) Dot(other Table) float64 {
 }
 
 // Largest is the largest absolute value of an entry.
-func (m Table) Largest() float64 {
-	size := 0.0
+func (m Table) Largest() (size float64) {
 	for _, row := range m {
 		for _, value := range row {
 			size = max(size, math.Abs(value))
