@@ -149,6 +149,8 @@ They stay only because deleting several such at once did harm the first time, an
 
 ## A test for each heuristic
 
+This now holds only for the areas' heuristics. The coordinator's tuning tests [have gone](one-stand-in.md), and `seeds_test.go` checks the results of many days instead.
+
 A heuristic that no test needs can break without anyone noticing. `make ablations` runs the method's tests once for each switch in
 `bench/ablations.py`, and lists those that fail. It took under eight minutes on five busy cores, so it is not part of `make test`.
 At first the tests noticed 21 switches of 73. At cf4cf46, with one later test, they notice **61 of 77**.

@@ -1,4 +1,59 @@
-# One stand-in
+# One stand-in, and fewer heuristics
 
-Refuting, sparing and the damping of swings were replaced by one rule of relief. On 70 tiny studies with three scarce hours, one schedule was
-over 0.5% too dear before and after, and the mean wait fell from 445 to 337 s.
+## The problem
+
+`internal/method` had grown to 10,556 lines and about 193 settings. Slow areas and engines had separate stopping tests. Three mechanisms (refuting the prices,
+relief and sparing) each answered the same fault: the stopping test values a mismatch at the present prices, and not at what it costs to close.
+
+## What changed
+
+- An area is described by its call time and by whether it can be relaxed. One stopping test, `plansAreNear`, serves every area that has a stand-in.
+- One rule of relief replaces the three mechanisms. Once confirming has shown what a mismatch cost, the slow areas are offered half of that to close it.
+  This is part of the first attempt, so it can outlast `--improve-for`.
+- Engines' weights grow in a period whose lack lasts, and open higher where the first prices are high.
+- A certificate runs beside any stage, which replaces the stages for feasibility and for outbidding.
+- A slow area confirms the old flows while the others do. Those flows then stay unless the good-enough gap could be saved, since a move takes another slow call.
+
+The package now has about 9,400 lines and 141 settings. Twins and the work on hard days added about 800 lines meanwhile. Of the 2,000 that went, about 320 are only form: fewer
+file headers, and one table of settings. The aim of 6,500 lines and 105 settings was missed by far. Most of what remains is a documented feature, or was measured to pay.
+
+## Measurements
+
+These are rehearsals on tuning seeds, in which a call takes just its floor. The samples are small, and the rows were measured at different steps of the work.
+
+| Median wait | Runs | Before | After |
+|---|---|---|---|
+| Twelve engines at 40 s, ordinary days | about 5 | 460 s, at worst 600 | 440 s, at worst 440 |
+| The same, scarce days | 5 | 768 s; two did not publish | 640 s, at worst 840 |
+| One area at 40 s, cold | 11 | 137 s | 94 s to the first agreement, and about 120 s with improving |
+| The same, intraday | 11 | 56 s, at worst 254 | 44 s, at worst 70, without improving |
+| Tiny studies with three scarce hours (mean) | 70 | 445 s; 2 refused, 1 over 0.5% too dear | 369 s; none refused, 5 too dear |
+
+The intraday schedules are dearer for it: up to 0.11% over the best known, where they had been within 0.05%.
+
+## Removed
+
+| Heuristic | Without it |
+|---|---|
+| Cuts, firming and resumed settling on networks | No change on RTS-GMLC, `case793_goc`, `case2000_goc` and six small networks |
+| Projecting the bound's prices off unlimited transits | No change on six studies with open borders, and 58 tiny ones |
+| The feasibility stage | As many shortages proved as before: 57 and 54 in two sets of 60 |
+| A second settling in the first attempt | +0.003% on 24 small studies |
+| Sharing a mismatch by counted misses | Replaced by walls. With no sharing, four engines on five scarce days were 0.2 to 2.2% too dear, and with walls 0 to 1.4%. |
+| Damping swings; a slow area's new plan in a move; going back to waiting for a slow area in every round | Not measured apart. Plans that swing become rounds of ADMM instead. |
+
+## Tried and kept
+
+| Heuristic | Without it |
+|---|---|
+| Transits through a slow area | Scarce days take 194 s for 141, and are up to 6.5% too dear |
+| Taking a rung again in turn | Rival stations are 13% too dear, or unfinished |
+| Polishing | +0.11% on 24 small studies with four moves, and over 0.9% on two |
+| Another plan while a slow area's gap is wide | Up to 0.23% dearer on scarce and solar days |
+| The neighbours' slopes in a slow area's terms; softer first terms | One seed takes 382 s; one takes 360 s |
+| Special terms for a slow network | 2.5% too dear |
+| Secants | About a tenth longer on scarce days. RTS-GMLC takes 86 rounds for 72, but `case2000_goc` 109 for 127. |
+| Waiting for rows that are stuck | The gap of `case2000_goc` is four times as wide |
+| Cancelling loops along paths | The clearing's own solver could do it in half the lines, but took 20 to 350 times as long at 150 ties |
+
+The finer ranking of plans, the early end of futile turns and the choice of windows are still unmeasured.

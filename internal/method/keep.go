@@ -27,7 +27,11 @@ func (r *Run) allowedGap() float64 {
 	return min(share, roundingFactor)*r.Base.AttainedGap + r.worthwhileSaving()
 }
 
+// worthwhileSaving is larger where a move takes another call to a slow area. No search would spend one on less.
 func (r *Run) worthwhileSaving() float64 {
+	if r.Budget.anySlow() && !slices.ContainsFunc(r.Equilibrium.Market.Areas, integerOnly) {
+		return max(r.Settings.Warm.WorthwhileSaving, r.Settings.Improve.WideGap) * r.Equilibrium.ValueTraded
+	}
 	return r.Settings.Warm.WorthwhileSaving * r.Equilibrium.ValueTraded
 }
 

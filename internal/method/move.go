@@ -58,9 +58,19 @@ func startMove(b *branch) {
 	}
 }
 
-// drawWindow chooses the periods that an attempt decides afresh. Every order of length is equally likely, up to several horizons.
+// drawWindow chooses the periods that an attempt decides afresh. Every order of length is equally likely, up to several horizons. The
+// middle is more often a period in which the best agreement is far from the relaxation, by the value of that difference.
 func (r *Run) drawWindow(random *rand.Rand, shortest float64) (from, until int) {
-	periods, middle := r.Coupling.Periods, random.IntN(r.Coupling.Periods)
+	// The least of exponential times that are divided by weights is drawn in proportion to its weight.
+	m, periods, middle, least := r.Equilibrium.Market, r.Coupling.Periods, random.IntN(r.Coupling.Periods), math.Inf(1)
+	for t := range periods {
+		value := mean(m.Areas, func(a *area) float64 {
+			return m.usualPrice(a, a.Terms.Multipliers, t) * math.Abs(r.Best.Areas[a.Index].Latest.ExportsMW.Net(t)-a.Terms.ExportsMW.Net(t))
+		})
+		if time := random.ExpFloat64() / (value * value); time < least {
+			middle, least = t, time
+		}
+	}
 	length := min(int(math.Round(shortest*math.Pow(r.Settings.Improve.LongestWindow*float64(periods)/shortest, random.Float64()))), periods)
 	from = min(max(middle-length/2, 0), periods-length)
 	return from, from + length
