@@ -4,7 +4,7 @@ import json
 import shutil
 from collections import Counter
 from contextlib import nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -173,6 +173,16 @@ class Chain:
         assert report["absent"] == [request.absent] * bool(request.absent), report
         if request.frozen:
             self._judge_frozen(request, problem, planned, report)
+            if best and (bound := report["frozen_gap_bound"]) is not None:
+                rival = [
+                    _with_plan_of(request.frozen, problem.system, *pair)
+                    for pair in zip(planned, best, strict=True)
+                ]
+                saving = limits.cost(problem, planned) - limits.cost(problem, rival)
+                assert saving <= bound + COST_TOLERANCE, (
+                    f"the frozen bound {bound} is below {saving}"
+                )
+                self.counts["frozen bounds"] += 1
             return
         best = best or cheapest(problem, slack_mw=TOLERANCE_MW)
         assert best, "the central solve found no schedule, but the run did"
@@ -240,6 +250,18 @@ class Chain:
     def _write(self, system: System) -> None:
         for path, file in system.files().items():
             write_json(self.cluster.study / path, file)
+
+
+def _with_plan_of(area: str, system: System, kept: Period, others: Period) -> Period:
+    """One area's part of a period, and the other areas' parts of another."""
+    owned = {area} | {n for n, each in (system.units | system.stores).items() if each.area == area}
+
+    def mixed(part: str) -> Any:
+        own = {name: each for name, each in getattr(kept, part).items() if name in owned}
+        return own | {n: each for n, each in getattr(others, part).items() if n not in owned}
+
+    parts = "running", "shed_mw", "reserve_short_mw", "storing"
+    return replace(others, **{part: mixed(part) for part in parts})
 
 
 def _difference(old: dict[str, Any], new: dict[str, Any]) -> dict[str, Any]:
