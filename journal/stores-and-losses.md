@@ -104,6 +104,12 @@ On a solar day (16 areas, 192 quarter-hours, seed 7132) the hull let the areas b
 gap was 1.27%. Now only pricing may burn. The schedule became 0.65% cheaper, and the gap 0.62%, but fixing took 52 rounds in place of 8.
 The hull itself accounts for 0.19% there, which no multipliers on flows can remove.
 
+After later changes to the method, that study was still pricing after 180 rounds. We blamed the softer weights and the fitted prices, and three changes to those did not end it. Two targets
+that stayed at exactly zero gave the cause away. The coordinator removed a loop of parallel ties in every round, although at a negative price that loop pays. It now prices in 38 rounds.
+
+Fixing then went on for over 130 rounds, because the 16 areas took a rung again in turn. That is now limited to twelve areas, and the run ends in 117 rounds, **with a gap of 1.9%**.
+With burning allowed throughout it was 100 rounds and 1.8%, so the gain above did not repeat. A local surplus of 50 MW in one period decides the outcome, and remains unsolved.
+
 ## Engines on ties with losses
 
 Each export has one *draw* at the bus, so bids and charges are restated for the draw, with one more step at zero, and the engine needs no change.

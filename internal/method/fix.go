@@ -192,11 +192,12 @@ type turns struct {
 }
 
 // clashed reports whether the latest rung is worth taking again. An attempt that makes a move is given
-// up instead, which is quicker.
+// up instead, which is quicker. Among many areas the turns would take hundreds of rounds, so confirming mends the clash.
 func (f *fixing) clashed(b *branch, unrest float64) bool {
+	const mostTurns = 12
 	r, s := b.run, b.run.Settings.Fix
 	return b.Attempt.Move == nil && f.Rung > 0 && f.Turns.Taken == 0 && !f.Turns.Failed && f.Repriced == s.MostRepricing &&
-		unrest > s.ClashTolerance && r.Budget.affords(s.RoundsPerRepricing*len(r.Names))
+		unrest > s.ClashTolerance && len(r.Names) <= mostTurns && r.Budget.affords(s.RoundsPerRepricing*len(r.Names))
 }
 
 // takeAgainInTurn goes back to before the rung. The areas will round away from the side on which they erred.
