@@ -45,7 +45,10 @@ A blur of 0.3% of the spread took that test from 2,368 to 578, and saved eleven 
 
 A spike used to count in the stopping test only after failed tests, and then in full. That widened the tolerance fifteenfold on one
 hourly day, which passed with residuals of 0.2% of its cost. A tenth of a spike now counts in the value traded from the start,
-so the test has one scale, and only its leniency widens it.
+so the test has one scale, and only its leniency widens it. At first we forgot to value the mismatch alike. A small study then passed with 85 MW open
+at a spike, and was 15% too dear. Valued alike, it needed 617 rounds, since its weights were at their ceiling. Beyond a thousand typical prices
+that ceiling now rises, up to fourfold, which gives 134. At tenfold an operator's own solver failed, so the factor rests on those two studies.
+Runs with a stand-in still clip the mismatch's price, because one with an engine otherwise never passed.
 
 ## Rungs
 

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -21,15 +22,20 @@ func (m *market) openingWeight(a *area) float64 {
 
 // setPenalty gives the area new weights for each period, and keeps them within their range.
 func (m *market) setPenalty(a *area, weights func(t int) (net, split float64)) {
+	const farPrices, mostFactor = 1e3, 4 // Solvers fail under more.
 	s, opening := m.settings.Penalty, m.openingWeight(a)
 	p := penalty{make([]float64, m.coupling.Periods), make([]float64, m.coupling.Periods)}
 	for t := range p.Net {
 		net, split := weights(t)
-		p.Net[t] = table.Clamp(net, s.Softest*opening, s.Stiffest*opening)
+		most := s.Stiffest * opening
+		if called(a) { // A price far above the money scale could otherwise only creep.
+			most *= table.Clamp(m.usualPrice(a, a.Terms.Multipliers, t)/(farPrices*cmp.Or(m.TypicalPrice, 1)), 1, mostFactor)
+		}
+		p.Net[t] = table.Clamp(net, s.Softest*opening, most)
 		if a.Ties == 1 { // It has no split, so no secant would ever bring this weight down again.
 			split = s.OpeningSplitShare * p.Net[t]
 		}
-		p.Split[t] = table.Clamp(split, s.LeastSplitShare*p.Net[t], s.Stiffest*opening)
+		p.Split[t] = table.Clamp(split, s.LeastSplitShare*p.Net[t], most)
 	}
 	if a.Penalty = p; a.meshed() && a.Steering == nil {
 		a.Steering = slices.Repeat([]float64{m.settings.Kirchhoff.OpeningSteering}, m.coupling.Periods)

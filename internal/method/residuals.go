@@ -49,10 +49,16 @@ func (m *market) valueOfSpikes() (value float64) {
 }
 
 // primalResidual is how far the areas are from their targets, in money. A stand-in counts by its estimated gap instead,
-// since the split between its ties may cost nothing.
+// since the split between its ties may cost nothing. A spike counts as it does in the value traded.
 func (m *market) primalResidual() float64 {
+	factor, counted := m.settings.Price.ValuationRange, 1.0
+	if m.short() || !m.every(called) { // Beside an engine's whole units, there may be no price at which the flows meet.
+		counted = 0
+	}
 	return m.with(m.chosen(called)).sumOverEnds(func(a *area, i, t int) float64 {
-		return m.valuation(a.Terms.Multipliers[i][t]) * math.Abs(a.offTargetMW(i, t))
+		multiplier := a.Terms.Multipliers[i][t]
+		spike := max(math.Abs(multiplier)/factor-factor*m.TypicalPrice, 0)
+		return (m.valuation(multiplier) + counted*spike) * math.Abs(a.offTargetMW(i, t))
 	})
 }
 
