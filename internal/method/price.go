@@ -30,6 +30,10 @@ func (p *pricing) step(b *branch) event {
 	m, s, test := b.Market, b.run.Settings.Price, p.Test
 	p.Test = nil
 	switch {
+	case test == nil && p.twinsCannotAgree(b):
+		b.run.forgetTwins()
+		b.run.reprice()
+		return pending
 	case test != nil && (p.converged(b) || p.onlyTheBoundIsLoose(b)):
 		loose := !p.converged(b)
 		e := test.equilibrium(m)

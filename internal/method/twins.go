@@ -41,6 +41,11 @@ func (t twin) approximate() bool { return t.inUse() && t.Unproven }
 func (r *Run) twinned(a *area) bool { return r.Twins[a.Index].inUse() }
 func (r *Run) usesTwins() bool      { return slices.ContainsFunc(r.Twins, twin.inUse) }
 
+// ownRounds counts the area's calls, without those that its twin has answered or been corrected by.
+func (r *Run) ownRounds(a *area) int {
+	return int(r.Solves[a.Index]-r.Twins[a.Index].Solves) - r.Twins[a.Index].Probes
+}
+
 // noteSource takes in what an answer says of the area's twin. It reports whether the run has started over.
 func (r *Run) noteSource(a *area, task *pb.Task, answer *pb.Answer, took time.Duration) bool {
 	t := &r.Twins[a.Index]
@@ -89,9 +94,29 @@ func twinsHaveMisled(b *branch) bool {
 	if !slices.ContainsFunc(r.Twins, twin.approximate) || holding(b) || r.Best != nil && !r.Best.Held || r.within(b.Market.gap(), mostRegret) {
 		return false
 	}
-	r.dropTwins()
+	r.forgetTwins()
 	r.reprice()
 	return true
+}
+
+// twinsCannotAgree reports whether approximate twins keep pricing from ending. One that lacks capacity drives the prices up
+// without end, and the certificate then fails, since the engine answers for that.
+func (p *pricing) twinsCannotAgree(b *branch) bool {
+	return slices.ContainsFunc(b.run.Twins, twin.approximate) && (p.NextCertificate > 0 || p.Rounds >= stalledRounds)
+}
+
+// forgetTwins drops them together with the prices, the weights and the money scale that they have led to. Each call of the
+// engines would undo only a little of those, and on a wrong scale their stopping test passes too soon.
+func (r *Run) forgetTwins() {
+	main, cold := r.Branches[0], newMarket(r.Coupling)
+	for _, a := range main.Market.Areas {
+		cold.Areas[a.Index].IntegerOnly = a.IntegerOnly || r.twinned(a)
+	}
+	main.endRound()
+	main.Market = cold
+	r.link()
+	r.Equilibrium, r.Best, r.SlowCalls, r.Base.Warm = nil, nil, slowCalls{}, false
+	r.dropTwins()
 }
 
 // firmTargetsWereDear reports whether the engines may find a much cheaper agreement by themselves, as in small areas.
@@ -175,7 +200,8 @@ func needsProbe(b *branch) bool {
 func startProbing(b *branch) stage {
 	r := b.run
 	if slices.ContainsFunc(r.Twins, func(t twin) bool { return t.Probes >= mostProbes }) {
-		return priceWithoutTwins(b)
+		r.forgetTwins()
+		return startQuoting(b)
 	}
 	r.Equilibrium, r.Best = nil, nil
 	return &probing{}

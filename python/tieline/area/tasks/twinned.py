@@ -16,6 +16,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.tasks.answers import Tasks, round_up, solved
 from tieline.area.tasks.plans_only import PlansOnlyTasks, PlanState
 from tieline.area.tasks.state import State
+from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.v1.border_pb2 import Answer, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
@@ -74,7 +75,7 @@ class TwinnedTasks:
         try:
             if task.plan.probe:
                 return self._probe(task, memory)
-            if kind == "plan":
+            if kind == "plan" or (kind == "confirm" and not memory.twin):
                 return _declined(Answer.STATUS_HAS_TWIN)
             if kind == "keep":
                 return self._keep(task, memory)
@@ -170,7 +171,9 @@ class TwinnedTasks:
 
 
 def _beats_bound(state: State) -> bool:
-    return bool(state.residual() < -_NOISE * abs(state.cost))
+    """A plan may lean on the validator's tolerance, even in an area that has no costs."""
+    leeway = TOLERANCE_MW * np.abs(state.bound_multipliers).sum()
+    return bool(state.residual() < -_NOISE * abs(state.cost) - leeway)
 
 
 def _remembering(reply: FinishJobRequest, memory: Memory) -> FinishJobRequest:

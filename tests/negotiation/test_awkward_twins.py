@@ -1,0 +1,35 @@
+"""Tiny studies whose twins once cost a run its proof, or its schedule."""
+
+import pytest
+from tieline.area.engines.engine import Bounds
+from tieline.area.engines.twin import Twin
+
+from tests.negotiation.test_awkward_studies import area, excess_cost, play, study, unit
+
+DEMAND_MW = [310.1, 523.7, 417.3]
+
+
+def test_noise_does_not_cost_an_area_without_costs_its_proof(negotiator, tmp_path, monkeypatch):
+    true = Twin.bounds
+    monkeypatch.setattr(Twin, "bounds", lambda *given: Bounds(*[true(*given).relaxed + 1e-3] * 2))
+    supplier = area(DEMAND_MW, unit(2000, 20), twin="relaxation")
+    town = study(tmp_path, ["ab"], 700, a=supplier, b=area(DEMAND_MW, twin="relaxation"))
+    assert play(town, negotiator, slow="ab", engines="ab").gap_bound is not None
+
+
+@pytest.mark.parametrize("limit_mw", [100, 1000], ids=["at any flows", "with its neighbour"])
+def test_a_twin_that_is_short_is_given_up(limit_mw, negotiator, tmp_path):
+    twin = {"thermal_generators": {"g0": unit(100, 30)}}
+    areas = {"a": area(DEMAND_MW, unit(600, 20)), "b": area(DEMAND_MW, unit(1000, 30), twin=twin)}
+    misled = study(tmp_path, ["ab"], limit_mw, **areas)
+    assert excess_cost(misled, play(misled, negotiator, slow="b", engines="b")) < 2e-3
+
+
+def test_a_slow_area_gains_a_twin_while_its_flows_may_stay(negotiator, tmp_path_factory):
+    def day(more_mw, **twin):
+        a = area([mw + more_mw for mw in DEMAND_MW], unit(2000, 20))
+        b = area(DEMAND_MW, unit(1000, 50), **twin)
+        return study(tmp_path_factory.mktemp("day"), ["ab"], 100, a=a, b=b)
+
+    before, later = play(day(0), negotiator, slow="b"), day(5, twin="relaxation")
+    assert excess_cost(later, play(later, negotiator, slow="b", base=before)) < 1e-3
