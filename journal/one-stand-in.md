@@ -54,6 +54,15 @@ The intraday schedules are dearer for it: up to 0.11% over the best known, where
 | Special terms for a slow network | 2.5% too dear |
 | Secants | About a tenth longer on scarce days. RTS-GMLC takes 86 rounds for 72, but `case2000_goc` 109 for 127. |
 | Waiting for rows that are stuck | The gap of `case2000_goc` is four times as wide |
+| Windows where the agreement is far from the relaxation | 0.13% dearer on 50 modelled days |
+| Ending a futile turn early | Trading takes 87 s for 75 on 50 modelled days |
+| Secants for the weight on market flows | 219 s for 189 on 50 modelled networks; RTS-GMLC is 0.4% dearer |
 | Cancelling loops along paths | The clearing's own solver could do it in half the lines, but took 20 to 350 times as long at 150 ties |
 
-The finer ranking of plans, the early end of futile turns and the choice of windows are still unmeasured.
+The finer ranking of plans is still unmeasured.
+
+## Unseen seeds
+
+Twelve engines took 400 to 440 s on four ordinary days. Beside one area at 40 s, six cold runs took 82, 84, 86, 117, 143 and 397 s, so the target of 90 s is missed. Beside one engine,
+the intraday median was 69 s. The rule for keeping flows beside a slow area was found on three of these seeds, and then checked on the eleven above.
+Of 386 feasible runs of the differential check, none was refused or had a false bound, and one reached its limit of 10 s of processor time.

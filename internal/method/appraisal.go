@@ -138,11 +138,8 @@ func (s *appraising) step(b *branch) event {
 
 // proposals gives each zone the price that is nearest to all its ends' ranges together, which is the median of their
 // bounds. Pricing's mean decides between equally near ones. An end that cannot have that price is proposed its nearest.
-func (s *appraising) proposals(b *branch) (proposals []table.Table) {
-	r, m := b.run, b.Market
-	for _, a := range m.Areas {
-		proposals = append(proposals, b.convergedPrices(a))
-	}
+func (s *appraising) proposals(b *branch) []table.Table {
+	r, m, proposals := b.run, b.Market, table.Each(b.Market.Areas, b.convergedPrices)
 	for t, free := range r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW) {
 		for _, zone := range r.zones(free) {
 			var bounds []float64
@@ -199,25 +196,16 @@ func (r *Run) gross(a *area, i, t int) float64 {
 	return 1
 }
 
-// zones groups the areas that the free ties of a period join without losses.
-func (r *Run) zones(free []bool) (zones [][]int) {
-	seen := make([]bool, len(r.Names))
-	for first := range seen {
-		if seen[first] {
-			continue
+func (r *Run) zones(free []bool) [][]int {
+	zones := table.Each(r.Names, func(name string) []int { return []int{slices.Index(r.Names, name)} })
+	for k, tie := range r.Coupling.Ties {
+		from := slices.IndexFunc(zones, func(zone []int) bool { return slices.Contains(zone, tie.Sides[0].Area) })
+		to := slices.IndexFunc(zones, func(zone []int) bool { return slices.Contains(zone, tie.Sides[1].Area) })
+		if from != to && free[k] && tie.LossFactor == 0 {
+			from, to = min(from, to), max(from, to)
+			zones[from] = append(zones[from], zones[to]...)
+			zones = slices.Delete(zones, to, to+1)
 		}
-		zone := []int{first}
-		seen[first] = true
-		for n := 0; n < len(zone); n++ {
-			for _, end := range r.Coupling.Ends[zone[n]] {
-				for _, side := range r.Coupling.Ties[end.Tie].Sides {
-					if !seen[side.Area] && free[end.Tie] && r.Coupling.Ties[end.Tie].LossFactor == 0 {
-						zone, seen[side.Area] = append(zone, side.Area), true
-					}
-				}
-			}
-		}
-		zones = append(zones, zone)
 	}
 	return zones
 }

@@ -79,10 +79,8 @@ func startDiving(b *branch) stage {
 		startMove(b)
 	}
 	b.Market.stiffen(r.Settings.Fix.Stiffness)
-	for _, a := range b.Market.Areas {
-		if b.Market.steers(a) {
-			b.Market.stiffenArea(a, r.Settings.Kirchhoff.FixStiffness)
-		}
+	for _, a := range b.Market.chosen(b.Market.steers) {
+		b.Market.stiffenArea(a, r.Settings.Kirchhoff.FixStiffness)
 	}
 	return startFixing(b)
 }

@@ -113,9 +113,8 @@ func (b *branch) withdrawOverdueCalls() {
 	r := b.run
 	for i, open := range b.Calls {
 		task, taken := open.Task.task, open.Left-r.Budget.Left
-		pricing := (task.GetQuote() != nil || task.GetPrice() != nil)
 		switch {
-		case pricing && r.Budget.overdue(i, taken): // It will be asked for a plan instead.
+		case (task.GetQuote() != nil || task.GetPrice() != nil) && r.Budget.overdue(i, taken): // It will be asked for a plan instead.
 			r.Budget.record(i, task, 2*taken) // It would have taken longer still.
 		case task.GetTransit() != nil && r.Budget.overdue(i, taken): // Its plan serves as it is.
 			b.Market.Areas[i].stopTransits(func(int) bool { return true })
@@ -125,7 +124,7 @@ func (b *branch) withdrawOverdueCalls() {
 		case task.GetAppraise() != nil && open.Left != 0 && r.Budget.appraisalIsOverdue(i, taken, r.Best.hasPrices(i)):
 			b.Stage.(*appraising).settle(r, i)
 		default: // It may be too soon to call the area slow, but not for the others to begin pricing.
-			open.Late = open.Late || pricing && task.GetQuote() != nil && r.Budget.lagging(i, taken)
+			open.Late = open.Late || task.GetQuote() != nil && r.Budget.lagging(i, taken)
 			continue
 		}
 		delete(b.Calls, i)

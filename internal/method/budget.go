@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
 )
 
 // A budget knows how much time is left and how long each area's calls take. Every decision that
@@ -242,10 +243,7 @@ func (b *budget) standsApart(area int, taken time.Duration, factor float64) bool
 
 // lastCalls takes an area that has never answered to be as slow as the one in question.
 func (b *budget) lastCalls(area int, taken time.Duration) []time.Duration {
-	calls := make([]time.Duration, len(b.Paces))
-	for i, p := range b.Paces {
-		calls[i] = cmp.Or(p.Counted[0], p.Last, taken)
-	}
+	calls := table.Each(b.Paces, func(p pace) time.Duration { return cmp.Or(p.Counted[0], p.Last, taken) })
 	calls[area] = taken
 	return calls
 }

@@ -109,7 +109,7 @@ func (b *branch) askToCheckLines(m *market, flowsMW table.Table, doubtsMW []floa
 // a circulation mends that, which changes no area's dispatch. Where a tie or a line is full, net exports and market flows must give way too.
 func (p *pump) reroute(b *branch) {
 	m, wantedMW := b.Market, b.Market.FlowsMW
-	lawfulMW, curves := m.coupling.Physical(wantedMW), make([]coupling.Curve, len(m.Areas))
+	lawfulMW := m.coupling.Physical(wantedMW)
 	for t := range p.Astray {
 		nearMW := float64(physicalMW - overloadMW)
 		if b.Attempt.Undeliverable[t] {
@@ -118,9 +118,7 @@ func (p *pump) reroute(b *branch) {
 		p.Astray[t] = !m.tiesDeliver(wantedMW, lawfulMW, t, nearMW, overloadMW/4)
 	}
 	if slices.Contains(p.Astray, true) {
-		for i, a := range m.Areas {
-			curves[i] = p.reluctance(m, a)
-		}
+		curves := table.Each(m.Areas, func(a *area) coupling.Curve { return p.reluctance(m, a) })
 		m.setFlows(m.coupling.Project(m.coupling.ClearApart(curves, wantedMW, p.Astray)))
 	}
 }

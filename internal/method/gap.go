@@ -20,11 +20,8 @@ const roundingFactor = 1.1
 //
 // If both ends of each tie have the same multipliers, B is zero and Σ λ·x is the value of the mismatch.
 func (m *market) gap() float64 {
-	gap, multipliers := 0.0, make([]table.Table, len(m.Areas))
-	for i, a := range m.Areas {
-		gap += a.Residual - a.BoundMultipliers.Dot(a.Latest.ExportsMW)
-		multipliers[i] = a.BoundMultipliers
-	}
+	gap := m.sum(func(a *area) float64 { return a.Residual - a.BoundMultipliers.Dot(a.Latest.ExportsMW) })
+	multipliers := table.Each(m.Areas, func(a *area) table.Table { return a.BoundMultipliers })
 	return max(gap+m.coupling.Bound(multipliers, m.BoundLimitPrices), 0)
 }
 

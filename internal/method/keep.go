@@ -182,9 +182,8 @@ func startFromBase(b *branch, a *area, task *pb.ConfirmTask) {
 	delete(b.Attempt.FromBase, a.Index)
 	task.FromBase, task.BoundMultipliers = true, a.BoundMultipliers.Flatten()
 	if holding(b) {
-		for _, multiplier := range task.GetMultipliers() {
-			task.TrialPremiums = append(task.TrialPremiums, b.run.Settings.Warm.TrialPremium*(b.Market.TypicalPrice+math.Abs(multiplier))/2)
-		}
+		share := b.run.Settings.Warm.TrialPremium / 2
+		task.TrialPremiums = table.Each(task.Multipliers, func(x float64) float64 { return share * (b.Market.TypicalPrice + math.Abs(x)) })
 	}
 }
 

@@ -59,15 +59,13 @@ func (a *area) hasOnePrice(t int) bool { return a.Congested != nil && !a.Congest
 // moved answers are just as good.
 func (m *market) removeLoops(chosen func(*area) bool) {
 	flowsMW := m.withoutLoops(chosen)
-	shiftMW := flowsMW.Minus(m.FlowsMW)
-	if shiftMW.Largest() == 0 {
+	loopsMW := m.FlowsMW.Minus(flowsMW)
+	if loopsMW.Largest() == 0 {
 		return
 	}
 	for _, a := range m.Areas {
-		byMW := m.coupling.Exports(a.Index, shiftMW)
-		for _, p := range []*point{&a.Curve, &a.Latest} {
-			p.ExportsMW = p.ExportsMW.Map(func(i, t int) float64 { return p.ExportsMW[i][t] + byMW[i][t] })
-		}
+		byMW := m.coupling.Exports(a.Index, loopsMW)
+		a.Curve.ExportsMW, a.Latest.ExportsMW = a.Curve.ExportsMW.Minus(byMW), a.Latest.ExportsMW.Minus(byMW)
 	}
 	m.setFlows(flowsMW)
 }

@@ -110,11 +110,7 @@ func newMarket(c *coupling.Coupling) *market {
 // are replaced and never changed in place.
 func (m *market) with(areas []*area) *market {
 	other := *m
-	other.Areas = nil
-	for _, a := range areas {
-		copied := *a
-		other.Areas = append(other.Areas, &copied)
-	}
+	other.Areas = table.Each(areas, func(a *area) *area { return new(*a) })
 	return &other
 }
 
@@ -129,10 +125,7 @@ func (m *market) forgetStates() {
 
 // clear finds the flows at which the areas' supply curves meet, and sets every area's terms.
 func (m *market) clear() {
-	curves := make([]coupling.Curve, len(m.Areas))
-	for i, a := range m.Areas {
-		curves[i] = m.curve(a)
-	}
+	curves := table.Each(m.Areas, m.curve)
 	m.FlowsMW, m.RampRents = m.coupling.Clear(curves, m.FlowsMW, m.RampRents)
 	m.setFlows(m.FlowsMW)
 	for i, a := range m.Areas {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
@@ -80,14 +82,8 @@ func (m *market) stillSteering(rounds, failed int) bool {
 	return rounds < s.SettleRounds && !m.every(func(a *area) bool { return a.StandIn || !m.steers(a) || a.within(nearMW) })
 }
 
-// meets reports whether the area's latest answer is at a period's targets in its first rows.
 func (a *area) meets(rows, t int) bool {
-	for i := range rows {
-		if math.Abs(a.offTargetMW(i, t)) > exactMW {
-			return false
-		}
-	}
-	return true
+	return floats.Norm(table.Row(rows, func(i int) float64 { return a.offTargetMW(i, t) }), math.Inf(1)) <= exactMW
 }
 
 // firmness is the factor on the weight of one of the area's rows.
@@ -134,12 +130,7 @@ func startSurveying(*branch) stage { return &surveying{} }
 func (*surveying) step(b *branch) event {
 	r, m := b.run, b.Market
 	if b.StageRounds == 0 {
-		b.ask(func(a *area) *pb.Task {
-			if !a.meshed() {
-				return nil
-			}
-			return &pb.Task{Kind: &pb.Task_Survey{Survey: &pb.SurveyTask{}}}
-		})
+		b.askOnly((*area).meshed, func(*area) *pb.Task { return &pb.Task{Kind: &pb.Task_Survey{Survey: &pb.SurveyTask{}}} })
 		return pending
 	}
 	if r.Surveyed = true; r.Base.Warm {

@@ -128,9 +128,7 @@ func (m *market) planTerms(a *area) *pb.Terms {
 	own, cross := m.neighbourSlopes(a, multipliers)
 	terms := &pb.Terms{TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: multipliers.Flatten()}
 	terms.TieWeights = own.Map(func(i, t int) float64 { return weight(max(own[i][t]-cross[t], s.SplitShare*own[i][t]), t) }).Flatten()
-	for t, slope := range cross {
-		terms.NetWeights = append(terms.NetWeights, weight(slope, t))
-	}
+	terms.NetWeights = table.Row(len(cross), func(t int) float64 { return weight(cross[t], t) })
 	return terms
 }
 

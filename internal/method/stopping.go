@@ -108,10 +108,7 @@ func askForBounds(b *branch, failedTests int, earlier *stoppingTest) *stoppingTe
 	} else {
 		test.Prices, test.Earlier = m.provingPrices(spread, func(*area) bool { return false }), newEquilibrium(m, earlier.Prices)
 	}
-	b.ask(func(a *area) *pb.Task {
-		if hasTangent(a) {
-			return nil
-		}
+	b.askOnly(func(a *area) bool { return !hasTangent(a) }, func(a *area) *pb.Task {
 		a.BoundMultipliers = m.coupling.Rows(a.Index, test.Prices)
 		return &pb.Task{Kind: &pb.Task_Bound{Bound: &pb.BoundTask{Multipliers: a.BoundMultipliers.Flatten()}}}
 	})

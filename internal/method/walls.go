@@ -77,11 +77,7 @@ func (w walls) clear(m *market, startMW table.Table, exportsMW func(*area) table
 }
 
 func (w walls) without(gone func(coupling.Wall) bool) walls {
-	w = slices.Clone(w)
-	for t := range w {
-		w[t] = slices.DeleteFunc(slices.Clone(w[t]), gone)
-	}
-	return w
+	return table.Each(w, func(own []coupling.Wall) []coupling.Wall { return slices.DeleteFunc(slices.Clone(own), gone) })
 }
 
 // yielder returns the one area that is to choose another unit commitment because the flows pass walls, or nil. If several shared a lack

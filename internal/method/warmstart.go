@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -102,11 +103,7 @@ func (r *Run) attainedGap() (gap float64, periods int) {
 }
 
 func (r *Run) tieNames(a *area) []string {
-	var names []string
-	for _, end := range a.Ends {
-		names = append(names, r.Coupling.Ties[end.Tie].Name)
-	}
-	return names
+	return table.Each(a.Ends, func(end coupling.End) string { return r.Coupling.Ties[end.Tie].Name })
 }
 
 // inherit sets the market from the warm start, if that covers every area, tie and period. Without ties
@@ -138,13 +135,9 @@ func (r *Run) inherit(problem Problem, m *market) {
 		complete = complete && quantity == "limit price"
 		return make([]float64, r.Coupling.Periods)
 	}
-	prices, curves, penalties := table.Table{}, make([]point, len(m.Areas)), make([]penalty, len(m.Areas))
-	for _, tie := range r.Coupling.Ties {
-		prices = append(prices, series("price", "", tie.Name))
-	}
-	for _, limit := range r.Coupling.Limits {
-		prices = append(prices, series("limit price", "", limit.Name))
-	}
+	curves, penalties := make([]point, len(m.Areas)), make([]penalty, len(m.Areas))
+	prices := table.Each(r.Coupling.Ties, func(tie coupling.Tie) []float64 { return series("price", "", tie.Name) })
+	prices = append(prices, table.Each(r.Coupling.Limits, func(limit coupling.Limit) []float64 { return series("limit price", "", limit.Name) })...)
 	for i, name := range r.Names {
 		penalties[i] = penalty{series("net weight", name, ""), series("split weight", name, "")}
 		for _, tie := range r.tieNames(m.Areas[i]) {
@@ -197,15 +190,12 @@ func Roll(encoded []byte, shift int) []byte {
 		return nil
 	}
 	for _, series := range warm.series() {
-		rolled := make([]float64, warm.end())
-		for period := range rolled {
-			source := period
-			if period+shift < warm.end() {
+		*series = table.Row(warm.end(), func(source int) float64 {
+			if source+shift < warm.end() {
 				source += shift
 			}
-			rolled[period] = (*series)[max(source-warm.FromPeriod, 0)]
-		}
-		*series = rolled
+			return (*series)[max(source-warm.FromPeriod, 0)]
+		})
 	}
 	warm.FromPeriod, warm.Periods = 0, warm.end()
 	return encode(warm)

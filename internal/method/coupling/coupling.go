@@ -74,7 +74,7 @@ func New(grid *pb.Grid, fromPeriod int, base ...*pb.Flow) *Coupling {
 		}
 		c.Ties = append(c.Ties, tie)
 	}
-	c.Limits = mapped(grid.GetLimits(), func(limit *pb.Limit) Limit { return c.readLimit(limit, grid.GetAreas(), fromPeriod) })
+	c.Limits = table.Each(grid.GetLimits(), func(limit *pb.Limit) Limit { return c.readLimit(limit, grid.GetAreas(), fromPeriod) })
 	c.addMeshes(grid.GetAreas())
 	return c
 }
@@ -93,9 +93,7 @@ func (c *Coupling) prepared() *Coupling {
 func readTie(public *pb.Tie, fromPeriod int, base []*pb.Flow) Tie {
 	tie := Tie{Name: public.GetName(), Reactance: public.GetReactance(), LossFactor: public.GetLossFactor()}
 	tie.HighMW = slices.Clone(public.GetLimitMw()[fromPeriod:])
-	for _, limit := range public.GetReverseLimitMw()[fromPeriod:] {
-		tie.LowMW = append(tie.LowMW, -limit)
-	}
+	tie.LowMW = table.Each(public.GetReverseLimitMw()[fromPeriod:], func(mw float64) float64 { return -mw })
 	tie.RampMW = slices.Repeat([]float64{math.Inf(1)}, len(tie.HighMW))
 	if len(public.GetRampMw()) == 0 {
 		return tie
@@ -131,10 +129,7 @@ func (tie *Tie) IsControllable() bool { return tie.Reactance == 0 && !tie.Market
 // the area's trade, so a limit that is only a way to write "no limit" counts as an ordinary large one.
 func (c *Coupling) CapacityMW(area int) float64 {
 	const mostTimesMedian = 8
-	var limitsMW []float64
-	for _, tie := range c.RealTies() {
-		limitsMW = append(limitsMW, min(max(slices.Max(tie.HighMW), -slices.Min(tie.LowMW)), largestTieMW))
-	}
+	limitsMW := table.Each(c.RealTies(), func(tie Tie) float64 { return min(max(slices.Max(tie.HighMW), -slices.Min(tie.LowMW)), largestTieMW) })
 	open := slices.Sorted(slices.Values(slices.DeleteFunc(slices.Clone(limitsMW), func(mw float64) bool { return mw <= 0 })))
 	sum := 0.0
 	for _, end := range c.Ends[area] {

@@ -95,7 +95,7 @@ func (c *Coupling) cycles(t int) (cycles table.Table, chords []int) {
 // a circulation. At flows that obey the law, those sums add up to zero over the areas.
 func (c *Coupling) angleWeights(area, t int, circulation []float64) []float64 {
 	mesh, weights := c.Meshes[area], make([]float64, len(c.Ends[area]))
-	out := mapped(mesh.Ends, func(i int) float64 { return c.Ends[area][i].Sign * circulation[c.Ends[area][i].Tie] })
+	out := table.Each(mesh.Ends, func(i int) float64 { return c.Ends[area][i].Sign * circulation[c.Ends[area][i].Tie] })
 	for i, end := range mesh.Ends {
 		weights[end], weights[c.marketFlow(area, i)] = -floats.Dot(mesh.in(t).Reactance[i], out), floats.Dot(mesh.in(t).Drive[i], out)
 	}
@@ -112,7 +112,7 @@ func (c *Coupling) Physical(flowsMW table.Table) table.Table {
 			continue
 		}
 		var roundMW mat.VecDense
-		angles := mapped(law.rows, func(row []float64) float64 { return floats.Dot(row, z) })
+		angles := table.Each(law.rows, func(row []float64) float64 { return floats.Dot(row, z) })
 		singular := law.reactance.SolveVecTo(&roundMW, false, mat.NewVecDense(len(angles), angles)) != nil
 		for l, cycle := range law.cycles {
 			for k, sign := range cycle {
@@ -128,14 +128,14 @@ func (c *Coupling) Physical(flowsMW table.Table) table.Table {
 }
 
 func column(x table.Table, t int) []float64 {
-	return mapped(x, func(row []float64) float64 { return row[t] })
+	return table.Each(x, func(row []float64) float64 { return row[t] })
 }
 
 // lawsShare returns the part of an area's multipliers that is the price of the loop law. It reads that
 // price off the multipliers on market flows, in a table by tie. Whatever those are, the areas' shares times
 // their exports sum to zero at any flows that obey the law.
 func (c *Coupling) lawsShare(prices table.Table) []table.Table {
-	shares := mapped(c.Ends, func(ends []End) table.Table { return table.Zeros(len(ends), c.Periods) })
+	shares := table.Each(c.Ends, func(ends []End) table.Table { return table.Zeros(len(ends), c.Periods) })
 	for t := range c.Periods {
 		law, circulation := c.law(t), make([]float64, len(c.Ties))
 		for l, chord := range law.chords {
@@ -172,7 +172,7 @@ func (c *Coupling) withLaw(area int, rows, prices table.Table) table.Table {
 // withoutLaw takes the price of the loop law out of the areas' multipliers. It also returns the most that
 // what is left of them on market flows could be worth, which is only rounding if they came from Rows.
 func (c *Coupling) withoutLaw(multipliers []table.Table) (rest []table.Table, worth float64) {
-	own := mapped(c.Ties, func(tie Tie) []float64 { return multipliers[tie.Sides[0].Area][tie.Sides[0].End] })
+	own := table.Each(c.Ties, func(tie Tie) []float64 { return multipliers[tie.Sides[0].Area][tie.Sides[0].End] })
 	for area, share := range c.lawsShare(own) {
 		rest = append(rest, share.Map(func(i, t int) float64 { return multipliers[area][i][t] - share[i][t] }))
 		if !c.Meshes[area].OneBus {

@@ -1,6 +1,10 @@
 package coupling
 
-import "slices"
+import (
+	"slices"
+
+	"tieline/internal/method/table"
+)
 
 // A laplacian solves for the potentials in a network of conductances, with one node for each area,
 // by eliminating the nodes one at a time (Kron reduction). Areas have few neighbours, so with the
@@ -43,7 +47,7 @@ func newLaplacian(areas int, ties []Tie) *laplacian {
 		}
 	}
 	for _, area := range order {
-		l.later = append(l.later, slices.Sorted(slices.Values(mapped(neighbours[area], func(a int) int { return l.node[a] })))...)
+		l.later = append(l.later, slices.Sorted(slices.Values(table.Each(neighbours[area], func(a int) int { return l.node[a] })))...)
 		l.first = append(l.first, len(l.later))
 	}
 	for n := range areas {

@@ -48,7 +48,7 @@ func (c *Coupling) readLimit(public *pb.Limit, areas []string, fromPeriod int) L
 		return known
 	}
 	return Limit{
-		Name: public.GetName(), Ties: read(public.GetTies(), mapped(c.Ties, func(tie Tie) string { return tie.Name })),
+		Name: public.GetName(), Ties: read(public.GetTies(), table.Each(c.Ties, func(tie Tie) string { return tie.Name })),
 		Areas:  read(public.GetNetExports(), areas),
 		MostMW: table.Of(1, c.Periods, func(_, t int) float64 { return at(public.GetLimitMw(), fromPeriod+t) })[0],
 	}
@@ -175,7 +175,7 @@ func (c *Coupling) Reconcile() (atFault table.Table) {
 	excessesMW := c.ExcessesMW(flowsMW)
 	if !c.passesLimits(flowsMW, easedMW) {
 		for l, limit := range c.Limits {
-			floats.Add(limit.MostMW, mapped(excessesMW[l], func(mw float64) float64 { return max(mw, 0) }))
+			floats.Add(limit.MostMW, table.Each(excessesMW[l], func(mw float64) float64 { return max(mw, 0) }))
 		}
 		return nil
 	}
@@ -187,7 +187,7 @@ func (c *Coupling) Reconcile() (atFault table.Table) {
 	before := c.LimitPrices(h.rents())
 	h.followRamps()
 	after := c.LimitPrices(h.rents())
-	none := mapped(c.Ends, func(ends []End) table.Table { return table.Zeros(len(ends), c.Periods) })
+	none := table.Each(c.Ends, func(ends []End) table.Table { return table.Zeros(len(ends), c.Periods) })
 	for _, ray := range []table.Table{after, after.Map(func(l, t int) float64 { return max(after[l][t]-before[l][t], 0) })} {
 		if size := ray.Largest(); c.Bound(none, ray) < -projectedMW*size {
 			return ray.Map(func(l, t int) float64 { return ray[l][t] - size/1000 })

@@ -142,8 +142,8 @@ func BenchmarkRound(b *testing.B) {
 		withLimits(c, curves, random, size[2])
 		rounds := make([][]Curve, 10)
 		for n := range rounds {
-			rounds[n] = mapped(curves, func(curve Curve) Curve {
-				was, shifts := curve.Multipliers, mapped(curve.Net, func(float64) float64 { return random.NormFloat64() * math.Pow(0.6, float64(n)) })
+			rounds[n] = table.Each(curves, func(curve Curve) Curve {
+				was, shifts := curve.Multipliers, table.Each(curve.Net, func(float64) float64 { return random.NormFloat64() * math.Pow(0.6, float64(n)) })
 				curve.Multipliers = was.Map(func(i, t int) float64 { return was[i][t] + shifts[t] })
 				return curve
 			})
@@ -173,7 +173,7 @@ func BenchmarkRound(b *testing.B) {
 		measure("clear", clearNext)
 		measure("project", func() { c.Project(flowsMW) })
 		measure("bound", func() {
-			c.Bound(mapped(curves, func(c Curve) table.Table { return c.Multipliers }), c.LimitPrices(rents))
+			c.Bound(table.Each(curves, func(c Curve) table.Table { return c.Multipliers }), c.LimitPrices(rents))
 		})
 		measure("loops", func() { c.WithoutLoops(flowsMW, func(int, int) bool { return true }) })
 	}

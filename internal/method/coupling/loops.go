@@ -13,7 +13,7 @@ import (
 // Opposing flows on parallel ties are the shortest such circle. It passes only through the open areas. No net export changes, and no
 // flow grows. This is the cycle cancelling of flow decomposition (Ahuja, Magnanti and Orlin 1993, section 3.5).
 func (c *Coupling) WithoutLoops(flowsMW table.Table, open func(area, t int) bool) table.Table {
-	flowsMW, due := mapped(flowsMW, slices.Clone), slices.Repeat([]bool{true}, c.Periods)
+	flowsMW, due := table.Each(flowsMW, slices.Clone), slices.Repeat([]bool{true}, c.Periods)
 	// A ramp may hold a loop in one period until that of the next has gone.
 	for pass := 0; slices.Contains(due, true) && pass < c.Periods; pass++ {
 		for t := range due {

@@ -31,7 +31,7 @@ func TestRemovingLoops(t *testing.T) {
 			c.change(coupling)
 		}
 		flowsMW := coupling.WithoutLoops(table.Of(4, 2, func(k, _ int) float64 { return c.flowsMW[k] }), func(area, _ int) bool { return area != 1 || c.name != "a network" })
-		if got := mapped(flowsMW, func(row []float64) float64 { return row[0] }); !near(got, c.wantMW) {
+		if got := table.Each(flowsMW, func(row []float64) float64 { return row[0] }); !near(got, c.wantMW) {
 			t.Errorf("%s: got %v", c.name, got)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
 	"gonum.org/v1/gonum/mat"
 
 	"tieline/internal/method/table"
@@ -79,14 +80,6 @@ func (c *Coupling) RealTies() []Tie {
 	return c.Ties
 }
 
-func mapped[T, U any](items []T, f func(T) U) (result []U) {
-	result = slices.Grow(result, len(items))
-	for _, item := range items {
-		result = append(result, f(item))
-	}
-	return result
-}
-
 // Describe takes in an area's Thevenin matrix, or one for each period, flattened. None stands for a single bus.
 func (c *Coupling) Describe(area int, thevenin []float64) error {
 	mesh := Mesh{Ends: c.Meshes[area].Ends, OneBus: len(thevenin) == 0}
@@ -125,11 +118,9 @@ func (c *Coupling) equivalent(area int, thevenin []float64) (Equivalent, error) 
 
 // centred takes the means of the rows and the columns out of a symmetric matrix.
 func centred(x table.Table) table.Table {
-	n, means, mean := float64(len(x)), make([]float64, len(x)), 0.0
-	for i := range x {
-		means[i] = x.Net(i) / n
-		mean += means[i] / n
-	}
+	n := float64(len(x))
+	means := table.Row(len(x), func(i int) float64 { return x.Net(i) / n })
+	mean := floats.Sum(means) / n
 	return x.Map(func(i, j int) float64 { return x[i][j] - means[i] - means[j] + mean })
 }
 

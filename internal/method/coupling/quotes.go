@@ -2,6 +2,7 @@ package coupling
 
 import (
 	"math"
+	"slices"
 
 	"gonum.org/v1/gonum/mat"
 
@@ -29,7 +30,7 @@ func (c *Coupling) FitToQuotes(prices, flowsMW table.Table, quotes func(area int
 	for area := range offered {
 		offered[area] = c.Rows(area, prices)
 	}
-	fitted := prices.Map(func(k, t int) float64 { return prices[k][t] })
+	fitted := table.Each(prices, slices.Clone)
 	c.each(c.Periods, func(t int) {
 		scatters, joined := make([]scatter, len(c.Ends)), make([]bool, len(c.Ties))
 		for area := range scatters {

@@ -84,3 +84,12 @@ func (m Table) Largest() (size float64) {
 
 // Clamp returns the number from low to high that is nearest to the value.
 func Clamp(value, low, high float64) float64 { return min(max(value, low), high) }
+
+// Each lists the value of a function for each item.
+func Each[T, U any](items []T, f func(T) U) (result []U) {
+	result = slices.Grow(result, len(items))
+	for _, item := range items {
+		result = append(result, f(item))
+	}
+	return result
+}
