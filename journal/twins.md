@@ -1,0 +1,62 @@
+# Twins
+
+**Problem.** Twelve integer-only engines at 40 s a call took 441 s in the median, and up to 850 s. Nearly all of their eleven calls
+went into finding prices, which needs no whole unit commitment.
+
+**Decision.** A convex model inside each area answers the rounds. To the coordinator that area is an ordinary quick one, until it
+confirms. Each engine then plans once for firm targets, and walls and redispatches close what it misses. The least possible wait is
+one call, 40 s.
+
+Unless a figure says otherwise, it is from a rehearsal of twelve full-size areas on a busy machine. A full call takes 40 s, a redispatch 4 s
+and a twin's round at least 0.25 s. The engine is the built-in dive behind bid steps. Gaps are proven, as a share of the cost. The design was
+tuned on seeds 10000 to 10018, while the pricing and the solvers were changing too, so only figures within one table or sentence compare.
+
+RESULTS
+
+## Firm targets on scarce days
+
+Ordinary days closed in one call and one or two redispatches from the first trial. Every difficulty came from scarce hours, in which
+every area is at the edge of what it can do.
+
+| Change | What it gained by itself |
+|---|---|
+| Walls yield where they contradict each other | As hard rows they sent the flows thousands of MW astray, and an intraday run on seed 10001 took 653 s. |
+| The twins first settle to within 2 MW, under doubling weights | Pricing stops on money, and left targets up to 820 MW outside a network's reach on seed 10009. That run went from 111 s to 70 s. It costs an ordinary day 1 to 4 s. |
+| The premium is 200 typical prices, plus only three of the hour's own | With thirty of its own, seeds 10003, 10006 and 10015 closed in one call, but at gaps of 0.26, 0.16 and 0.52%. With three they take two calls, and all end at 0.15%. |
+| Where walls contradict, only one area plans afresh | When all shared the last MW, several started a unit for it: 0.54% on seed 10006, against 0.10%. |
+| That area is one that missed its firm target | It has rounded a marginal unit down. I first chose among the others, since they had shown no limit, and got 0.26 and 0.54% on seeds 10003 and 10006, against 0.15%. Seed 10015 lost by it: 0.09% in three calls became 0.15% in two. |
+
+On eight areas of 192 quarter-hours, a premium of 10 typical prices gave the same gap as 200, and took one more redispatch.
+
+**Settling by redispatch failed.** After the firm call, eight rounds of ADMM at fixed commitments should have evened out the areas' prices.
+They narrowed the gaps of three small studies by 10 to 30%, widened a full-size one, and took 36 to 44 s. Commit ce92752c has it.
+
+## Correcting an approximate twin
+
+A probe gives one point of the engine's supply curve in each period, and one cost. The area's cost is then taken to be a multiple of
+the twin's, plus a price on each export, plus a constant. The constant makes a plan's residual its *regret*: how much worse it is than the
+corrected twin foretells.
+
+- **Scaling by cost** was my first guess, and was as good as any for twins whose costs are merely off: after one probe their prices were
+  within 1% on average. But a rule that keeps units running raises the cost and lowers the prices. There it scaled the twin by up to 1.48 the wrong
+  way, and three MPS studies of three still differed after five probes.
+- **Scaling by the median ratio of prices** cost the same on the first kind (0.003 to 0.03% over the best known), and passed the test on
+  four MPS studies of four, in two to five probes. It was kept.
+- **Counting a scarce hour at its full price** in that test let two scarce days stop after one probe, 0.14 and 0.15% dear. It was removed.
+
+Those MPS twins are far off, by 10 to 50% of the cost. Their final regret was 1.3 to 1.9% of the value traded, so they fall back to
+the engines. The threshold of 1% was chosen by eye: a run at 0.7% was 0.05% dearer than with the relaxation. No cure short of falling back was found.
+
+Corrections are not carried into the next run, which would save an intraday run about one probe.
+
+## Small areas
+
+With 15 to 99 units an area, firm targets were up to 5% dearer than the engines' own rounds, and up to 17% cheaper. On one study the engines
+alone found no agreement in 900 s. So after a gap of over 4% of the value traded the run does both, and keeps the cheaper. The twin proves the bound for
+both at the same prices, or the two gaps could not be compared: at the engines' own prices one gap was 111%.
+
+## What is left
+
+- Where ties with a reactance form loops, or beside a slow area without a twin, the ordinary pump confirms, with a redispatch in each round.
+- A twin's errors in quantity are corrected only through its prices.
+- A file is never taken for a relaxation, even if it is one.
