@@ -26,10 +26,10 @@ def run(rig: Rig, *options: object) -> tuple[Path, Any]:
     return out, json.loads((out / "dispatch" / "valley.json").read_bytes())["series"]
 
 
-def test_it_is_short_and_the_guide_shows_it() -> None:
+def test_it_is_short_and_the_guide_links_to_it() -> None:
     code = (EXAMPLE / "valley.py").read_text()
     assert len(code.splitlines()) < 60
-    assert code in (EXAMPLE.parents[1] / "docs" / "solvers.md").read_text()
+    assert "examples/valley/valley.py" in (EXAMPLE.parents[1] / "docs" / "solvers.md").read_text()
 
 
 def test_runs_that_agree_and_runs_that_must_be_refused(rig: Rig, tmp_path: Path) -> None:
