@@ -158,8 +158,10 @@ func (p *promises) filesBehind(g *group, version uint64) []string {
 	w := p.world
 	if g == w.coordinator {
 		base, _ := w.ledger().Base(ctx, version)
-		copied := len(base.Version.Salts) > 0 && proto.Size(base.Version.Salts[0]) == 0                // The first tie was frozen, and no end had it.
-		if len(base.Basis.GetGrid().GetTies()) == 0 || copied || base.Basis.GetCarried().GetRolled() { // A roll replaces the mark.
+		copied := len(base.Version.Salts) > 0 && proto.Size(base.Version.Salts[0]) == 0 // The first tie was frozen, and no end had it.
+		// A roll replaces the mark. The schedules without standing votes need no such exception.
+		unmarked := base.Basis.GetCarried().GetRolled() && slices.ContainsFunc(w.areas, func(g *group) bool { return g.givesVotes })
+		if len(base.Basis.GetGrid().GetTies()) == 0 || copied || unmarked {
 			return nil
 		}
 		return []string{"grid/" + gridContent(base.Basis.Grid)}
