@@ -180,7 +180,10 @@ func (a Area) Plan(ctx context.Context, number uint64) (uint64, []byte, error) {
 		return 0, nil, err
 	}
 	var plan *records.Prepared
-	if err := store.Read(ctx, a.Store, store.One(planKey(number), &plan)); err != nil {
+	if err = store.Read(ctx, a.Store, store.One(planKey(number), &plan)); err == nil && plan == nil {
+		plan, err = a.planPassedOver(ctx, number)
+	}
+	if err != nil {
 		return 0, nil, err
 	}
 	if plan == nil {

@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -470,6 +471,32 @@ func TestAVoteLasts96VersionsAndTheAreaCatchesUpFromTheArchive(t *testing.T) {
 	s.wantLatest(97, s.north) // With no vote left, it answers alone again.
 	s.bringBack(s.north)
 	s.wantAbsent(s.submit(mayHold(intraday(time.Minute))), time.Second)
+}
+
+func TestAnAreaThatReturnsWhileTheArchiveFailsKeepsItsPlans(t *testing.T) {
+	s := newVoting(t)
+	s.coordinator.shelf = shelf{}
+	s.kill(s.coordinator.leader())
+	s.lose(s.north)
+	s.runFor(2 * absentAfter)
+	for _, start := range []time.Time{evening, evening, midnight, midnight, midnight} {
+		s.wantAbsent(s.rollTo(start), time.Second, "north")
+	}
+	s.archiveAllButOne(s.coordinator)
+	files := maps.Clone(s.coordinator.shelf)
+	clear(s.coordinator.shelf)
+	s.bringBack(s.north)
+	s.wantLatest(6, s.north)
+	maps.Copy(s.coordinator.shelf, files)
+	planOf := func(version uint64) (plan []byte) {
+		s.must(func() (err error) { _, plan, err = s.gateway(s.north).Plan(ctx, version); return err })
+		return plan
+	}
+	for version, like := range map[uint64]uint64{2: 1, 3: 1, 4: 6, 5: 6} {
+		if !slices.Equal(planOf(version), planOf(like)) {
+			t.Errorf("version %d lacks the plan of version %d", version, like)
+		}
+	}
 }
 
 // A day has 96 slots here. Areas drop out and return at random, and leaders die, but no slot may be refused.
