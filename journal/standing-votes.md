@@ -79,3 +79,38 @@ gateways to the commit of the next run took 1.8 and 1.6 s. It has no archive, wh
 Its random schedules check at each commit that an absent area has a confirmed plan for those flows on its disk, that the vote is in date and
 unrevoked, and that the flows fit. They catch six planted bugs. They first missed a restore that skips only one number, and now have a case in which
 the only witness of some versions is lost. They found no broken promise in the protocol, and one panic in the method, where a cold run started over after its quotes.
+
+## A second reader
+
+A reader who had written none of this tried it on real processes, with three or four areas of up to 40 units. A thread kept asking every gateway for the
+latest version. Versions of pglib-uc areas went to a checker that shares no code with Tieline, and rolled ones were first joined into one long horizon.
+
+**What held.** No read of about 4,000 was stale, and no absent area's flow moved.
+
+| Attempt | Result |
+|---|---|
+| Nine rounds with three replicas: two or three gateways killed or paused during overlapping runs, with revocations and returns at about 15 s | 46 valid versions, none on a revoked vote. When a replica of the coordinator was killed too, one absence took 31 s to declare. |
+| Two absent neighbours and a held area across a roll, with stores, losses and shared limits. A timetable across one. | Valid over 96 and 72 joined hours. |
+| Eight more rolls, four with neighbours that had not opted in | All committed. A ninth, with a horizon of one day and nine units an area, was refused: the neighbour could not meet the tail's first period. |
+| Expiry, and a return after 96 mostly archived versions | The 97th was refused. The area had voted again after 1.3 s. |
+| Restores of the coordinator, of an absent area, and of the coordinator with a present area | No version was lost. The last gave up 93 numbers. |
+| Five revisions that raced a vote, each followed by an absence | Each version had a plan for the new file. |
+| `frozen_gap_bound` against `tieline central` with those ties fixed, without improving | True gaps of 26 to 52, under bounds of 3,810 to 5,090. |
+
+**What broke, and is fixed.**
+
+- `tieline outage` failed in an area that was cut off, unless it was given a date. It asked for the latest version.
+- An LP or MPS model with data for the tail never confirmed one. Its later variables are series of their own until a roll reaches them.
+- A private plan rewrote the periods before the change: always for PyPSA and LP areas, and otherwise if a unit tripped ahead of the clock from above its shut-down limit.
+- An area that returned while the coordinator's archive failed never served its plans for the archived versions. That takes a `keep` below 97.
+- `check` rejected a kept period that an absent area had planned again. It now judges that plan from the first period that differs.
+- `status` showed votes that a restore had ended, and 98 versions left in an area that was cut off. A run that dropped a scenario did not say that an absent area had kept it.
+
+**Changed tests.**
+
+| Change | Verdict |
+|---|---|
+| The overtaking run's shorter deadline in `TestTwoPublishingRunsOverlap` | As strict. With the later deadline that run rightly waits its turn, by an older rule. |
+| `filesBehind` skips the grid after a roll | Weaker, for the timetable's schedules. It now does so only with standing votes. |
+| The simulator's exceptions for held plans and for refusals | As strict without standing votes. With them its random schedules excuse any refusal for an area out of reach, so only the stories show that a covered run commits. |
+| The fault harness's `noVoteCovers` | As strict without standing votes. It finds revocation and expiry in the record, and excuses unfit flows only under another scenario. |
