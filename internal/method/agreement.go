@@ -1,6 +1,7 @@
 package method
 
 import (
+	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -105,7 +106,9 @@ func (r *Run) hasAgreed() bool { return r.canPublish() || r.Best != nil && r.Bes
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
 	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.provenGap(), Prices: r.tiePrices(), WarmStart: r.warmStart()}
-	result.NoGapBound = r.noGapBound()
+	if result.NoGapBound = r.noGapBound(); math.IsInf(r.Best.Score, 1) { // See priceWithoutTwins.
+		result.NoGapBound = "the twins that found its flows are only approximate"
+	}
 	result.WideGap = r.gapIsWide() && result.NoGapBound == ""
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]

@@ -28,9 +28,9 @@ type twin struct {
 }
 
 const (
-	// As shares of the value traded: the regret at which an approximate twin is no longer believed, and the proven gap
-	// at which firm targets have cost more than a slow engine's calls would.
-	mostRegret, mostFirmGap = 0.01, 0.04
+	// As shares of the value traded: the regret at which an approximate twin is doubted, and the proven gap at which firm
+	// targets may have been dear. Whole units alone cause a regret of over 1% on a scarce day.
+	mostRegret, mostFirmGap = 0.02, 0.04
 	// A run without twins takes about so many calls.
 	callsWithoutTwins = 12
 )
@@ -91,7 +91,7 @@ func (r *Run) addressTwin(a *area, task *pb.Task) {
 // twinsHaveMisled reports whether the engines' plans are much dearer than their twins foretold, and then starts the run over.
 func twinsHaveMisled(b *branch) bool {
 	r := b.run
-	if !slices.ContainsFunc(r.Twins, twin.approximate) || holding(b) || r.Best != nil && !r.Best.Held || r.within(b.Market.gap(), mostRegret) {
+	if !slices.ContainsFunc(r.Twins, twin.approximate) || holding(b) || r.Best != nil && !r.Best.Held || r.within(b.Market.gap(), 2*mostRegret) {
 		return false
 	}
 	r.forgetTwins()
@@ -121,12 +121,14 @@ func (r *Run) forgetTwins() {
 
 // firmTargetsWereDear reports whether the engines may find a much cheaper agreement by themselves, as in small areas.
 func firmTargetsWereDear(b *branch) bool {
-	r, most := b.run, mostFirmGap
+	r, most, doubted := b.run, mostFirmGap, slices.ContainsFunc(b.run.Twins, twin.approximate)
 	needed := callsWithoutTwins * slices.MaxFunc(r.Twins, func(s, t twin) int { return cmp.Compare(s.Call, t.Call) }).Call
 	if needed < r.Settings.SlowAreas.LongCall {
 		most = 0
+	} else if doubted {
+		most = mostRegret
 	}
-	return onlyTwins(b) && !goodEnough(b) && !r.within(r.Best.GapBound, most) && !r.Budget.userTimeEndsIn(needed) && needed < r.Budget.spare()
+	return b.isMain() && (doubted || onlyTwins(b)) && !goodEnough(b) && !r.within(r.Best.GapBound, most) && !r.Budget.userTimeEndsIn(needed) && needed < r.Budget.spare()
 }
 
 // onlyTwins reports whether no area has units to fix, so that every attempt would be the same.
@@ -150,6 +152,9 @@ func priceWithoutTwins(b *branch) stage {
 	r, next := b.run, returnToPricing(b)
 	for _, a := range b.Market.chosen(r.twinned) {
 		a.IntegerOnly = true // Every engine can plan, and its answer says what else it can do.
+	}
+	if r.Best != nil && slices.ContainsFunc(r.Twins, twin.approximate) { // Its gap is only an estimate, so it is the last resort.
+		r.Best.Score = math.Inf(1)
 	}
 	r.dropTwins()
 	b.Market.forgetStates()
