@@ -101,3 +101,6 @@ On `case3022_goc` a call now takes about 1 s, and the first-order method 0.15 s,
 
 A dive went over to the dispatch once 24 units or fewer were free. With reservoirs such a solve took up to 2.8 s, against 0.06 s here. Without that rule, RTS-GMLC's winter day
 rehearses in 42 s, and in 46 s with reactances. Its slowest call fell from 20 s to 6 s. The dispatch now also counts its pivots as work, which had cost 53 to 262 ns a unit.
+
+On a cluster that shared its four cores, the day with reactances still took 103 s. With a quarter of the work for a small fleet's call, and the cores to itself, it took 47 s at a gap of 3.0%, and 34 s
+at 3.5% without reactances. Neither run went on to improve. Rehearsed costs differed by up to 1.6% between allowances, and the smallest allowance gave the dearest.

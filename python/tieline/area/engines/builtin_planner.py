@@ -40,7 +40,7 @@ class DivingPlanner:
         self._solver = BackedRelaxation(self._problem)
         self._dispatcher: Solver | None = None
         if problem.size >= _MOST_UNIT_PERIODS_BY_COLUMNS:  # No round waits for an engine's call.
-            work = settings.work_of_smaller_areas * settings.patient_work
+            work = settings.work_of_whole_plans * settings.patient_work
             self._settings = replace(settings, patient_work=work)
 
     def plan(self, bids: Bids, time_limit_s: float, start: WholePlan | None = None) -> WholePlan:

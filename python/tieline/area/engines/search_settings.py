@@ -64,7 +64,8 @@ class SearchSettings:
     last_search_at: float = 2
     shortfall_at: float = 6  # from this multiple it takes a rounding that leaves it short
     work_of_later_tries: float = 2
-    work_of_smaller_areas: float = 8
+    work_of_smaller_areas: float = 2
+    work_of_whole_plans: float = 8  # for the stand-in of an engine that only takes bids
     # So has a dive in a large network, whose pockets need their units decided one by one.
     work_of_large_networks: float = 10
 
