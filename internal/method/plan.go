@@ -100,7 +100,7 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		m.temper(a, asked)
 	}
 	if a.ByRounds && a.Known {
-		m.learnByRounds(a, earlier, asked, int(b.run.Solves[a.Index]))
+		m.learnByRounds(a, earlier, asked, b.run.ownRounds(a))
 	} else {
 		a.Curve, a.OffMW = a.Latest, nil
 	}

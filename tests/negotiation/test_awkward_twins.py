@@ -25,6 +25,18 @@ def test_a_twin_that_is_short_is_given_up(limit_mw, negotiator, tmp_path):
     assert excess_cost(misled, play(misled, negotiator, slow="b", engines="b")) < 2e-3
 
 
+@pytest.mark.parametrize("factor", [0, 1e-3, 1e4])
+def test_twins_in_the_wrong_money_cost_none(factor, negotiator, tmp_path_factory):
+    def excess(twin_at):
+        prices = {"a": 20, "b": 30, "c": 24}
+        areas = {a: area(DEMAND_MW, unit(1000, p), twin=twin_at(p)) for a, p in prices.items()}
+        day = study(tmp_path_factory.mktemp("day"), ["ab", "bc"], 300, **areas)
+        return excess_cost(day, play(day, negotiator, slow="abc", engines="abc"))
+
+    misled = excess(lambda price: {"thermal_generators": {"g0": unit(1000, factor * price)}})
+    assert misled < excess(lambda _: None) + 1e-4
+
+
 def test_a_slow_area_gains_a_twin_while_its_flows_may_stay(negotiator, tmp_path_factory):
     def day(more_mw, **twin):
         a = area([mw + more_mw for mw in DEMAND_MW], unit(2000, 20))
