@@ -73,7 +73,7 @@ def write_study(folder: Path) -> Path:
         files[f"scenarios/{scenario}/grid.json"] = {"ties": loop}
         files[f"scenarios/{scenario}/areas/north.json"] = consent | {"network": placed}
         files[f"scenarios/{scenario}/areas/middle.json"] = consent
-    wide = ties["upper-tie"] | {"limit_mw": 200}
+    wide = ties["upper-tie"] | {"limit_mw": 400}
     files[f"scenarios/{TRANSIT}/grid.json"] = {"ties": {"upper-tie": wide, LOOP_TIE: wide}}
     files[f"scenarios/{TRANSIT}/areas/north.json"] = {"network": placed}
     files[f"scenarios/{TRANSIT}/areas/middle.json"] = {
