@@ -44,3 +44,13 @@ Switching off HiGHS's heuristics and probing saved about a third of its time, wh
 - A pocket that outside units can relieve a little is not found. Three areas of the ordinary day keep residuals of 80,000 to 130,000, of which pockets prove at most 25,000.
 - One pocket of seven units with minimum times of 60 periods was unsolved after 12 s. The search has a time limit, so its result can depend on the machine.
 - An area with priced overloads has no pockets, and the first-order method's dives do not use them.
+
+## Unseen seeds
+
+**None reached 0.1% at its first agreement.** An independent checker accepted all three.
+
+| Study | Seconds on the simulated clock | Slowest call, s | Gap |
+|---|---|---|---|
+| 10 areas with every feature, scarce, seed 8141 | 41 | 3.9 | 0.51% |
+| The same, solar, seed 8142 | 25 | 2.7 | 0.32% |
+| 12 areas of 1,000 buses, seed 8143 | 34 | 4.0 | 0.17% |
