@@ -66,3 +66,17 @@ The finer ranking of plans is still unmeasured.
 Twelve engines took 400 to 440 s on four ordinary days. Beside one area at 40 s, six cold runs took 82, 84, 86, 117, 143 and 397 s, so the target of 90 s is missed. Beside one engine,
 the intraday median was 69 s. The rule for keeping flows beside a slow area was found on three of these seeds, and then checked on the eleven above.
 Of 386 feasible runs of the differential check, none was refused or had a false bound, and one reached its limit of 10 s of processor time.
+
+## What refactoring alone can save
+
+A second reading of the whole package looked for code that could go without changing any result. It found about twenty lines, mostly repeated
+questions about areas and tables. Every task, agreement and refusal in the package's tests was hashed before and after, and all 438,744 were the same.
+So a much smaller method must compute something else. These ideas were rejected on reading, and not built:
+
+| Idea | Why not |
+|---|---|
+| A library's factorisations in the clearing | They would round differently, and would give up on rows that depend on each other. The loop law and the fitted prices use gonum already. |
+| One rule for taking in an answer while pricing, fixing and settling | The three differ in their steps, tempering and secants, so the shared part is three lines. |
+| One stage for confirming and closing | They share only the form of their task. |
+| One list of improving attempts | Moves and trades already share `startAttempt` and its clock. Relief and the retry without twins have other limits of time, so results would change. |
+| Merging `CalmTolerance` with `EstimateTolerance`, and `Softening` with `Stiffening` | The ablations or tests set one of each pair without the other. |

@@ -90,6 +90,8 @@ func (r *Run) within(gap, share float64) bool {
 	return gap-r.Equilibrium.SlowGap-r.Equilibrium.unavoidable() <= share*r.Equilibrium.ValueTraded
 }
 
+func (r *Run) narrow(gap float64) bool { return r.within(gap, r.Settings.Improve.NarrowGap) }
+
 // A run whose gap is wide keeps its best agreement and goes on making attempts. The rest of this file says for how long.
 // journal/improving.md has the measurements.
 

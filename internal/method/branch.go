@@ -166,7 +166,7 @@ func (b *branch) ask(taskFor func(*area) *pb.Task) {
 }
 
 func (b *branch) open(a *area, task *pb.Task, round uint32) {
-	task.FromState, task.TypicalPrice = a.State, cmp.Or(task.TypicalPrice, b.Market.TypicalPrice)
+	task.FromState, task.TypicalPrice = cmp.Or(task.FromState, a.State), cmp.Or(task.TypicalPrice, b.Market.TypicalPrice)
 	if searches(task) || a.IntegerOnly {
 		task.SearchSeconds = b.run.Budget.searchSeconds(a.Index)
 	}

@@ -92,7 +92,7 @@ func (b *branch) concludeProof() {
 func (p *pricing) suspectsNoAgreement(b *branch, converged bool) bool {
 	m := b.Market
 	hopeless := m.pricesExceed(m.settings.Price.HopelessPrices) && m.largestPrice() > 10*b.run.SlowCalls.ProvenAt
-	if converged || !m.every(called) {
+	if converged || m.some(standIn) {
 		return converged && m.short() || !converged && hopeless
 	}
 	stalled := p.Stalls >= 2 && (m.pricesExceed(stalledPrices) || p.Rounds >= stalledRounds)
@@ -111,7 +111,7 @@ func askForCertificate(b *branch) {
 	// A limit whose price runs away takes with it the ties on which it weighs only a little.
 	tolled := make([]bool, m.coupling.Periods)
 	for t := range tolled {
-		tolled[t] = slices.ContainsFunc(tolls, func(row []float64) bool { return math.Abs(row[t]) > ordinary })
+		tolled[t] = tolls.Exceeds(t, ordinary)
 	}
 	askAlong(b, prices.Map(func(k, t int) float64 {
 		if tolled[t] || k < ties && math.Abs(prices[k][t]) > ordinary {
@@ -157,12 +157,12 @@ func (p *pump) unbalancedZones(b *branch) table.Table {
 	excessesMW := m.coupling.ExcessesMW(m.FlowsMW)
 	blocked := m.coupling.Tolls(excessesMW.Map(func(l, t int) float64 { return max(excessesMW[l][t]+toleratedMW, 0) }))
 	for t, misses := range p.Misses {
-		closed := m.every(confirmed) && !slices.ContainsFunc(mismatchesMW, func(row []float64) bool { return math.Abs(row[t]) > exactMW })
+		closed := m.every(confirmed) && !mismatchesMW.Exceeds(t, exactMW)
 		if closed || 2*misses < slices.Max(p.Misses) {
 			continue
 		}
 		sign, passable := math.Copysign(1, p.Pushes.Net(t)), free[t]
-		if slices.ContainsFunc(m.Areas, func(a *area) bool { return a.shortIn(t) }) {
+		if m.shortIn(t) {
 			sign = -1
 		}
 		if b.Attempt.Number%2 == 1 { // Every other attempt allows for networks that cannot pass it.

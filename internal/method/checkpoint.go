@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -230,7 +229,7 @@ func (r *Run) refill(m *market, withPlans bool) {
 			a.BoundMultipliers = r.Coupling.Rows(a.Index, r.Equilibrium.Prices)
 		}
 	}
-	if !withPlans && !slices.ContainsFunc(m.Areas, func(a *area) bool { return a.Penalty.Net == nil }) {
+	if !withPlans && !m.some(func(a *area) bool { return a.Penalty.Net == nil }) {
 		m.clear()
 	}
 }

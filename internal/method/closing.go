@@ -114,14 +114,14 @@ func (c *closing) hasStalled(m *market, nextMW table.Table) bool {
 	const fallingShare, mostStalls, leastMove = 0.7, 3, 0.05
 	mismatchesMW := m.mismatchesMW()
 	for t := range c.Misses {
-		if slices.ContainsFunc(mismatchesMW, func(row []float64) bool { return math.Abs(row[t]) > 2*firmMW }) {
+		if mismatchesMW.Exceeds(t, 2*firmMW) {
 			c.Misses[t]++
 		}
 	}
 	if c.Stalls++; openMW(m) < fallingShare*c.LeastMW {
 		c.LeastMW, c.Stalls = openMW(m), 0
 	}
-	movedMW := nextMW.Map(func(k, t int) float64 { return nextMW[k][t] - m.FlowsMW[k][t] }).Largest()
+	movedMW := nextMW.Minus(m.FlowsMW).Largest()
 	return c.Stalls >= mostStalls || c.EngineRounds > 1 && movedMW < leastMove*(mismatchesMW.Largest()-toleratedMW) || c.Walls.yielder(m, nextMW, nil) != nil
 }
 
@@ -168,15 +168,12 @@ func (c *closing) task(b *branch, a *area) *pb.Task {
 	task := &pb.ConfirmTask{
 		TargetsMw: a.Terms.ExportsMW.Flatten(), Multipliers: converged.Flatten(), Premiums: premiums.Flatten(),
 		MarginPeriods: margins[min(2*c.Calls, len(margins)-1)], Seed: uint32(c.Calls), Thorough: c.Calls > 0,
-		Exact: b.run.twinned(a) && (c.Afresh[a.Index] || slices.Contains(a.Shortfall, true)),
+		Exact: b.run.twinned(a) && (c.Afresh[a.Index] || a.short()),
 	}
 	if c.Afresh[a.Index] {
 		c.Afresh[a.Index] = false
 	}
-	if b.Attempt.FromBase[a.Index] {
-		startFromBase(b, a, task)
-	}
-	return &pb.Task{Kind: &pb.Task_Confirm{Confirm: task}}
+	return b.confirmTask(a, task)
 }
 
 func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {

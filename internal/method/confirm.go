@@ -3,7 +3,6 @@ package method
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/table"
@@ -94,7 +93,7 @@ func (c *confirming) nearlyClosedRoundSlowArea(b *branch) bool {
 	waiting := func(a *area) bool {
 		return a.Pinned && !a.Confirmed && c.PinnedCalls[a.Index] < m.settings.Time.LaterCalls
 	}
-	return b.run.Best == nil && slices.ContainsFunc(m.Areas, waiting) && m.mismatchMW() <= 2*toleratedMW
+	return b.run.Best == nil && m.some(waiting) && m.mismatchMW() <= 2*toleratedMW
 }
 
 func confirmed(a *area) bool { return a.Confirmed }
@@ -126,10 +125,7 @@ func (c *confirming) task(b *branch, a *area) *pb.Task {
 		MarginPeriods: s.MarginPeriods[try%len(s.MarginPeriods)], Seed: uint32(try), Thorough: b.StageRounds >= s.StrictRounds,
 		Exact: (b.StageRounds+1)%s.StrictRounds == 0 && !b.run.Budget.hurried(),
 	}
-	if b.Attempt.FromBase[a.Index] {
-		startFromBase(b, a, task)
-	}
-	return &pb.Task{Kind: &pb.Task_Confirm{Confirm: task}}
+	return b.confirmTask(a, task)
 }
 
 // offer returns the multipliers and the premiums under which the area is to confirm.
@@ -141,7 +137,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 	r, s := b.run, b.run.Settings.Confirm
 	converged, latest := r.Equilibrium.Market.Areas[a.Index].Curve.Multipliers, b.tempered(a)
 	least, negligible := math.Pow(r.Settings.SlowAreas.Premium, float64(c.PinnedCalls[a.Index])), 0.0
-	if c.MismatchMW > exactMW || !slices.ContainsFunc(b.Market.Areas, integerOnly) && !b.Attempt.Relieved { // Otherwise there is no mismatch yet, and the area is meant to make one.
+	if c.MismatchMW > exactMW || !b.Market.some(integerOnly) && !b.Attempt.Relieved { // Otherwise there is no mismatch yet, and the area is meant to make one.
 		negligible = s.NegligibleShare * r.Equilibrium.ValueTraded / max(c.MismatchMW, toleratedMW)
 		if a.IntegerOnly && a.Pinned { // A lesser premium would leave misses that are within the engine's own tolerance.
 			negligible *= r.Settings.SlowAreas.Premium

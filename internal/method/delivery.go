@@ -48,7 +48,7 @@ func (b *branch) deliverable(m *market, scheduleMW table.Table) bool {
 	}
 	b.askToCheckLines(m, flowsMW, doubtsMW)
 	return len(b.Calls) == 0 && !fails(func(t int) bool {
-		return !b.Market.every(func(a *area) bool { return len(a.Lines.Overloaded) == 0 || !a.Lines.Overloaded[t] })
+		return b.Market.some(func(a *area) bool { return len(a.Lines.Overloaded) > 0 && a.Lines.Overloaded[t] })
 	})
 }
 
@@ -98,11 +98,8 @@ func (b *branch) askToCheckLines(m *market, flowsMW table.Table, doubtsMW []floa
 			return nil
 		}
 		a.Lines = lineCheck{State: state, ExportsMW: exportsMW}
-		return &pb.Task{Kind: &pb.Task_Check{Check: &pb.CheckTask{ExportsMw: exportsMW.Flatten(), MarginsMw: doubtsMW}}}
+		return &pb.Task{FromState: state, Kind: &pb.Task_Check{Check: &pb.CheckTask{ExportsMw: exportsMW.Flatten(), MarginsMw: doubtsMW}}}
 	})
-	for i, open := range b.Calls {
-		open.Task.task.FromState = b.Market.Areas[i].Lines.State
-	}
 }
 
 // reroute is for ties with a reactance. The pump takes market flows as they came, so its flows may be too far from the loop law. Mostly

@@ -2,9 +2,9 @@ package method
 
 import (
 	"math"
-	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
 )
 
 // fixing has the areas fix their units on or off in rungs, the largest first. After each rung they price
@@ -86,7 +86,7 @@ func (f *fixing) worthRepricing(b *branch, unrest float64) bool {
 	}
 	if hasRoom(b) {
 		const imbalanceShare = 0.3 // Roughly so much of it is lost if it is left to confirming.
-		if tolerance = s.CalmTolerance * float64(1+f.Repriced); r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap) || r.Budget.lastRound() > r.Settings.SlowAreas.BriefCall {
+		if tolerance = s.CalmTolerance * float64(1+f.Repriced); r.narrow(b.Market.optimalityResidual()) || r.Budget.lastRound() > r.Settings.SlowAreas.BriefCall {
 			tolerance *= r.Settings.Price.MostLeniency
 		}
 		unrest = max(unrest, imbalanceShare*b.Market.imbalance()/r.Equilibrium.ValueTraded)
@@ -123,7 +123,7 @@ func (f *fixing) worthPolishing(b *branch) bool {
 	// The residuals cannot show a gain while the flows are far apart.
 	pays = pays || b.Market.primalResidual() > r.Equilibrium.ValueTraded/2
 	return pays && b.Attempt.Move == nil && f.Polished < s.PolishRounds && !r.Budget.late() && r.Budget.affords(s.RoundsPerRepricing) &&
-		!r.within(b.Market.optimalityResidual(), r.Settings.Improve.NarrowGap)
+		!r.narrow(b.Market.optimalityResidual())
 }
 
 func (f *fixing) task(b *branch, a *area) *pb.Task {
@@ -146,7 +146,7 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 		task.Share = float64(f.Rung-f.RungBelow) / float64(len(s.RungsMW)+1-f.RungBelow)
 		if f.Turns.Taken > 0 {
 			task.Rounding = f.Turns.Rounding
-		} else if move == nil && f.RungBelow > 0 && slices.Contains(a.Shortfall, true) && f.RungBelow <= len(s.RungsMW)/4 { // No price has mended its first rungs, so it decides afresh.
+		} else if move == nil && f.RungBelow > 0 && a.short() && f.RungBelow <= len(s.RungsMW)/4 { // No price has mended its first rungs, so it decides afresh.
 			task.Release, task.Seed = true, task.Seed+uint32(f.Rung)
 		}
 	}
@@ -158,10 +158,7 @@ func (f *fixing) task(b *branch, a *area) *pb.Task {
 // unitScale shrinks the rungs in a study whose ties are far smaller than a real grid's. The units' own
 // sizes are private.
 func (m *market) unitScale() float64 {
-	var capacitiesMW []float64
-	for _, a := range m.Areas {
-		capacitiesMW = append(capacitiesMW, a.CapacityMW)
-	}
+	capacitiesMW := table.Each(m.Areas, func(a *area) float64 { return a.CapacityMW })
 	return min(1, median(capacitiesMW)/m.settings.Fix.RungsMW[0])
 }
 

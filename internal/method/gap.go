@@ -56,7 +56,7 @@ func isLargeShare(residual, sum float64, areas int) bool {
 // tightensBounds asks the areas that have a large share of a wide gap, once each. It reports whether it has opened a round.
 func (b *branch) tightensBounds(m *market) bool {
 	r, e, sum := b.run, b.run.Equilibrium, m.optimalityResidual()
-	if !b.isMain() || r.Budget.late() || r.Budget.roundsAreLong() || r.within(sum, r.Settings.Improve.NarrowGap) || sum <= r.Settings.Improve.GoodEnoughMoney {
+	if !b.isMain() || r.Budget.late() || r.Budget.roundsAreLong() || r.narrow(sum) || sum <= r.Settings.Improve.GoodEnoughMoney {
 		return false
 	}
 	b.askAside(func(a *area) *pb.Task {

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/method/table"
 )
 
 // A held area keeps its plan of the base version, because its solver is down. The limits of its ties
@@ -32,7 +31,7 @@ func (b *branch) answerForHeldAreas() {
 		if open := b.Calls[a.Index]; open != nil && b.run.isHeld(a.Index) {
 			delete(b.Calls, a.Index)
 			// Any multipliers fit exports that cannot change, so they stay as they are.
-			exportsMW := b.run.withHeldFlows(a, table.Zeros(len(a.Ends), b.run.Coupling.Periods).Flatten())
+			exportsMW := b.run.withHeldFlows(a, make([]float64, len(a.Ends)*b.run.Coupling.Periods))
 			multipliers := make([]float64, len(exportsMW))
 			copy(multipliers, a.Curve.Multipliers.Flatten())
 			a.Residual = 0

@@ -29,7 +29,7 @@ func (r *Run) allowedGap() float64 {
 
 // worthwhileSaving is larger where a move takes another call to a slow area. No search would spend one on less.
 func (r *Run) worthwhileSaving() float64 {
-	if r.Budget.anySlow() && !slices.ContainsFunc(r.Equilibrium.Market.Areas, integerOnly) {
+	if r.Budget.anySlow() && !r.Equilibrium.Market.some(integerOnly) {
 		return max(r.Settings.Warm.WorthwhileSaving, r.Settings.Improve.WideGap) * r.Equilibrium.ValueTraded
 	}
 	return r.Settings.Warm.WorthwhileSaving * r.Equilibrium.ValueTraded
@@ -177,14 +177,17 @@ func confirmBaseFlows(b *branch) stage {
 	return startConfirming(b)
 }
 
-// startFromBase completes an area's first task at the base version's flows.
-func startFromBase(b *branch, a *area, task *pb.ConfirmTask) {
-	delete(b.Attempt.FromBase, a.Index)
-	task.FromBase, task.BoundMultipliers = true, a.BoundMultipliers.Flatten()
-	if holding(b) {
+// confirmTask completes a task. An area's first one at the base version's flows starts from that version's unit commitment.
+func (b *branch) confirmTask(a *area, task *pb.ConfirmTask) *pb.Task {
+	if b.Attempt.FromBase[a.Index] {
+		delete(b.Attempt.FromBase, a.Index)
+		task.FromBase, task.BoundMultipliers = true, a.BoundMultipliers.Flatten()
+	}
+	if task.FromBase && holding(b) {
 		share := b.run.Settings.Warm.TrialPremium / 2
 		task.TrialPremiums = table.Each(task.Multipliers, func(x float64) float64 { return share * (b.Market.TypicalPrice + math.Abs(x)) })
 	}
+	return &pb.Task{Kind: &pb.Task_Confirm{Confirm: task}}
 }
 
 func holding(b *branch) bool { return b.Attempt.Holding }

@@ -202,15 +202,22 @@ func (m *market) readPoint(a *area, exportsMW, multipliers []float64) point {
 
 func (m *market) isFree(k, t int) bool { return m.coupling.Ties[k].IsFree(m.FlowsMW[k], t) }
 
-func (a *area) shortIn(t int) bool { return len(a.Shortfall) > 0 && a.Shortfall[t] }
+func (m *market) some(holds func(*area) bool) bool { return slices.ContainsFunc(m.Areas, holds) }
 
 func (m *market) every(holds func(*area) bool) bool {
-	return !slices.ContainsFunc(m.Areas, func(a *area) bool { return !holds(a) })
+	return !m.some(func(a *area) bool { return !holds(a) })
 }
 
-// short reports whether some area has a shortfall.
-func (m *market) short() bool {
-	return slices.ContainsFunc(m.Areas, func(a *area) bool { return slices.Contains(a.Shortfall, true) })
+// short reports a shortfall in any period, and shortIn in one. A market has those of all its areas.
+func (a *area) short() bool          { return slices.Contains(a.Shortfall, true) }
+func (a *area) shortIn(t int) bool   { return len(a.Shortfall) > 0 && a.Shortfall[t] }
+func (m *market) short() bool        { return m.some((*area).short) }
+func (m *market) shortIn(t int) bool { return m.some(func(a *area) bool { return a.shortIn(t) }) }
+
+// ends returns the area whose export a tie's flow is, and then the other.
+func (m *market) ends(k int) (from, to *area) {
+	sides := m.coupling.Ties[k].Sides
+	return m.Areas[sides[0].Area], m.Areas[sides[1].Area]
 }
 
 // neighbour returns the area at the other end of one of an area's ties, and which of its ends that is.

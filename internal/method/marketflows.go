@@ -7,7 +7,6 @@ import (
 	"gonum.org/v1/gonum/floats"
 
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -37,11 +36,6 @@ func (a *area) withNetOf(exportsMW table.Table, netMW func(t int) float64) table
 // steers reports whether the area's dispatch can change its market flows.
 func (m *market) steers(a *area) bool { return a.meshed() && !m.coupling.Meshes[a.Index].OneBus }
 
-// joinsNetworks reports whether both ends of a tie steer.
-func (m *market) joinsNetworks(tie coupling.Tie) bool {
-	return m.steers(m.Areas[tie.Sides[0].Area]) && m.steers(m.Areas[tie.Sides[1].Area])
-}
-
 // lawfulPrices are the proving prices in a grid with loops, where the prices on an area's ties may truly
 // differ. An area's split between its ties costs nothing until a line is full, so any error in those
 // differences would lower its bound by much. So the market is cleared with nearly flat curves for the split.
@@ -49,7 +43,7 @@ func (m *market) lawfulPrices() table.Table {
 	s := m.settings.Kirchhoff
 	for _, a := range m.Areas {
 		a.Curve = a.Latest
-		a.Penalty.Split = table.Table{a.Penalty.Split}.Map(func(_, t int) float64 { return s.ProvingSplit * a.Penalty.Split[t] })[0]
+		a.Penalty.Split = table.Each(a.Penalty.Split, func(weight float64) float64 { return s.ProvingSplit * weight })
 	}
 	// Flatter curves would lose accuracy. Each clearing from the last one's split does as much as they would.
 	for range s.ProvingClearings {
@@ -79,7 +73,7 @@ func (m *market) tradedMW(a *area, t int) float64 {
 func (m *market) stillSteering(rounds, failed int) bool {
 	s := m.settings.Kirchhoff
 	nearMW := s.StuckMW / math.Pow(4, float64(failed))
-	return rounds < s.SettleRounds && !m.every(func(a *area) bool { return a.StandIn || !m.steers(a) || a.within(nearMW) })
+	return rounds < s.SettleRounds && m.some(func(a *area) bool { return called(a) && m.steers(a) && !a.within(nearMW) })
 }
 
 func (a *area) meets(rows, t int) bool {
@@ -116,7 +110,7 @@ func (m *market) firmWhereStuck(a *area, wasMW, movedMW table.Table) {
 // price a hundred times as high, and units that are fixed without it leave no way to close them.
 func (p *pricing) straining(b *branch) bool {
 	return p.Rounds < b.run.Settings.Kirchhoff.StrainingRounds && !b.run.Budget.hurried() &&
-		!b.Market.every(func(a *area) bool { return a.StandIn || !a.Straining })
+		b.Market.some(func(a *area) bool { return called(a) && a.Straining })
 }
 
 // surveying comes first in a run whose ties have reactances. Each area that a loop may pass through tells

@@ -2,6 +2,7 @@ package method
 
 import (
 	"math"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/method/book"
@@ -80,8 +81,8 @@ func (b *branch) clearedBook(offeredMW []table.Table, t int, rangeMW func(k int)
 		}
 	}
 	excessesMW := m.coupling.ExcessesMW(b.run.Best.FlowsMW)
-	for k, tie := range m.coupling.Ties {
-		flowMW, from, to := m.FlowsMW[k][t], m.Areas[tie.Sides[0].Area], m.Areas[tie.Sides[1].Area]
+	for k, flowMW := range m.FlowsMW.Column(t) {
+		from, to := m.ends(k)
 		reachMW := 2 * from.CapacityMW // This binds only on a tie without a practical limit.
 		if from.StandIn || to.StandIn || m.coupling.IsLimited(k, t, excessesMW) {
 			reachMW = 0
@@ -122,7 +123,7 @@ func (b *branch) netBids(a *area, offeredMW []table.Table) *pb.NetBids {
 // at a time, as far as the ramps to the next and the last allow.
 func (b *branch) adoptTrades(offeredMW []table.Table) {
 	r, m := b.run, b.Market
-	m.FlowsMW = table.Unflatten(m.FlowsMW.Flatten(), len(m.FlowsMW), r.Coupling.Periods) // Other markets share the old table.
+	m.FlowsMW = table.Each(m.FlowsMW, slices.Clone) // Other markets share the old table.
 	for n := range r.Settings.Offers.Sweeps * r.Coupling.Periods {
 		t := n % r.Coupling.Periods
 		for k, tie := range b.clearedBook(offeredMW, t, func(k int) (low, high float64) { return r.Coupling.Ties[k].RangeMW(m.FlowsMW[k], t) }).Ties {

@@ -113,12 +113,11 @@ func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 // would respond to its exports.
 func (m *market) planTerms(a *area) *pb.Terms {
 	s := m.settings.SlowAreas
-	multipliers := a.Terms.Multipliers
+	multipliers, stiffness := a.Terms.Multipliers, 1.0
+	if !a.Known {
+		stiffness = s.FirstSoftening
+	}
 	weight := func(slope float64, t int) float64 {
-		stiffness := 1.0
-		if !a.Known {
-			stiffness = s.FirstSoftening
-		}
 		return stiffness * table.Clamp(slope, m.settings.Penalty.Softest*m.openingWeight(a), m.steepest(a, multipliers, t))
 	}
 	if a.meshed() {
@@ -182,12 +181,8 @@ func (m *market) beyond(a *area, rents table.Table) table.Table {
 func (m *market) meshedPlanTerms(a *area, weight func(slope float64, t int) float64) *pb.Terms {
 	stepMW := max(m.settings.SlowAreas.SteepestShare*a.CapacityMW, m.noiseMW(a))
 	pricesAt := func(sign float64) table.Table {
-		trial := m.copy()
-		moved := trial.Areas[a.Index]
-		moved.Pinned = true
-		moved.Latest.ExportsMW = a.withNetOf(a.Terms.ExportsMW, func(t int) float64 { return a.Terms.ExportsMW.Net(t) + sign*stepMW })
-		trial.clear()
-		return moved.Terms.Multipliers
+		exportsMW := a.withNetOf(a.Terms.ExportsMW, func(t int) float64 { return a.Terms.ExportsMW.Net(t) + sign*stepMW })
+		return m.around(a, exportsMW).Areas[a.Index].Terms.Multipliers
 	}
 	s, above, below, own := m.settings.Kirchhoff, pricesAt(1), pricesAt(-1), m.copy().Areas[a.Index]
 	own.Penalty, own.Firmness, own.Steering = penalty{}, nil, slices.Repeat([]float64{s.PlanSteering}, m.coupling.Periods)
@@ -284,5 +279,5 @@ func (r *Run) noGapBound() string {
 
 // awaitsPrices reports whether some area can say what its old plan is worth only once it has made a new one.
 func awaitsPrices(b *branch) bool {
-	return !pricesHaveConverged(b) && slices.ContainsFunc(b.Market.Areas, integerOnly)
+	return !pricesHaveConverged(b) && b.Market.some(integerOnly)
 }

@@ -2,7 +2,6 @@ package method
 
 import (
 	"math"
-	"slices"
 
 	"tieline/internal/method/table"
 )
@@ -20,7 +19,7 @@ func plansAreNear(b *branch) bool {
 	if !r.Budget.anySlow() {
 		leniency /= 2
 	}
-	if most := r.Settings.Price.MostLeniency; leniency > most || r.Budget.hurried() && slices.ContainsFunc(m.Areas, integerOnly) {
+	if most := r.Settings.Price.MostLeniency; leniency > most || r.Budget.hurried() && m.some(integerOnly) {
 		leniency = most
 	}
 	return m.estimatedGap(standIn) <= leniency*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance &&
@@ -31,7 +30,7 @@ func plansAreNear(b *branch) bool {
 // traded, and most in scarce hours.
 func (r *Run) toleratedLoss(m *market) float64 {
 	share, lumps, traded := 1.0, 0.0, m.valueTraded()
-	if slices.ContainsFunc(m.Areas, func(a *area) bool { return a.ByRounds }) {
+	if m.some(func(a *area) bool { return a.ByRounds }) {
 		share = admmStep // They move only that much of the way in a call.
 	}
 	for _, a := range m.Areas {
@@ -110,6 +109,6 @@ func (m *market) followLack(first bool) {
 func (r *Run) worthAnotherPlan(e *equilibrium) bool {
 	narrowing := r.SlowCalls.LastGap == 0 || e.SlowGap < r.Settings.Settle.StalledShare*r.SlowCalls.LastGap
 	r.SlowCalls.LastGap = e.SlowGap
-	return slices.ContainsFunc(e.Market.Areas, hasTangent) && narrowing && !r.Budget.late() && !r.Budget.userTimeEndsIn(0) &&
+	return e.Market.some(hasTangent) && narrowing && !r.Budget.late() && !r.Budget.userTimeEndsIn(0) &&
 		e.SlowGap > max(r.Settings.Improve.GoodEnoughMoney, (r.Settings.Improve.WideGap+r.Settings.Improve.NarrowGap)*e.ValueTraded)
 }

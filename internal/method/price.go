@@ -1,8 +1,6 @@
 package method
 
 import (
-	"slices"
-
 	pb "tieline/internal/gen/tieline/v1"
 )
 
@@ -47,7 +45,7 @@ func (p *pricing) step(b *branch) event {
 			b.run.Best.EarlierBounds = true
 		}
 		return finished
-	case test != nil && test.Earlier == nil && slices.ContainsFunc(m.Areas, hasTangent):
+	case test != nil && test.Earlier == nil && m.some(hasTangent):
 		p.Test = askForBounds(b, p.FailedTests, test)
 		return pending
 	case test != nil && m.distance() > m.estimatedGap(called):
@@ -74,7 +72,7 @@ func (p *pricing) step(b *branch) event {
 	switch {
 	case priced && p.Rounds >= p.NextCertificate && p.suspectsNoAgreement(b, testable):
 		askForCertificate(b)
-		if p.Heard, p.NextCertificate = nil, p.Rounds+max(s.TestPause, p.Rounds/2); !m.every(called) {
+		if p.Heard, p.NextCertificate = nil, p.Rounds+max(s.TestPause, p.Rounds/2); m.some(standIn) {
 			b.run.SlowCalls.ProvenAt = m.largestPrice() // Its direction changes little until the slow areas are heard again.
 			p.NextCertificate = max(p.NextCertificate, m.settings.SlowAreas.MostStaleness)
 		}

@@ -3,7 +3,6 @@ package method
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"tieline/internal/method/table"
 )
@@ -65,7 +64,7 @@ func (p *pump) stroke(b *branch) {
 	// Areas follow a long jump at any cost, and keep the units that it took. So the first attempt begins with short ones.
 	gentle := b.Attempt.Number == 0 && b.StageRounds <= b.run.Settings.Confirm.Patience && !b.run.Budget.roundsAreLong() && m.every(called)
 	p.moveFlows(b, func(k, t int) float64 {
-		if sides := m.coupling.Ties[k].Sides; b.StageRounds <= p.HeldUntil && (pinned(m.Areas[sides[0].Area]) || pinned(m.Areas[sides[1].Area])) {
+		if from, to := m.ends(k); b.StageRounds <= p.HeldUntil && (pinned(from) || pinned(to)) {
 			return m.shiftToEndMW(k, t, pinned)
 		}
 		mismatchMW, mostMW := math.Abs(mismatchesMW[k][t]), math.Inf(1)
@@ -80,7 +79,7 @@ func (p *pump) stroke(b *branch) {
 func (p *pump) countMisses(b *branch, mismatchesMW table.Table) {
 	open, moved := 0, false
 	for t := range p.Misses {
-		missed := slices.ContainsFunc(b.Market.Areas, func(a *area) bool { return a.shortIn(t) }) || p.Astray[t]
+		missed := b.Market.shortIn(t) || p.Astray[t]
 		for i, a := range b.Market.Areas {
 			if b.Market.steers(a) && !a.meets(a.Ties, t) {
 				p.FullLines[i][t]++
@@ -129,8 +128,9 @@ func (p *pump) inVain(b *branch) bool {
 // Between networks on a loop it would only overload their lines.
 func (p *pump) jumpMW(m *market, k, t int, mismatchMW float64, random *rand.Rand) float64 {
 	s, tie := m.settings.Confirm, m.coupling.Ties[k]
+	from, to := m.ends(k)
 	late := p.Misses[t] - s.RoundsBeforeJumps
-	if late < 0 || late%s.RoundsPerTry != 0 || mismatchMW <= exactMW || m.joinsNetworks(tie) {
+	if late < 0 || late%s.RoundsPerTry != 0 || mismatchMW <= exactMW || m.steers(from) && m.steers(to) {
 		return 0
 	}
 	largest := min(math.Exp2(float64(2+late)), (tie.HighMW[t]-tie.LowMW[t])/mismatchMW)

@@ -32,7 +32,7 @@ func (c *certificate) describe(r *Run, m *market) string {
 			ties = append(ties, tie.Name)
 		}
 	}
-	short := r.namesOf(func(i int) bool { return slices.Contains(m.Areas[i].Shortfall, true) })
+	short := r.namesOf(func(i int) bool { return m.Areas[i].short() })
 	var findings []string
 	add := func(names []string, one, several, many string, chosen func(t int) bool) {
 		if len(names) > 0 {
@@ -40,7 +40,7 @@ func (c *certificate) describe(r *Run, m *market) string {
 		}
 	}
 	add(short, "%s is short", "%s are short", "%d areas are short", func(t int) bool {
-		return slices.ContainsFunc(m.Areas, func(a *area) bool { return a.shortIn(t) })
+		return m.shortIn(t)
 	})
 	if len(short) > 0 { // An area says that it cannot balance, and not which way.
 		findings[0] += ", or in surplus"

@@ -3,6 +3,8 @@ package method
 import (
 	"math"
 	"slices"
+
+	"tieline/internal/method/table"
 )
 
 // The stopping test values a mismatch at the present prices, and only confirming shows what it costs to close. Where an area's
@@ -14,8 +16,8 @@ import (
 func needsRelief(b *branch) bool {
 	r, m := b.run, b.Market
 	first := !b.Attempt.Relieved && !holding(b) && (r.Best == nil || r.Best.Held)
-	return first && !m.every(called) && !r.Coupling.Meshed() &&
-		slices.ContainsFunc(m.Areas, func(a *area) bool { return r.strain(a) > 0 })
+	return first && m.some(standIn) && !r.Coupling.Meshed() &&
+		m.some(func(a *area) bool { return r.strain(a) > 0 })
 }
 
 // strain is what an area's dearest MW cost beyond its converged price. It is zero unless moves at such prices have lost
@@ -49,9 +51,9 @@ func (r *Run) strain(a *area) (price float64) {
 func startRelieving(b *branch) stage {
 	r, m := b.run, b.Market
 	b.Attempt.Relieved = true
-	strains := make([]float64, len(m.Areas))
+	strains := table.Each(m.Areas, r.strain)
 	for i, a := range m.Areas {
-		if strains[i] = r.strain(a); strains[i] > 0 {
+		if strains[i] > 0 {
 			a.Confirmed, a.Latest.Multipliers = false, r.Equilibrium.Market.Areas[i].Curve.Multipliers
 		}
 	}

@@ -41,7 +41,7 @@ func (m *market) valueOfExports() float64 {
 
 // valueOfSpikes is what valueTraded leaves out where prices are over a hundred times the typical one. A quarter-hour at such a
 // price can be worth more than the rest of the day, and the solvers' own errors grow with it.
-func (m *market) valueOfSpikes() (value float64) {
+func (m *market) valueOfSpikes() float64 {
 	spike := math.Pow(m.settings.Price.ValuationRange, 2) * m.TypicalPrice
 	return m.sumOverPeriods(func(a *area, t int) float64 {
 		return max(m.usualPrice(a, a.Terms.Multipliers, t)-spike, 0) * m.tradedMW(a, t) / 2
@@ -52,7 +52,7 @@ func (m *market) valueOfSpikes() (value float64) {
 // since the split between its ties may cost nothing. A spike counts as it does in the value traded.
 func (m *market) primalResidual() float64 {
 	factor, counted := m.settings.Price.ValuationRange, 1.0
-	if m.short() || !m.every(called) { // Beside an engine's whole units, there may be no price at which the flows meet.
+	if m.short() || m.some(standIn) { // Beside an engine's whole units, there may be no price at which the flows meet.
 		counted = 0
 	}
 	return m.with(m.chosen(called)).sumOverEnds(func(a *area, i, t int) float64 {

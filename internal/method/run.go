@@ -75,7 +75,7 @@ func New(problem Problem) *Run {
 	main := &branch{Market: newMarket(r.Coupling)}
 	r.Branches = []*branch{main}
 	r.Budget.Meshed = r.Coupling.Meshed()
-	r.Budget.ManyTies = !main.Market.every(func(a *area) bool { return a.Ties < settings.SlowAreas.ManyTies })
+	r.Budget.ManyTies = main.Market.some(func(a *area) bool { return a.Ties >= settings.SlowAreas.ManyTies })
 	r.link()
 	r.inherit(problem, main.Market)
 	r.HeldAreas = problem.Held
@@ -95,9 +95,7 @@ func (r *Run) setClock(left time.Duration) {
 	r.Budget.setClock(left)
 	for _, b := range r.Branches {
 		for _, open := range b.Calls {
-			if open.Left == 0 {
-				open.Left = left
-			}
+			open.Left = cmp.Or(open.Left, left)
 		}
 	}
 }

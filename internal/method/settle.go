@@ -28,7 +28,7 @@ func worthSettlingAgain(b *branch) bool {
 	}
 	lost := b.Market.gap() > (1+r.Settings.Improve.WorthwhileGain)*b.Market.with(b.Attempt.Fixed).optimalityResidual()
 	return (b.StageRounds > 1 && lost && b.Attempt.Number > 0 || b.Attempt.Traded) && !b.Attempt.SettledAgain &&
-		!r.within(r.Best.GapBound, r.Settings.Improve.NarrowGap) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
+		!r.narrow(r.Best.GapBound) && r.Budget.affords(2*r.Settings.Settle.MostRounds)
 }
 
 // startSettlingAgain keeps the unit commitments with which the areas have just confirmed.
@@ -60,7 +60,7 @@ func (s *settling) step(b *branch) event {
 	done := judged && near || rounds > 1 && stalled || rounds >= settings.MostRounds
 	// Rounds of confirming cost ten of these, and lose more. So a first attempt that has no room for that goes on a little.
 	if b.Attempt.Number == 0 && rounds < r.Settings.Confirm.ExactRounds && m.estimatedGap(called) > settings.Tolerance*r.Equilibrium.ValueTraded {
-		done = done && (r.Budget.roundsAreLong() || r.within(m.with(b.Attempt.Fixed).gap(), r.Settings.Improve.NarrowGap))
+		done = done && (r.Budget.roundsAreLong() || r.narrow(m.with(b.Attempt.Fixed).gap()))
 	}
 	if done && !m.stillSteering(rounds, b.failedAttempts()) || !r.Budget.affords(settings.MostRounds) || turnedSlow(b) || m.every(standIn) {
 		return finished

@@ -2,7 +2,6 @@ package method
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -103,20 +102,20 @@ func (m *market) distance() float64 {
 // readyForPlans reports whether the slow areas must be heard, and the others have come to rest.
 func (p *pricing) readyForPlans(b *branch) bool {
 	m, s := b.Market, b.run.Settings.SlowAreas
-	if slices.ContainsFunc(m.Areas, b.keepsUp) { // Whole plans never come to rest.
+	if m.some(b.keepsUp) { // Whole plans never come to rest.
 		return p.Rounds >= s.MostStaleness || p.Rounds >= m.settings.IntegerOnly.QuickRounds && !plansAreNear(b)
 	}
 	// Bids describe the others better for each round, so they take those that are brief beside an engine's call.
-	free := slices.ContainsFunc(m.Areas, integerOnly) && float64(p.Rounds)*float64(b.run.Budget.roundTime()) <= m.settings.IntegerOnly.RestShare*float64(b.run.Budget.dearCall())
+	free := m.some(integerOnly) && float64(p.Rounds)*float64(b.run.Budget.roundTime()) <= m.settings.IntegerOnly.RestShare*float64(b.run.Budget.dearCall())
 	rested := p.Rounds > 1 && !free && (p.looksConverged(b) || m.estimatedGap(called) <= s.RestShare*m.estimatedGap(standIn))
-	return !m.every(called) && (p.Rounds >= s.MostStaleness || rested && !plansAreNear(b))
+	return m.some(standIn) && (p.Rounds >= s.MostStaleness || rested && !plansAreNear(b))
 }
 
 // enginesAreDue is for rounds that are too long for the others to come to rest between an engine's calls. They then price
 // for no longer than its call takes. One that has never been called comes first, since only its pace can show who is slow.
 func (p *pricing) enginesAreDue(b *branch) bool {
 	budget := b.run.Budget
-	return budget.roundsAreLong() && slices.ContainsFunc(b.Market.Areas, func(a *area) bool {
+	return budget.roundsAreLong() && b.Market.some(func(a *area) bool {
 		return a.IntegerOnly && !b.run.isHeld(a.Index) && time.Duration(p.Rounds)*budget.lastRound() >= budget.Paces[a.Index].Last
 	}) && !plansAreNear(b)
 }
@@ -161,7 +160,7 @@ func pinned(a *area) bool { return a.Pinned && (a.Confirmed || a.Plan == nil && 
 // turnedSlow reports whether an area that is called in every round has been slow twice running, and should rather be
 // asked for a plan. That throws an attempt away, so it is done once in a run.
 func turnedSlow(b *branch) bool {
-	return !b.run.SlowCalls.Interrupted && !b.Market.every(func(a *area) bool { return a.StandIn || !b.run.Budget.slow(a.Index) })
+	return !b.run.SlowCalls.Interrupted && b.Market.some(func(a *area) bool { return called(a) && b.run.Budget.slow(a.Index) })
 }
 
 func interruptAttempt(b *branch) stage {

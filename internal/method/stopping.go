@@ -43,7 +43,7 @@ func (p *pricing) converged(b *branch) bool {
 	for _, a := range m.chosen(called) {
 		residual += max(a.Residual-a.forgoneRent(), 0)
 	}
-	if !m.every(called) { // To fail may cost a slow call.
+	if m.some(standIn) { // To fail may cost a slow call.
 		leniency = m.settings.Price.MostLeniency
 	}
 	return residual <= m.settings.Price.ResidualTolerance*leniency*m.valueTraded()
@@ -78,7 +78,7 @@ func (a *area) forgoneRent() float64 {
 // In the end the test is taken whatever the estimate says.
 func (p *pricing) worthTesting(b *branch) bool {
 	s := b.run.Settings.Price
-	overdue := p.Rounds >= s.PatientRounds && (p.leniency(b) == s.MostLeniency || !b.Market.every(called))
+	overdue := p.Rounds >= s.PatientRounds && (p.leniency(b) == s.MostLeniency || b.Market.some(standIn))
 	return plansAreNear(b) && p.flowsMeet(b) && !p.straining(b) && (overdue || p.looksConverged(b))
 }
 
@@ -135,7 +135,7 @@ type equilibrium struct {
 func newEquilibrium(m *market, prices table.Table) *equilibrium {
 	m.BoundLimitPrices = m.coupling.LimitPrices(prices)
 	e := &equilibrium{Market: m.copy(), Prices: prices, ValueTraded: m.valueTraded()}
-	if !m.every(called) {
+	if m.some(standIn) {
 		agreed := m.copy()
 		for _, a := range agreed.Areas {
 			a.Latest.ExportsMW = a.Terms.ExportsMW // What the mismatch is worth would swamp it, either way.

@@ -30,7 +30,7 @@ type trading struct {
 func startTrading(b *branch) stage {
 	r, s, traders := b.run, b.run.Settings.Offers, b.run.traders()
 	best := b.Market.with(r.Best.Areas)
-	if !pricesHaveConverged(b) || len(traders) < 2 || b.isMain() && !best.every(called) {
+	if !pricesHaveConverged(b) || len(traders) < 2 || b.isMain() && best.some(standIn) {
 		return nil
 	}
 	random := rand.New(rand.NewPCG(uint64(b.Attempt.Number), 1))

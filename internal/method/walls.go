@@ -63,12 +63,11 @@ func (w walls) nearest(m *market, anchorMW table.Table) table.Table {
 // clear takes curves without prices, whose slopes say how unwilling each area is to leave some exports.
 func (w walls) clear(m *market, startMW table.Table, exportsMW func(*area) table.Table, slope func(a *area, t int) float64) table.Table {
 	const clearings = 8
-	curves := make([]coupling.Curve, len(m.Areas))
-	for i, a := range m.Areas {
+	curves := table.Each(m.Areas, func(a *area) coupling.Curve {
 		net := table.Row(len(w), func(t int) float64 { return slope(a, t) })
 		split := table.Row(len(w), func(t int) float64 { return m.settings.SlowAreas.SplitShare * net[t] })
-		curves[i] = coupling.Curve{ExportsMW: exportsMW(a), Multipliers: table.Zeros(a.Ties, len(w)), Net: net, Own: slices.Repeat(table.Table{split}, a.Ties)}
-	}
+		return coupling.Curve{ExportsMW: exportsMW(a), Multipliers: table.Zeros(a.Ties, len(w)), Net: net, Own: slices.Repeat(table.Table{split}, a.Ties)}
+	})
 	walled, flowsMW, rents := m.coupling.Within(w), startMW, table.Table(nil)
 	for range clearings { // Where ramps bind, each is a step of an iteration.
 		flowsMW, rents = walled.Clear(curves, flowsMW, rents)
@@ -109,8 +108,9 @@ func dearEngine(a *area) bool { return explores(a) && a.Pinned }
 // In the end the pump takes over, since only its jumps find a unit commitment that is hard to hit.
 func (p *pump) shares(b *branch, mismatchesMW table.Table) bool {
 	m, due := b.Market, b.StageRounds > p.HeldUntil
-	for k, tie := range m.coupling.Ties {
-		due = due || dearEngine(m.Areas[tie.Sides[0].Area]) && dearEngine(m.Areas[tie.Sides[1].Area]) && mismatchesMW[k:k+1].Largest() > toleratedMW
+	for k := range m.coupling.Ties {
+		from, to := m.ends(k)
+		due = due || dearEngine(from) && dearEngine(to) && mismatchesMW[k:k+1].Largest() > toleratedMW
 	}
 	return p.Walls != nil && due && b.StageRounds < m.settings.Confirm.Patience
 }

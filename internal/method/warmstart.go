@@ -69,7 +69,7 @@ func (r *Run) warmStart() []byte {
 	// Ramps from a past that this run has only kept force nothing on a run that opens those periods again.
 	warm.ForcedMW, warm.Narrowed = r.forcedMW(r.FromPeriod == 0), r.Best != nil && r.Best.Unavoidable > 0 && !r.gapIsWide()
 	prices := e.Prices
-	if slices.ContainsFunc(e.Market.Areas, hasTangent) { // Those suit only that plan.
+	if e.Market.some(hasTangent) { // Those suit only that plan.
 		prices = e.Market.provingPrices(r.Settings.Price.ZoneSpreads[0], func(*area) bool { return false })
 	}
 	for k, tie := range r.Coupling.Ties {
@@ -93,9 +93,9 @@ func (r *Run) attainedGap() (gap float64, periods int) {
 		return r.Base.AttainedGap, r.Base.AttainedPeriods
 	case r.Equilibrium.LooseBound:
 		return 0, r.Coupling.Periods
-	case slices.ContainsFunc(r.Equilibrium.Market.Areas, integerOnly): // Their plans may be that far from their best unseen.
+	case r.Equilibrium.Market.some(integerOnly): // Their plans may be that far from their best unseen.
 		return min(r.LeastGap, r.Equilibrium.SlowGap+r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded) + r.toleratedLoss(r.Equilibrium.Market), r.Coupling.Periods
-	case r.Budget.late() || !r.Equilibrium.Market.every(called):
+	case r.Budget.late() || r.Equilibrium.Market.some(standIn):
 		return min(r.LeastGap, r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded), r.Coupling.Periods
 	default:
 		return r.LeastGap, r.Coupling.Periods

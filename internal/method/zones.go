@@ -26,7 +26,7 @@ func (m *market) provingPrices(spread float64, byTangent func(*area) bool) table
 	for _, a := range m.chosen(byTangent) {
 		m.stiffenArea(a, 0)
 	}
-	if slices.ContainsFunc(m.Areas, byTangent) {
+	if m.some(byTangent) {
 		m.clear()
 	}
 	if m.coupling.Meshed() {

@@ -105,9 +105,9 @@ func (c *Coupling) angleWeights(area, t int, circulation []float64) []float64 {
 // Physical returns the flows that a schedule's dispatch would cause. They differ from it by a circulation.
 // If negative reactances cancel the others, no such flows exist, and they are infinite.
 func (c *Coupling) Physical(flowsMW table.Table) table.Table {
-	physicalMW := flowsMW.Map(func(k, t int) float64 { return flowsMW[k][t] })
+	physicalMW := table.Each(flowsMW, slices.Clone)
 	for t := range c.Periods {
-		law, z := c.law(t), column(flowsMW, t)
+		law, z := c.law(t), flowsMW.Column(t)
 		if len(law.rows) == 0 {
 			continue
 		}
@@ -125,10 +125,6 @@ func (c *Coupling) Physical(flowsMW table.Table) table.Table {
 		}
 	}
 	return physicalMW
-}
-
-func column(x table.Table, t int) []float64 {
-	return table.Each(x, func(row []float64) float64 { return row[t] })
 }
 
 // lawsShare returns the part of an area's multipliers that is the price of the loop law. It reads that

@@ -50,7 +50,7 @@ func (c *Coupling) readLimit(public *pb.Limit, areas []string, fromPeriod int) L
 	return Limit{
 		Name: public.GetName(), Ties: read(public.GetTies(), table.Each(c.Ties, func(tie Tie) string { return tie.Name })),
 		Areas:  read(public.GetNetExports(), areas),
-		MostMW: table.Of(1, c.Periods, func(_, t int) float64 { return at(public.GetLimitMw(), fromPeriod+t) })[0],
+		MostMW: table.Row(c.Periods, func(t int) float64 { return at(public.GetLimitMw(), fromPeriod+t) }),
 	}
 }
 
@@ -149,7 +149,7 @@ func (c *Coupling) ExcessesMW(flowsMW table.Table) table.Table {
 	excessesMW := table.Zeros(len(c.Limits), c.Periods)
 	if len(c.Limits) > 0 {
 		c.prepared().each(c.Periods, func(t int) {
-			z := column(flowsMW, t)
+			z := flowsMW.Column(t)
 			for l, dense := range c.dense[t] {
 				excessesMW[l][t] = floats.Dot(dense.weights[:len(z)], z) - c.Limits[l].MostMW[t]
 			}

@@ -79,7 +79,7 @@ func (c *Coupling) cancel(flowsMW table.Table, t int, loop []*arc) float64 {
 			}
 		}
 		if rise > 1e-9 {
-			roomMW := limit.MostMW[t] - floats.Dot(c.Weights(l, t)[:len(flowsMW)], column(flowsMW, t))
+			roomMW := limit.MostMW[t] - floats.Dot(c.Weights(l, t)[:len(flowsMW)], flowsMW.Column(t))
 			if roomMW < rise*mw {
 				mw, last = max(roomMW/rise, 0), cause
 			}

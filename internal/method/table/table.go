@@ -56,6 +56,11 @@ func (m Table) Minus(other Table) Table {
 	return m.Map(func(i, t int) float64 { return m[i][t] - other[i][t] })
 }
 
+// Column lists the entries of one period, and Net adds them up.
+func (m Table) Column(t int) []float64 {
+	return Each(m, func(row []float64) float64 { return row[t] })
+}
+
 func (m Table) Net(t int) (sum float64) {
 	for _, row := range m {
 		sum += row[t]
@@ -80,6 +85,11 @@ func (m Table) Largest() (size float64) {
 		}
 	}
 	return size
+}
+
+// Exceeds reports whether the absolute value of some entry in a period is above a size.
+func (m Table) Exceeds(t int, size float64) bool {
+	return slices.ContainsFunc(m, func(row []float64) bool { return math.Abs(row[t]) > size })
 }
 
 // Clamp returns the number from low to high that is nearest to the value.
