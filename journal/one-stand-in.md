@@ -69,7 +69,7 @@ Of 386 feasible runs of the differential check, none was refused or had a false 
 
 ## What refactoring alone can save
 
-A second reading of the whole package looked for code that could go without changing any result. It found about twenty lines, mostly repeated
+A second reading of the whole package looked for code that could go without changing any result. It saved eleven lines, mostly repeated
 questions about areas and tables. Every task, agreement and refusal in the package's tests was hashed before and after, and all 438,744 were the same.
 So a much smaller method must compute something else. These ideas were rejected on reading, and not built:
 
