@@ -51,3 +51,17 @@ The first trials used the generator's own flows, on which most tails took under 
 
 **Left as it is.** If an area plans again in private and no version commits without it, the next run continues from the published plan, and not from the private one.
 An absent area's end prices are unknown in the tail.
+
+## The runs
+
+All were on three cores of a busy machine.
+
+| Run | Result |
+|---|---|
+| `python -m bench absence` with 5 areas of 20 to 30 units and stores | 97 versions, 91 with areas absent, and two absent in the roll. None was refused, and no promise broken. A run in which an area had just gone took up to 19.3 s, and later ones up to 4.2 s. The slowest return took 2.2 s. |
+| The same with 12 areas | It was stopped after 23 versions, none refused, and was not judged. |
+| 43 chains with standing votes | All passed. One more was stopped before its end. |
+| The six stories of absence | 161 versions and 47 faults. *Survives* objected to four refusals, for a revoked vote, one that had run out and a closed tie. They are documented, and the check now knows them. All else was kept. |
+| `make faults-absent`, beside two other clusters' load | **Failed.** No run committed for two minutes, and replies were late, until that load ended. It stopped before the final reading. |
+| `make faults-absent`, alone | 346 versions and 321 faults. A time limit ended it in its last story, before the final reading, so *atomic* and *one outcome* have no verdict. ***Steady* was broken once:** a version's flows moved on unchanged data, and it cost 0.02% more. The cause is not known. |
+| Three planted bugs | Each was caught. |
