@@ -128,7 +128,7 @@ func firmTargetsWereDear(b *branch) bool {
 	} else if doubted {
 		most = mostRegret
 	}
-	return b.isMain() && (doubted || onlyTwins(b)) && !goodEnough(b) && !r.within(r.Best.GapBound, most) && !r.Budget.userTimeEndsIn(needed) && needed < r.Budget.spare()
+	return b.isMain() && r.usesTwins() && !goodEnough(b) && !r.within(r.Best.GapBound, most) && !r.Budget.userTimeEndsIn(needed) && needed < r.Budget.spare()
 }
 
 // onlyTwins reports whether no area has units to fix, so that every attempt would be the same.

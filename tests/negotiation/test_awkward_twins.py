@@ -45,3 +45,13 @@ def test_a_slow_area_gains_a_twin_while_its_flows_may_stay(negotiator, tmp_path_
 
     before, later = play(day(0), negotiator, slow="b"), day(5, twin="relaxation")
     assert excess_cost(later, play(later, negotiator, slow="b", base=before)) < 1e-3
+
+
+def test_a_firm_target_that_starts_a_large_unit_is_not_the_last_word(negotiator, tmp_path):
+    """The twin runs a twentieth of the unit, and only the engine knows what that costs."""
+    resting = {"must_run": 0, "unit_on_t0": 0, "power_output_t0": 0, "time_up_t0": 0}
+    large = unit(1000, 10, least_mw=10) | resting | {"time_down_t0": 5}
+    large["piecewise_production"] = [{"mw": 10, "cost": 20000}, {"mw": 1000, "cost": 25000}]
+    areas = {"a": area([50] * 3, unit(200, 60)), "b": area([0] * 3, large, twin="relaxation")}
+    lumpy = study(tmp_path, ["ab"], 2000, **areas)
+    assert excess_cost(lumpy, play(lumpy, negotiator, slow="b", improve_for_s=None)) < 1e-2
