@@ -80,3 +80,16 @@ So a much smaller method must compute something else. These ideas were rejected 
 | One stage for confirming and closing | They share only the form of their task. |
 | One list of improving attempts | Moves and trades already share `startAttempt` and its clock. Relief and the retry without twins have other limits of time, so results would change. |
 | Merging `CalmTolerance` with `EstimateTolerance`, and `Softening` with `Stiffening` | The ablations or tests set one of each pair without the other. |
+
+## A second reader
+
+Reading found no way to publish without a passed stopping test, other than keeping old flows by their proven gap. On 119 tiny scarce studies with a slow area or
+engines, most without improving, 16 schedules were over 5% too dear, against 17 before the rewrite. None was unfinished, against two.
+Valuing a mismatch at a spike in full beside a slow area changed one of those runs, from the optimum to a refusal. So did leaving spikes out of its tolerance. Neither was kept.
+
+| Changed tests | Verdict |
+|---|---|
+| A slow area's tolerance when time is short | Weaker, and it undid an earlier fix. Both are restored. |
+| Relief within `--improve-for`, and within three calls | Weaker, for a documented change: relief now has six calls. |
+| Waiting for a slow area, refuting, sparing, cuts, unlimited transits, the gains of heuristics | They tested only what was deleted. |
+| A slow area is called again only while its gap narrows; the money scale stays within what can cross the border | Removed, although both rules remain. Both are restored. |

@@ -77,6 +77,24 @@ With 15 to 99 units an area, firm targets were up to 5% dearer than the engines'
 alone found no agreement in 900 s. So after a gap of over 4% of the value traded the run does both, and keeps the cheaper. The twin proves the bound for
 both at the same prices, or the two gaps could not be compared: at the engines' own prices one gap was 111%.
 
+## A second reader
+
+| Found | Cause | Now |
+|---|---|---|
+| A twin that lacked capacity had a feasible run refused at its deadline. | Its prices ran away, and the engine rightly failed every certificate. | A failed certificate, or 100 rounds, ends approximate twins. |
+| Twins with costs a thousand times too high gave a schedule 13% too dear, and with no costs 2.1%. | The engines took over on the twins' money scale. | They start cold. That alone left 0.3 to 0.5%. |
+| That remainder | The twin's solves counted as the engine's calls, so its weights had stopped adapting. | Seven kinds of wrong twin cost what no twin does, in 362 to 540 s against 360 s. |
+| One relaxation beside quick areas gave small studies at 1.5 to 8 times the least cost. | Only a run in which all areas had twins went on to the engines' rounds. | Any run does, and those three studies end at the optimum. `--improve-for 0s` still publishes the dear one, with a true bound. |
+| Six of 132 runs failed after a run that had dropped its twin. | A slow area was asked to confirm before its twin had answered. | It says that it has a twin. |
+| About one run in ten lost a true bound. | The tolerance was a share of the area's cost, which can be zero. | It includes the validator's MW at the bound's prices. |
+
+Afterwards, 139 feasible random runs of tiny areas with relaxations had no invalid result and no false or missing bound. One was refused, against three without twins,
+and six were over 3% too dear, the worst by 14%. With approximate twins three were refused. Two of those take 513 and 760 s without twins.
+Very wrong twins that pass the check of regret still cost up to 0.2% at a hundred units an area.
+
+Nothing was found on real processes by killing a worker, either kind of leader or every node during the firm call. Nor by holds, rolls, outages, revisions, stores,
+losses, reactances, shortages, twelve odd twin files, LP and PyPSA relaxations, two solvers with false relaxations, or the last release's example engines.
+
 ## What is left
 
 - Where ties with a reactance form loops, or beside a slow area without a twin, the ordinary pump confirms, with a redispatch in each round.

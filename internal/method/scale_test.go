@@ -24,3 +24,17 @@ func TestOnlyALongRunWhoseFlowsMeetAtAHugePriceTakesANewScale(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMoneyScaleIsNotRaisedUntilPricesCannotCrossTheBorder(t *testing.T) {
+	for typical, raised := range map[float64]bool{50: true, 5e4: true, 5e7: false} {
+		m := newTrial(t, 1)
+		m.answers = func(Call) bool { return m.in(is[*quoting]) }
+		m.playUntilDeadline()
+		b := m.main()
+		b.Market.TypicalPrice, b.Market.Areas[0].Terms.Multipliers[0][0] = typical, 2*reachablePrices*typical
+		b.Certificate = &certificate{Priced: map[int]bool{0: true}, TypicalPrice: typical}
+		if b.concludeProof(); m.main().Market.TypicalPrice > typical != raised {
+			t.Errorf("a typical price of %g is raised: %v", typical, !raised)
+		}
+	}
+}
