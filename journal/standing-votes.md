@@ -114,3 +114,25 @@ latest version. Versions of pglib-uc areas went to a checker that shares no code
 | `filesBehind` skips the grid after a roll | Weaker, for the timetable's schedules. It now does so only with standing votes. |
 | The simulator's exceptions for held plans and for refusals | As strict without standing votes. With them its random schedules excuse any refusal for an area out of reach, so only the stories show that a covered run commits. |
 | The fault harness's `noVoteCovers` | As strict without standing votes. It finds revocation and expiry in the record, and excuses unfit flows only under another scenario. |
+
+## A third reader
+
+This reader reproduced two things that the second had left.
+
+**A coordinator of one replica committed version 2 twice.** North voted for version 2 while south was absent. North then went away, the coordinator
+started on a copy of its disk from version 1, and south voted for another version 2. Without standing votes, north's vote would have been needed.
+Such a coordinator now publishes without an area only once the areas have confirmed its disk. What-ifs go on.
+A proposal that was stored with all its votes is still decided after a restart, as it is without absences.
+
+**H37 is the price, and is open.** If every present area has a standing vote, none can confirm the disk, since versions may have committed without all of them.
+So a plain restart during an absence stops the runs until the area returns. Before, they committed, but nobody could read which version was the latest.
+
+| Option, none of them built | Why not |
+|---|---|
+| Trust the disk after the first commit. | It would serve the reused number as the latest. |
+| Let a majority of the areas confirm it. | That is safe only if a majority must also vote in person, which forbids two absent areas of three. |
+| Let a dispatcher vouch for the disk. | This is the likely fix. It needs a command and an entry in the audit log. |
+
+**W69 is open.** An area stores one standing plan, and a private plan replaces it. On its return every missed version gets that plan, even one that
+committed before the files changed. To keep the first plan for those would not do: the area may have planned several times, and only two parties' clocks say which
+came first. The next run must also continue from the plan that the area really followed. A fix needs each plan stored with its time and its files, which is a new stored format.

@@ -66,6 +66,9 @@ func (l *Leader) noteRevocation(area string, receipt *pb.Receipt) {
 	})
 }
 
+// needsEveryArea reports whether the run's version could be one that an older disk has lost, and only an absent area has.
+func (l *Leader) needsEveryArea(r *run) bool { return !isWhatIf(r) && l.isUnconfirmed() }
+
 // whyNotAbsent says why a run cannot go on without an area, or returns "".
 func (l *Leader) whyNotAbsent(r *run, area string) string {
 	past := l.pastOfProposal(r)

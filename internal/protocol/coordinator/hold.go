@@ -62,7 +62,10 @@ func (l *Leader) reviewHolding(r *run) {
 	}
 	agreement, failure := r.outcome()
 	l.reviewObstacles(r, failure)
-	held, absent := slices.DeleteFunc(slices.Clone(r.held), r.hasObstacle), slices.DeleteFunc(slices.Clone(r.absent), r.hasObstacle)
+	thaws := func(area string) bool {
+		return r.hasObstacle(area) || l.needsEveryArea(r) && slices.Contains(r.absent, area)
+	}
+	held, absent := slices.DeleteFunc(slices.Clone(r.held), thaws), slices.DeleteFunc(slices.Clone(r.absent), thaws)
 	if len(held) == len(r.held) {
 		if agreement == nil {
 			down = append(down, l.downAreas(r, failure)...)
@@ -134,7 +137,10 @@ func (l *Leader) areasToHold(r *run, down []downArea) (areas []downArea) {
 		case r.hasObstacle(d.area) && (!d.silent || r.obstacles[d.area].Kind == pb.Run_REFUSAL_NO_AGREEMENT):
 			obstacle = r.obstacles[d.area]
 		case d.silent:
-			obstacle.Reason = l.whyNotAbsent(r, d.area)
+			if obstacle.Reason = l.whyNotAbsent(r, d.area); obstacle.Reason == "" && l.needsEveryArea(r) {
+				obstacle.Reason = "the coordinator has one replica and has restarted, so this area may have versions that its disk lacks"
+				d.final = d.final && l.listened >= absentAfter // Another area may yet confirm the disk.
+			}
 		case slices.Contains(r.standing, d.area) && past.StandingVote(d.area) != nil:
 			obstacle.Reason = r.whyUnfit(d.area, past)
 		}

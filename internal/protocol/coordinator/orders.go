@@ -52,9 +52,11 @@ func (l *Leader) orderTasks(r *run) {
 	l.askWhetherPlansStand(r, before)
 }
 
+func (l *Leader) isUnconfirmed() bool { return l.Unconfirmed != nil && l.Unconfirmed() }
+
 func (l *Leader) order(r *run, area string, want *pb.Order) {
 	want.DeadlineUnixMs = r.rankedDeadline().UnixMilli()
-	want.Unconfirmed = l.Unconfirmed != nil && l.Unconfirmed()
+	want.Unconfirmed = l.isUnconfirmed()
 	ties := publish.TiesOf(area, r.grid)
 	want.Brief = &pb.Brief{
 		Run: r.Id, Scenario: r.Request.Scenario, WhatIf: r.Request.WhatIf, BaseVersion: r.base, BackToVersion: r.backTo.Version.GetNumber(),

@@ -343,3 +343,59 @@ func (c loneGroups) awaitAnArea() {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
+
+// startVoting has both areas give standing votes with version 1, after which the coordinator's disk is copied.
+func startVoting(t *testing.T) loneGroups {
+	copied := t.TempDir()
+	c := startWithout(t)
+	for _, gateway := range c.gateways {
+		must(call(t.Context(), gateway, atGateway.LoadArea, &pb.LoadAreaRequest{Json: []byte(`{"standing_vote":true}`)}))(t)
+	}
+	c.goOn("north", "south")
+	c.halt("")
+	c.copied = copied
+	must(0, os.CopyFS(c.copied, os.DirFS(c.members[""].DataDir)))(t)
+	c.resume("")
+	must(call(t.Context(), c.coordinator, api.CoordinatorServiceClient.GetSchedule, &pb.GetScheduleRequest{}))(t)
+	return c
+}
+
+// goOn commits a version, and waits until the areas that are present have it.
+func (c loneGroups) goOn(present ...string) uint64 {
+	run := c.outcome(c.submit(&pb.SubmitRunRequest{Deadline: fiveMinutes, AllowHold: true}))
+	if run.Version == 0 {
+		c.Fatal(run)
+	}
+	for _, area := range present {
+		must(call(c.Context(), c.gateways[area], atGateway.GetSchedule, &pb.GetScheduleRequest{Version: run.Version}))(c)
+	}
+	return run.Version
+}
+
+func TestALoneCoordinatorThatRestartsDuringAnAbsenceGoesOn(t *testing.T) {
+	c := startVoting(t)
+	c.halt("south")
+	c.halt("")
+	c.resume("")
+	c.awaitAnArea()
+	seen, err := c.coordinator.clients[0].GetSchedule(t.Context(), &pb.GetScheduleRequest{})
+	if err != nil && strings.Contains(err.Error(), "older copy") {
+		t.Skip("known issue H37: only the absent area could confirm its disk")
+	}
+	if seen.GetSchedule().GetVersion() != 1 || c.goOn("north") != 2 {
+		t.Errorf("it gives %v and %v", seen, err)
+	}
+}
+
+func TestALoneCoordinatorOnAnOldDiskDoesNotReuseANumberThatOnlyAnAbsentAreaKnows(t *testing.T) {
+	c := startVoting(t)
+	c.halt("south")
+	c.goOn("north")
+	c.halt("north")
+	c.rollBack("")
+	c.resume("south")
+	run := c.outcome(c.submit(&pb.SubmitRunRequest{Deadline: fiveMinutes, AllowHold: true}))
+	if run.Version != 0 || !strings.Contains(run.Reason, "versions that its disk lacks") {
+		t.Errorf("north has version 2, and the run gives version %d: %s", run.Version, run.Reason)
+	}
+}

@@ -52,7 +52,9 @@ type world struct {
 	onStep func(step)
 	// stall, if onStep sets it, holds up the write that is about to start, and nothing else.
 	stall time.Duration
-	trace func(format string, args ...any)
+	// unconfirmed makes the coordinator doubt its disk, as one of a single replica does after a start.
+	unconfirmed bool
+	trace       func(format string, args ...any)
 }
 
 // weather gives the probabilities of the small faults.
@@ -220,7 +222,7 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 		TrustedAreas: func() []string {
 			return slices.DeleteFunc(w.areaNames(), func(area string) bool { return slices.Contains(w.expelled, area) })
 		},
-		Resign: func() { w.kill(l) },
+		Resign: func() { w.kill(l) }, Unconfirmed: func() bool { return w.unconfirmed },
 		RaiseEpoch: func(_ context.Context, above uint64) error {
 			err := fenced.reach()
 			if err == nil {
