@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/table"
 )
 
 func TestARunCanSettleOnlyForAnAgreementThatItHas(t *testing.T) {
@@ -30,5 +31,20 @@ func TestAHeldAreaCountsAsQuickButKeepsItsOwnPace(t *testing.T) {
 	r.Budget.Paces[0], r.HeldAreas = pace{Last: time.Minute, Counted: [2]time.Duration{time.Minute, time.Minute}}, r.Names[:1]
 	if r.setHeldPaces(); r.Budget.Paces[0].usual() != 0 || r.Budget.Paces[0].Held != time.Minute {
 		t.Errorf("its pace is %+v", r.Budget.Paces[0])
+	}
+}
+
+func TestUnchangedDataKeepTheFlowsWhenAHeldAreaReturns(t *testing.T) {
+	base, m := newTrial(t, 1).version(), newTrial(t, 1).withStandingPlans()
+	for k, tie := range m.grid.Ties {
+		if mw := base.Flows[k].Mw; tie.FromArea == "west" || tie.ToArea == "west" {
+			tie.LimitMw, tie.ReverseLimitMw = mw, table.Each(mw, func(mw float64) float64 { return -mw })
+		}
+	}
+	m.run = New(Problem{Grid: m.grid, Held: []string{"west"}, Base: base.Flows, WarmStart: base.WarmStart})
+	held := m.version()
+	m = newTrial(t, 1).withStandingPlans().follow(held)
+	if again := m.version(); !sameFlows(held, again) || m.run.Attempts > 0 {
+		t.Errorf("flows %v became %v, in %d attempts", held.Flows, again.Flows, m.run.Attempts)
 	}
 }

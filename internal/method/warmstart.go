@@ -53,8 +53,9 @@ type inheritance struct {
 	// AttainedGap is the base's gap bound over so many periods, or zero if it could not look for a better one.
 	AttainedGap     float64
 	AttainedPeriods int
-	// Narrowed is as in the warm start.
+	// Narrowed and ForcedMW are as in the warm start, the latter over the open periods.
 	Narrowed bool
+	ForcedMW []float64
 	// FlowsMW are the base's flows, or nil if they break today's limits or have loops that can now go.
 	FlowsMW table.Table
 	// Tried says that its plans have been checked, and Fell that one no longer stands. Held says that the areas have since tried new plans
@@ -68,6 +69,9 @@ func (r *Run) warmStart() []byte {
 	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
 	// Ramps from a past that this run has only kept force nothing on a run that opens those periods again.
 	warm.ForcedMW, warm.Narrowed = r.forcedMW(r.FromPeriod == 0), r.Best != nil && r.Best.Unavoidable > 0 && !r.gapIsWide()
+	if len(r.HeldAreas) > 0 { // Frozen flows are not forced ones, which the area's return would give up.
+		warm.ForcedMW = r.Base.ForcedMW
+	}
 	prices := e.Prices
 	if e.Market.some(hasTangent) { // Those suit only that plan.
 		prices = e.Market.provingPrices(r.Settings.Price.ZoneSpreads[0], func(*area) bool { return false })
@@ -124,8 +128,10 @@ func (r *Run) inherit(problem Problem, m *market) {
 	if m.every(func(a *area) bool { return a.CapacityMW == 0 }) || skipped < 0 || warm.Periods-skipped != r.Coupling.Periods {
 		return
 	}
-	if len(warm.ForcedMW) > 0 && slices.Max(table.Table{warm.ForcedMW[skipped:]}.Minus(table.Table{r.forcedMW(true)})[0]) > toleratedMW {
-		r.Base.FlowsMW = nil
+	if len(warm.ForcedMW) > 0 {
+		if r.Base.ForcedMW = warm.ForcedMW[skipped:]; slices.Max(table.Table{r.Base.ForcedMW}.Minus(table.Table{r.forcedMW(true)})[0]) > toleratedMW {
+			r.Base.FlowsMW = nil
+		}
 	}
 	all, complete := warm.series(), true
 	series := func(quantity, area, tie string) []float64 {
