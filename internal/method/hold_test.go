@@ -34,17 +34,46 @@ func TestAHeldAreaCountsAsQuickButKeepsItsOwnPace(t *testing.T) {
 	}
 }
 
-func TestUnchangedDataKeepTheFlowsWhenAHeldAreaReturns(t *testing.T) {
-	base, m := newTrial(t, 1).version(), newTrial(t, 1).withStandingPlans()
+// followHolding makes the trial's run start from a version, with one area's ties frozen at its flows.
+func (m *trial) followHolding(base *Agreement, area string) *trial {
 	for k, tie := range m.grid.Ties {
-		if mw := base.Flows[k].Mw; tie.FromArea == "west" || tie.ToArea == "west" {
+		if mw := base.Flows[k].Mw; tie.FromArea == area || tie.ToArea == area {
 			tie.LimitMw, tie.ReverseLimitMw = mw, table.Each(mw, func(mw float64) float64 { return -mw })
 		}
 	}
-	m.run = New(Problem{Grid: m.grid, Held: []string{"west"}, Base: base.Flows, WarmStart: base.WarmStart})
-	held := m.version()
-	m = newTrial(t, 1).withStandingPlans().follow(held)
+	m.run = New(Problem{Grid: m.grid, Held: []string{area}, Base: base.Flows, WarmStart: base.WarmStart})
+	return m
+}
+
+func TestUnchangedDataKeepTheFlowsWhenAHeldAreaReturns(t *testing.T) {
+	held := newTrial(t, 1).withStandingPlans().followHolding(newTrial(t, 1).version(), "west").version()
+	m := newTrial(t, 1).withStandingPlans().follow(held)
 	if again := m.version(); !sameFlows(held, again) || m.run.Attempts > 0 {
 		t.Errorf("flows %v became %v, in %d attempts", held.Flows, again.Flows, m.run.Attempts)
+	}
+}
+
+// The periods that an intraday run keeps still have the warm start of the version with the held area.
+func TestUnchangedDataKeepTheFlowsAfterAHeldAreaHasReturnedInAnIntradayRun(t *testing.T) {
+	held := newTrial(t, 1).withStandingPlans().followHolding(newTrial(t, 1).version(), "west").version()
+	returned := newTrial(t, 1).withStandingPlans().follow(held).version()
+	returned.WarmStart = Backfill(withoutFirstPeriod(returned.WarmStart), held.WarmStart)
+	m := newTrial(t, 1).withStandingPlans().follow(returned)
+	if again := m.version(); !sameFlows(returned, again) || m.run.Attempts > 0 {
+		t.Errorf("flows %v became %v, in %d attempts", returned.Flows, again.Flows, m.run.Attempts)
+	}
+}
+
+func TestAForcedFlowThatEndsWhileAnAreaIsHeldFreesTheFlowsOnlyOnce(t *testing.T) {
+	base := newTrial(t, 1).version()
+	forced := readWarmStart(base.WarmStart)
+	forced.ForcedMW = []float64{190, 190}
+	base.WarmStart = encode(*forced)
+	first := newTrial(t, 1).withStandingPlans().followHolding(base, "west")
+	if first.run.Base.FlowsMW != nil {
+		t.Error("the first run would keep flows that are no longer forced")
+	}
+	if second := newTrial(t, 1).followHolding(first.version(), "west"); second.run.Base.FlowsMW == nil {
+		t.Error("the second run gives up the flows too")
 	}
 }

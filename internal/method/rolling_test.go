@@ -12,6 +12,15 @@ func warmFrom(from int, multipliers ...float64) []byte {
 	return encode(warmStart{FromPeriod: from, Periods: len(multipliers), Prices: []warmTie{{Name: "a-b", Multipliers: multipliers}}})
 }
 
+func withoutFirstPeriod(encoded []byte) []byte {
+	intraday := readWarmStart(encoded)
+	for _, series := range intraday.series() {
+		*series = (*series)[1:]
+	}
+	intraday.FromPeriod, intraday.Periods = 1, intraday.Periods-1
+	return encode(intraday)
+}
+
 func TestTomorrowStartsFromTodaysPricesMorningIncluded(t *testing.T) {
 	evening := Backfill(warmFrom(3, 41), warmFrom(0, 10, 20, 30, 40))
 	rolled := readWarmStart(Roll(evening, 2))
@@ -22,12 +31,7 @@ func TestTomorrowStartsFromTodaysPricesMorningIncluded(t *testing.T) {
 
 func TestARunOverTheWholeHorizonIsWarmAfterAnIntradayOne(t *testing.T) {
 	base := newTrial(t, 1).version()
-	intraday := readWarmStart(base.WarmStart)
-	for _, series := range intraday.series() {
-		*series = (*series)[1:]
-	}
-	intraday.FromPeriod, intraday.Periods = 1, intraday.Periods-1
-	base.WarmStart = Roll(Backfill(encode(intraday), base.WarmStart), 1)
+	base.WarmStart = Roll(Backfill(withoutFirstPeriod(base.WarmStart), base.WarmStart), 1)
 	m := newTrial(t, 1).follow(base)
 	if !m.run.Base.Warm {
 		t.Error("the run starts cold")

@@ -70,7 +70,7 @@ func (r *Run) warmStart() []byte {
 	// Ramps from a past that this run has only kept force nothing on a run that opens those periods again.
 	warm.ForcedMW, warm.Narrowed = r.forcedMW(r.FromPeriod == 0), r.Best != nil && r.Best.Unavoidable > 0 && !r.gapIsWide()
 	if len(r.HeldAreas) > 0 { // Frozen flows are not forced ones, which the area's return would give up.
-		warm.ForcedMW = r.Base.ForcedMW
+		warm.ForcedMW = table.Row(len(r.Base.ForcedMW), func(t int) float64 { return min(r.Base.ForcedMW[t], warm.ForcedMW[t]) })
 	}
 	prices := e.Prices
 	if e.Market.some(hasTangent) { // Those suit only that plan.
