@@ -54,7 +54,7 @@ An absent area's end prices are unknown in the tail.
 
 ## The runs
 
-All were on three cores of a busy machine.
+They were on three cores of a busy machine, unless the row says otherwise.
 
 | Run | Result |
 |---|---|
@@ -63,5 +63,24 @@ All were on three cores of a busy machine.
 | 43 chains with standing votes | All passed. One more was stopped before its end. |
 | The six stories of absence | 161 versions and 47 faults. *Survives* objected to four refusals, for a revoked vote, one that had run out and a closed tie. They are documented, and the check now knows them. All else was kept. |
 | `make faults-absent`, beside two other clusters' load | **Failed.** No run committed for two minutes, and replies were late, until that load ended. It stopped before the final reading. |
-| `make faults-absent`, alone | 346 versions and 321 faults. A time limit ended it in its last story, before the final reading, so *atomic* and *one outcome* have no verdict. ***Steady* was broken once:** a version's flows moved on unchanged data, and it cost 0.02% more. The cause is not known. |
+| `make faults-absent`, alone | 346 versions and 321 faults. A time limit ended it in its last story, before the final reading, so *atomic* and *one outcome* have no verdict. ***Steady* was broken once:** a version's flows moved on unchanged data, and it cost 0.02% more. The cause is below. |
 | Three planted bugs | Each was caught. |
+
+Both unfinished runs also reported *absent* as broken, 34 and 38 times, and *feasible* once, for a version that was never read. Their records have exactly 34 and 38 cases
+in which nobody had read one of the two plans that *absent* compares. Where both had been read, 72 and 65 times, they were the same.
+
+## Why the flows moved
+
+A version records how much flow the ties forced, and its flows are given up once less is forced: see [clearing](clearing.md). Frozen ties looked like forced ones.
+
+| Version | Run | What it did |
+|---|---|---|
+| 44 | An area was absent. | It recorded that area's flows as forced. |
+| 45 | The area was back, from period 1. | It took period 0 of its warm start from version 44. |
+| 46 | The same data, from period 0. | It found 197 MW less forced in period 0, and gave up the flows of version 45. |
+
+The run had a deadline of 3 s, so the first guess was haste. But the two workers' logs that were read have no `keep` job for it: the old flows were never a candidate.
+
+A run with a frozen area now hands on its base's forced flows. That fix was made for a direct return, and covers this one too:
+`TestUnchangedDataKeepTheFlowsAfterAHeldAreaHasReturnedInAnIntradayRun` fails without it. As first made it had a cost. If a forced flow ended during an absence, the old figure was handed on, and
+every run of the absence could give up its flows. So a run hands on the lesser of its base's figure and its own. `TestAForcedFlowThatEndsWhileAnAreaIsHeldFreesTheFlowsOnlyOnce` failed first.
