@@ -20,37 +20,35 @@ func (m *market) quotesAlike(a *area, i, j, t int) bool {
 	return ties[a.Ends[i].Tie].IsControllable() && ties[a.Ends[j].Tie].IsControllable() && m.alike(prices[i][t], prices[j][t], m.settings.Price.SamePrice)
 }
 
-// learnCongestion marks the periods in which the area's latest prices differ between ties whose flows are free to choose.
+// learnCongestion marks the periods in which the area's latest prices show that it cares how its export is split.
 func (m *market) learnCongestion(a *area) {
-	congested, last := make([]bool, m.coupling.Periods), -1
+	congested := make([]bool, m.coupling.Periods)
 	copy(congested, a.Congested)
-	for i, end := range a.Ends {
-		if tie := m.coupling.Ties[end.Tie]; tie.IsControllable() && tie.LossFactor == 0 {
-			for t := range congested {
-				congested[t] = congested[t] || last >= 0 && !m.quotesAlike(a, i, last, t)
-			}
-			last = i
-		}
+	for t := range congested {
+		congested[t] = congested[t] || m.mindsItsSplit(a, t)
 	}
 	a.Congested = congested
 }
 
-// withoutLoops returns the market's flows without the loops that pass only through the chosen areas.
-func (m *market) withoutLoops(chosen func(*area) bool) table.Table {
-	return m.coupling.WithoutLoops(m.FlowsMW, func(i, t int) bool {
-		return chosen(m.Areas[i]) && m.Areas[i].hasOnePrice(t) && !m.gainsByLosses(m.Areas[i], t)
-	})
-}
-
-// gainsByLosses says whether an area has a tie with losses at a negative price. A loop then pays, and to remove it
-// in every round would keep the prices from converging.
-func (m *market) gainsByLosses(a *area, t int) bool {
-	for i := range a.Ties {
-		if m.coupling.Ties[a.Ends[i].Tie].LossFactor*a.Latest.Multipliers[i][t] > 0 {
-			return true
+// mindsItsSplit reports whether the area would gain by passing power from one tie to another, as across a full line. Losses make
+// a tie's price depend on its direction, so such a tie counts only in that of its flow. At a negative price they are a gain too.
+func (m *market) mindsItsSplit(a *area, t int) bool {
+	sells, buys := math.Inf(1), math.Inf(-1)
+	for i, end := range a.Ends {
+		tie, mw, price := &m.coupling.Ties[end.Tie], a.Latest.ExportsMW[i][t], -a.Latest.Multipliers[i][t]
+		if tie.IsControllable() && (tie.LossFactor == 0 || mw > exactMW) {
+			sells = min(sells, price)
+		}
+		if tie.IsControllable() && (tie.LossFactor == 0 || mw < -exactMW) {
+			buys = max(buys, price)
 		}
 	}
-	return false
+	return buys > sells && !m.alike(buys, sells, m.settings.Price.SamePrice)
+}
+
+// withoutLoops returns the market's flows without the loops that pass only through the chosen areas.
+func (m *market) withoutLoops(chosen func(*area) bool) table.Table {
+	return m.coupling.WithoutLoops(m.FlowsMW, func(i, t int) bool { return chosen(m.Areas[i]) && m.Areas[i].hasOnePrice(t) })
 }
 
 func (a *area) hasOnePrice(t int) bool { return a.Congested != nil && !a.Congested[t] }

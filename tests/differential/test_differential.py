@@ -1,12 +1,13 @@
 import json
 
 import pytest
-from tieline.study import Result
+from tieline.study import Result, load_study
 from tieline.study.documents import Source
 from tieline.study.grid_file import parse_grid
 
-from bench.rehearsal import build_negotiator
+from bench.rehearsal import Setting, build_negotiator, rehearse
 from tests.differential.shadow_prices import wrong_shadow_prices
+from tests.differential.studies import Draw
 from tests.differential.trial import FAULTS, trial
 
 
@@ -38,3 +39,14 @@ def test_the_judge_knows_a_wrong_shadow_price(flow_mw, price, is_right):
     ends = {"t": {"from": [20.0], "to": [23.0]}}
     result = Result(1, {"t": [flow_mw]}, {}, end_prices=ends, shadow_prices={"half": [price]})
     assert any(wrong_shadow_prices(grid, result, 0)) != is_right
+
+
+@pytest.mark.parametrize("seed", [12029, 12064, 12368, 12423])
+def test_a_loop_with_losses_that_relieves_a_full_line_is_priced(seed, tmp_path, negotiator):
+    Draw(seed).write(tmp_path)
+    setting = Setting(
+        negotiator, deadline_s=200, floor=lambda *_: 1, floors_only=True, improve_for_s=0
+    )
+    run = rehearse(load_study(tmp_path), setting)
+    assert run.result, run.reason
+    assert run.rounds < 80
