@@ -16,7 +16,7 @@ are in [docs/performance.md](../docs/performance.md).
 | **Right by construction** | [Each area states its own prices](end-prices.md) · [A solver that gave up](a-solver-that-gave-up.md) · [Big Ms](big-m.md) · [No invented input](no-invented-input.md) · [What an importer may leave out](importing-cases.md) · [A page that does not mislead](a-page-that-does-not-mislead.md) |
 | **Nothing stored is lost** | [The commit certificate](commit-certificate.md) · [The runs that checked it](restore-runs.md) · [One identity](one-identity.md) · [One migration](migration.md) · [Loading a folder](loading-a-folder.md) · [Generations of backups](backup-generations.md) · [A log that is bounded by bytes](log-by-bytes.md) · [Small checkpoints](small-checkpoints.md) |
 | **A continent** | [The measurements](continental-figures.md) · [Pricing a large area](equilibrium.md) · [Its dispatch and dives](dispatch.md) · [Large networks](outlets.md) · [Who is slow](who-is-slow.md) · [Fewer rounds](fewer-rounds.md) · [Bounds for whole units](whole-unit-bounds.md) · [What-ifs in a lane of their own](what-ifs-in-a-lane-of-their-own.md) · [The daemons' cost](the-daemons-cost.md) · [The commands](commands-at-size.md) |
-| **Hard days and slow engines** | [Fitted prices](fitted-prices.md) · [Rounding by prices](rounding.md) · [Load pockets](pockets.md) · [Twins](twins.md) · [One stand-in, and fewer heuristics](one-stand-in.md) |
+| **Hard days and slow engines** | [Fitted prices](fitted-prices.md) · [Rounding by prices](rounding.md) · [Load pockets](pockets.md) · [Loops of lossy ties](lossy-loops.md) · [Twins](twins.md) · [One stand-in, and fewer heuristics](one-stand-in.md) |
 | **An absent area** | [Standing votes](standing-votes.md) · [The plans behind them](standing-plans.md) |
 | **Operating it** | [Explaining a plan](explaining-a-plan.md) · [Forecasts and delivery days](forecasts-and-days.md) · [Operators' what-ifs](operators-what-ifs.md) · [Setting up and renewal](one-command-setup.md) |
 | **Real areas and borders** | [Stores and losses](stores-and-losses.md) · [N-1 security](network-security.md) · [Shared limits](shared-limits.md) · [Translating PyPSA](pypsa-translation.md) |
