@@ -12,3 +12,6 @@ The limit now also grows with each distinct key that this check meets, by four t
 `TestASoundStoreOfManySmallRecordsPassesInspection` scales the case down, and fails without that.
 
 **A third reader** inspected and rebuilt sound stores with keys of 2,000 bytes and with values of 1.5 MB, which passed. Two branches that led to themselves were still called damaged, within 3 s.
+
+**Garbage counted too.** That test failed once on a busy machine, and not in 150 repeats. The guard read the whole heap, so the likely cause is a collector that fell behind.
+It now collects before it gives a verdict. With `GOGC=off`, the test fails without that and passes with it.

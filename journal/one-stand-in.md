@@ -93,3 +93,12 @@ Valuing a mismatch at a spike in full beside a slow area changed one of those ru
 | Relief within `--improve-for`, and within three calls | Weaker, for a documented change: relief now has six calls. |
 | Waiting for a slow area, refuting, sparing, cuts, unlimited transits, the gains of heuristics | They tested only what was deleted. |
 | A slow area is called again only while its gap narrows; the money scale stays within what can cross the border | Removed, although both rules remain. Both are restored. |
+
+## The differential checks on the merged code
+
+At 3b05ca43, on seeds that nobody had seen, neither check found an invalid result, a false bound or a false proof.
+
+| Check | Runs | Not published |
+|---|---|---|
+| Awkward studies of every kind, 93000 to 93029 | 943 feasible | Two refused and two unfinished, all with engines. The target allows one. |
+| Stores, losses and limits, 12000 to 12499, with prices judged too | 939 | Six unfinished, of which [five have since been fixed](lossy-loops.md) |

@@ -77,9 +77,17 @@ func checkerHeapBytes(path string) uint64 {
 }
 
 func panicOverHeap(limitBytes uint64) {
-	var memory runtime.MemStats
+	isOver := func() bool {
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		return memory.HeapAlloc > limitBytes+heapBytesForKeys.Load()
+	}
 	for range time.Tick(10 * time.Millisecond) {
-		if runtime.ReadMemStats(&memory); memory.HeapAlloc > limitBytes+heapBytesForKeys.Load() {
+		if !isOver() {
+			continue
+		}
+		// Garbage says nothing about the file, and how much gathers depends on the machine's load.
+		if runtime.GC(); isOver() {
 			panic("the pages never end")
 		}
 	}
