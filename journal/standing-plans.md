@@ -64,6 +64,7 @@ They were on three cores of a busy machine, unless the row says otherwise.
 | The six stories of absence | 161 versions and 47 faults. *Survives* objected to four refusals, for a revoked vote, one that had run out and a closed tie. They are documented, and the check now knows them. All else was kept. |
 | `make faults-absent`, beside two other clusters' load | **Failed.** No run committed for two minutes, and replies were late, until that load ended. It stopped before the final reading. |
 | `make faults-absent`, alone | 346 versions and 321 faults. A time limit ended it in its last story, before the final reading, so *atomic* and *one outcome* have no verdict. ***Steady* was broken once:** a version's flows moved on unchanged data, and it cost 0.02% more. The cause is below. |
+| `make faults-absent` at ef0d2faf, alone on four cores | **Passed,** in 14 minutes: 391 versions, 111 of them with an absent area, and 323 faults. All 27 promises were kept. |
 | Three planted bugs | Each was caught. |
 
 Both unfinished runs also reported *absent* as broken, 34 and 38 times, and *feasible* once, for a version that was never read. Their records have exactly 34 and 38 cases
