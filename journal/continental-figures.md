@@ -1,10 +1,98 @@
 # The figures at continental size
 
-This file has every run behind [the performance page](../docs/performance.md), failed ones included. The machine had 32 cores of an
-AMD EPYC and 128 GiB, and ran nothing else, although its host was shared. Each command also had `--checker`, with a second checker
-that shares no code with Tieline. A gap is the proven bound, in per cent of the cost.
+This file has the runs on clusters behind [the performance page](../docs/performance.md), failed ones included. Unless stated, the machine had 32 cores of an
+AMD EPYC and 128 GiB, and ran nothing else, although its host was shared. A gap is the proven bound, in per cent of the cost.
+The *second checker* shares no code with Tieline.
 
-## Twelve areas and 48 hours
+## After the work on hard days and twins
+
+Each row is one run of `python -m bench targets CASE --seed SEED --count 1`. An ordinary day's update is a new wind forecast, and a scarce or solar day's is a small one.
+No old commit ran alternately with these, and the continents' seeds differ from [the earlier series](#before-the-work-on-hard-days). So they measure no gain.
+
+### Continents
+
+| Study | Commit | Cold, s | Core-seconds | Rounds | Gap | Update, s | Its gap | Checked by |
+|---|---|---|---|---|---|---|---|---|
+| `continent`, 42001, scarce | 02ea18d7, on a busy host | **82.2** | 1,475 | 86 | **0.271** | 12.3 | **0.295** | The validator |
+| The same | 88805110 | **68.6** | 1,331 | 79 | **0.262** | 11.9 | **0.284** | The validator |
+| `continent`, 42002, solar | 02ea18d7, on a busy host | 55.0 | 1,016 | 61 | **0.128** | 14.8 | **0.153** | The validator |
+| The same | 88805110 | 49.7 | 939 | 61 | **0.128** | 12.1 | **0.154** | The validator |
+| `continent-real`, 42003, ordinary | 02ea18d7 | 38.1 | 651 | 37 | 0.054 | 22.6 | 0.043 | The validator |
+| The same | 88805110 | 38.4 | 666 | 37 | 0.054 | 22.2 | 0.043 | The validator |
+| `continent-twins`, 42004, ordinary | e051887f | **Refused at 420** | 5,629 | 52 | | | | |
+| The same | 4184defe | **Refused at 420** | 4,893 | 51 | | | | |
+| `continent-slow`, 42005, ordinary | 4184defe | 240.5 | 1,572 | 92 | **2.200** | **161.5** | **0.768** | Both checkers |
+| `continent-real`, 42006, scarce | 4184defe | 68.6 | 1,207 | 70 | **0.109** | 12.6 | **0.239** | Both checkers |
+
+The last four runs were on fresh seeds, and had `--deadline 420s` instead of the benchmark's 900 s. The last two studies were to run at e051887f too, and were skipped there for lack of time.
+On seed 42003 at 88805110, the coordinator peaked at 454 MB and `up` took 25 s.
+
+**Sixty engines with twins never published.** The twins had settled after 21 s, but confirming then went on until 193 s in one run and 228 s in the other.
+Every engine was then asked for a `plan` and a certificate, and confirming began again. That looks like the fall-back to the engines' own rounds, but the cause was not traced.
+The largest rehearsal in [twins.md](twins.md#results) had thirty smaller areas, and took 58 s.
+
+**Three slow areas left a gap of 2.2% on an ordinary day.** The others had 52 `fix` calls each, against five on the earlier series' ordinary day. Whether the schedule is dear or the bound is weak is unknown.
+
+Each cell below has the number of calls, the seconds of the run between which they fell, and their summed and longest elapsed seconds.
+
+| Call | Twins, e051887f | Twins, 4184defe | Three slow | Its update | Every feature, scarce | Its update |
+|---|---|---|---|---|---|---|
+| `quote` or `keep` | 60; 0-2.7; 79, 1.9 | 60; 0-2.1; 62, 1.6 | 57; 0-2.0; 63, 1.6 | 57; 0-3.3; 79, 2.0 | 60; 0-2.1; 60, 1.6 | 60; 0-4.7; 102, 4.2 |
+| `price` | 900; 2.8-10.4; 257, 1.2 | 900; 2.2-9.6; 254, 1.1 | 798; 3.4-52.1; 237, 1.3 | 456; 3.3-52.7; 86, 0.5 | 1,560; 2.6-22.5; 651, 1.3 | |
+| `bound` | 120; 10.7-266.4; 55, 1.3 | 120; 9.8-299.0; 49, 1.3 | 116; 52.3-116.7; 42, 0.6 | 61; 53.0-141.3; 19, 0.6 | 68; 22.8-67.1; 60, 3.9 | |
+| `plan` | 60; 192.5-232.5; 2,397, 40 | 60; 227.8-267.9; 2,397, 40 | 3; 8.8-48.8; 120, 40 | 3; 11.4-51.4; 119, 40 | | |
+| `certify` | 60; 232.7-265.5; 676, 32.5 | 60; 268.1-298.1; 583, 29.6 | | | | |
+| `transit` | | | 195; 49.0-121.5; 44, 0.7 | 144; 51.5-157.9; 39, 0.7 | | |
+| `fix` | | | 2,964; 53.6-117.9; 629, 7.4 | 2,280; 53.7-158.4; 524, 1.8 | 1,440; 25.7-59.9; 609, 6.5 | |
+| `settle` | 1,380; 12.0-21.7; 204, 0.6 | 1,380; 11.3-20.4; 198, 0.5 | 342; 118.0-121.6; 74, 0.9 | 285; 70.9-74.6; 59, 0.8 | 300; 60.0-62.5; 76, 0.5 | |
+| `confirm` | 478; 21.7-388.1; 14,868, 40 | 418; 20.4-379.5; 12,511, 40 | 171; 121.6-239.1; 231, 40 | 201; 74.6-141.1; 142, 40 | 174; 62.6-66.3; 48, 1.8 | 82; 4.7-11.6; 182, 6.1 |
+| `appraise` | | | 171; 239.2-240.3; 34, 0.4 | 171; 158.5-161.1; 25, 2.1 | 174; 67.2-68.3; 34, 0.5 | 171; 11.6-12.4; 23, 0.3 |
+
+| Cold run | Core-seconds of solvers, workers, gateways and coordinator | Peak MB of a worker, a gateway and the coordinator | `up`, s |
+|---|---|---|---|
+| Twins, e051887f | 4,229; 470; 788; 142 | 643; 77; 533 | 29.3 |
+| Twins, 4184defe | 3,552; 456; 752; 133 | 632; 77; 460 | 23.6 |
+| Three slow | 748; 265; 467; 91 | 544; 142; 656 | 23.8 |
+| Every feature, scarce | 905; 93; 164; 45 | 768; 84; 459 | 24.3 |
+
+### Twelve areas
+
+The case is `hours`, and both checkers accepted every result. The first five ran at 9d0f53d1, on 20 cores of another machine. Larger studies from seeds 41001 to 41003 had been used in tuning.
+The last three are fresh. They ran at 4184defe with `--replicas 1`, on four cores of a busy machine.
+
+| Study | Cold, s | Core-seconds | Rounds | Gap | Update, s | Its gap |
+|---|---|---|---|---|---|---|
+| 41000, ordinary | 1.54 | 14.0 | 33 | 0.033 | 1.12 | 0.022 |
+| 41001, scarce | 2.24 | 16.5 | 35 | 0.053 | 0.60 | 0.078 |
+| 41002, solar | 1.66 | 12.8 | 28 | 0.026 | 0.56 | 0.060 |
+| 41003, ordinary | 1.61 | 12.8 | 27 | 0.024 | 1.50 | 0.028 |
+| 41004, ordinary | 1.29 | 10.7 | 26 | 0.031 | 0.88 | 0.027 |
+| 42010, ordinary | 4.93 | 16.2 | 28 | 0.038 | 3.55 | 0.030 |
+| 42011, scarce | 6.62 | **22.5** | 42 | 0.069 | 1.75 | 0.089 |
+| 42012, solar | 4.73 | 15.9 | 33 | 0.038 | 1.92 | 0.066 |
+
+An independent linear programme judged the border prices of those last three studies: 1,440 of each cold run, and the 1,080 in each update's open periods. All were right.
+These continents' prices were not judged.
+
+### Rehearsals
+
+The page's other figures are from rehearsals, which have their own entries.
+
+| Figures | Entry | Seeds |
+|---|---|---|
+| Engines with twins | [twins.md](twins.md#results) | Twenty fresh. Four with approximate twins were repeated after a threshold had been chosen on them, and one of those had been refused. |
+| Engines without twins, and one slow area | [one-stand-in.md](one-stand-in.md#unseen-seeds) | Few, and partly used in tuning |
+| The hardest days at twelve areas | [fitted-prices.md](fitted-prices.md#rungs) | Used in tuning, like those of [rounding.md](rounding.md) |
+| Twelve areas of 1,000 buses | [pockets.md](pockets.md#unseen-seeds) | Fresh. So were ten areas with every feature, whose gaps were **0.51%** on a scarce day and **0.32%** on a solar one. |
+
+`case3022_goc` with reactances was rehearsed once more, and took 349 s at a gap of **28%**. RTS-GMLC's winter day, 2020-01-27, ran in quarter-hours on a cluster of one replica
+and four cores, without improving. It took 34 s at a gap of **3.5%**, and with reactances 47 s at **3.0%**. The solver was tuned on both grids.
+
+## Before the work on hard days
+
+Each command of this series also had `--checker`, with the second checker.
+
+### Twelve areas and 48 hours
 
 `python bench/main_job.py --fleet pglib --seed 41000 --intraday wind-forecast --idle 5` ran alternately on two commits. Both checkers accepted every result.
 
@@ -19,7 +107,7 @@ that shares no code with Tieline. A gap is the proven bound, in per cent of the 
 | Its rounds and gap | 54; 0.020% | 26; 0.020% |
 | Idle, cores | 1.21, 1.15, 1.25 | 0.43, 0.42, 0.44 |
 
-## Sixty areas
+### Sixty areas
 
 Each study ran once at 1985c8a5, with `python -m bench targets CASE --seed SEED --count 1 --details --deadline 200s`.
 The first also had `--commands --idle 5`. Its update is a new wind forecast, and that of the others is a small one.
@@ -56,7 +144,7 @@ Below, each cell has the number of calls, the seconds of the run between which t
 
 On the ordinary day `up` took 28.3 s, `validate` 5.2, `load` 6.3, `run --out` 35.3, `check` 14.4, `export` 0.8 and `status` 4.1. The idle cluster used 1.97 cores.
 
-## Did anything get worse at twelve areas?
+### Did anything get worse at twelve areas?
 
 Yes. Most hard days became quicker, but the hardest became slower, and so did nearly every run with a slow or an integer-only area.
 These rehearsals compare 8262d353 with 709be8b2. **Each pair is before, then after.** No run was refused, and both checkers accepted every result.
@@ -122,7 +210,7 @@ Seconds are on the simulated clock, and core-seconds are the solvers' alone.
 | small-areas | 20404 | 120, 121 | 478, 481 | 96, 100 | 3.023, 2.953 | +0.006 |
 | small-areas | 20405 | 28, 21 | 113, 82 | 22, 19 | 0.192, 0.141 | +0.014 |
 
-## What-ifs
+### What-ifs
 
 `python -m bench load what-ifs --reads 0` ran once, at 709be8b2. **Both targets were missed.** Both checkers accepted all 86 results.
 The host was busy: the machine's processors waited 138 s for it, beside 1,801 s of work.
