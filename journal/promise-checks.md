@@ -520,6 +520,56 @@ Two more runs at d5569cf4 were no part of the independent check. `make faults-lo
 reads took over 5 s, and a refusal came 2.2 s late. Every worker was then starting its solvers, and an installation was writing to the same disk.
 The leader logged slow applies. We have not shown which was the cause, and have not run it again.
 
+## The twelfth check
+
+A twelfth reader, who had written none of the code, repeated the check on standing votes, twins, the smaller method and operators' what-ifs, and then wrote the two fixes below.
+The runs were made one at a time on five cores of a busy machine. **All but run 146 were shortened.** Small tests ran beside runs 141, 142, 145 and 146.
+Only the recorder has a witness, which noted nothing.
+
+The recorder has new options. With `--absent` all areas but one give standing votes, and now and then lose all their gateways for 14 to 45 s. With `--operators` each operator submits what-ifs.
+
+| | Commit | Command | Faults | Versions | Calls | Verdict |
+|---|---|---|---|---|---|---|
+| 141 | 827d3de8 | `make faults-absent ARGS="--faults 40 --versions 40"` | 323 | 394 | 143,303 | **Failed:** *steady*, once. It told all 19 stories, and 106 versions had an absent area. |
+| 142 | c77f777c | `recorder --timed --events --hold --absent --period-seconds 15 --seconds 180 --seed 1001` | 110 | 8 | 6,547 | All kept. |
+| 143 | ef0d2faf | `make faults-held-bids ARGS="--storm 1 --faults 20 --versions 10"` | 32 | 50 | 26,474 | All kept. |
+| 144 | ef0d2faf | `recorder --events --bids-only --twin --operators --seconds 120 --seed 1002` | 115 | 30 | 5,544 | **Failed:** P4 once, by the recorder's mistake. |
+| 145 | ef0d2faf | `make faults-hold ARGS="--storm 1 --faults 30 --versions 20 --stories held-under-load,held-between-runs,every-leader,bad-blackout,no-workers,late-news"` | 46 | 59 | 19,877 | All kept. |
+| 146 | ef0d2faf | `make faults-restores` | 37 | 74 | 38,785 | All kept. |
+| 147 | 9d0f53d1 | As run 141, with only the six stories of absence | 47 | 165 | 52,186 | All kept. 107 versions had an absent area. |
+| 148 | 83fb56d3 | `make faults-events ARGS="--storm 1 --faults 20 --versions 10 --stories every-leader,bad-blackout,no-workers"` | 26 | 23 | 17,017 | All kept. |
+
+- **Run 141.** The first run after an area's return moved the flows on unchanged data, and cost 0.2% more. The version before had recorded its frozen flows as forced ones, so they were given up.
+  That is fixed in ef0d2faf, and a second reader [mended a cost of that fix](standing-plans.md#why-the-flows-moved). Run 147 has both.
+- **Run 142 shows little.** One version had an absent area, and that one crossed a roll. Ten of its 13 slots, of 15 s each, missed their deadlines. Two of those needed a second roll, which no vote covers.
+- **Run 144.** A unit with a minimum up time of eight periods had started in kept period 3, and tripped for its outage in period 7, as the manual says. The recorder still had the rule from before W3.
+  It now excuses that one stop, if the unit could not have served its time, and the same record passes.
+- **Outside these runs,** a coordinator of one replica on an old disk [committed a number twice](standing-votes.md#a-third-reader), which breaks the brief's first and third promises. That is fixed in c77f777c, which has had no second reader.
+
+| Verdict | Promises |
+|---|---|
+| **Kept,** with three replicas | The brief's P1 to P8, and every other check of the harness that these kinds have. P289 to P292 and P295, in runs 141 and 147. P303. |
+| **Kept** in part | P305 for its own ties, in seven what-ifs of run 144. P294 for one roll, in run 142. |
+| **Broken,** and since fixed | P41 in run 141. P1 and P5 with one replica, now P312. |
+| **Broken** by a known issue | P293 with one replica (H37). P34 for an area that plans again while it is absent (W69). |
+| **Not checked** | Privacy, beyond P305. Anything at full size, a restore during an absence, enrolment and renewal, and the other `make faults*` targets. |
+
+**Changed promises and tests since 6ca582f6.** These verdicts come from reading.
+
+| Change | Verdict |
+|---|---|
+| P76 and P222 | **Weaker,** and now marked so. Relief may outlast `--improve-for`, even `0s`, and go on until a tenth of the time is left. It replaced sparing, and it moves no deadline. |
+| P204 | Stronger in when it applies, from 1% and not 2%. **Weaker** in how long it takes, and marked so. Its two tests allowed three slow calls, and now allow six and seven. |
+| P181 and P206 | They described mechanisms that have gone, and name the same tests as before. P206 now claimed more than H19 allows, and is marked so. |
+| The transit scenario's ties, of 400 MW and not 200 | As strict. No assertion changed, and `test_the_recording_covers_every_kind_of_message` fails without a transit. |
+| Operators may call `SubmitRun` and `CancelRun` in `test_access.py` | As strict together with `test_operators_what_ifs.py`, which denies them publishing runs and others' runs. |
+| The other privacy tests, and the new fields at the border | Additions. The guarantees say what twins and standing votes show. |
+| The exceptions for absent areas in *no quorum, no word* and *answers listed*, and the story `island` | As strict. *Absent* judges every kind of run, and rejects an absent area that has not opted in or was never out of reach. |
+| The exception in *survives* | As strict without standing votes. With them it needs a recorded revocation, 96 versions, or another scenario. Under another scenario it takes the refusal's word that the flows do not fit. |
+| `mayHaveHeld`, for *resumes* | As strict without standing votes. With them it is looser than for a hold: it excuses a run that may hold whenever a voter was out of reach, even if the run ended with that area. |
+| `wrong_prices` in the chains | Weaker only for a lossy tie within 2 MW of idle at a negative price. The old rule was wrong there, since turning the tie round pays at any such price. |
+| `reference/prices.py` | Stricter. It now judges such ties, except for own solvers, where it used to skip every idle lossy tie. |
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
