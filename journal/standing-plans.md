@@ -66,6 +66,7 @@ They were on three cores of a busy machine, unless the row says otherwise.
 | `make faults-absent`, alone | 346 versions and 321 faults. A time limit ended it in its last story, before the final reading, so *atomic* and *one outcome* have no verdict. ***Steady* was broken once:** a version's flows moved on unchanged data, and it cost 0.02% more. The cause is below. |
 | `make faults-absent` at ef0d2faf, alone on four cores | **Passed,** in 14 minutes: 391 versions, 111 of them with an absent area, and 323 faults. All 27 promises were kept. |
 | `python -m bench absence --areas 12 --ties 30 --fleet pglib --seed 43000`, at 9d0f53d1 on 20 cores | 97 versions, 81 with areas absent, but none in the roll. 24 leaders were killed, beside 162 what-ifs. No run was refused and no promise broken. A run took up to 21.5 s when an area had just gone, and otherwise up to 7.2 s. A return took up to 2.2 s. |
+| The same at 9d0f53d1, with both fixes below | **Passed,** in 15 minutes: 407 versions, 109 of them with an absent area, and 323 faults. |
 | Three planted bugs | Each was caught. |
 
 Both unfinished runs also reported *absent* as broken, 34 and 38 times, and *feasible* once, for a version that was never read. Their records have exactly 34 and 38 cases
