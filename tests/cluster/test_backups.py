@@ -224,6 +224,7 @@ def test_a_new_machine_never_serves_the_backup_of_a_trial(
     founded_again: Rig, area: str | None, backup: str
 ) -> None:
     rig, (replica,) = founded_again, Cluster.open(founded_again.folder).replicas(area)
+    nodes.stop(replica)  # While it runs, it may write the note again.
     (replica.folder / "trust.json.group").unlink(missing_ok=True)
     assert restore(replica, rig.folder.with_name(f"{backup}-{area}")).returncode == 0
     processes.start(replica)
