@@ -1,16 +1,17 @@
-"""One cold deadline run beside what-ifs and readers, on a service that spread.py has started.
+"""A cold run and its updates beside what-ifs and readers, on a service that spread.py started.
 
 It watches the nodes through their own metrics, and checks every answer. See README.md.
 """
 
 import argparse
 import json
-import shutil
+import logging
+import math
 import sys
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -19,7 +20,15 @@ from tieline.client import Coordinator
 from tieline.client.coordinator import seconds_taken
 from tieline.v1.coordinator_pb2 import Run
 
-from bench.load.traffic import Traffic, add_traffic_options, copy_with_scenarios
+from bench.load.traffic import (
+    Traffic,
+    Verdict,
+    add_forecasts,
+    add_traffic_options,
+    copy_with_scenarios,
+    judge,
+    judges,
+)
 from bench.main_job import Checks, add_checker_option
 from bench.spread import Node, read_nodes
 
@@ -42,8 +51,8 @@ def say(**facts: Any) -> None:
     print(json.dumps({"at": round(time.time(), 1), **facts}), flush=True)
 
 
-def await_ready(root: Path, nodes: list[Node], patience_s: float) -> list[Node]:
-    """Returns the nodes that are still not ready when patience runs out."""
+def await_ready(root: Path, nodes: list[Node], patience_s: float) -> None:
+    """Names the nodes that are still not ready when patience runs out."""
 
     def is_late(node: Node) -> bool:
         try:
@@ -57,7 +66,7 @@ def await_ready(root: Path, nodes: list[Node], patience_s: float) -> list[Node]:
         while nodes and time.monotonic() < give_up:
             time.sleep(1)
             nodes = [n for n, late in zip(nodes, pool.map(is_late, nodes), strict=True) if late]
-    return nodes
+    say(not_ready=[node.name for node in nodes])
 
 
 @contextmanager
@@ -121,6 +130,13 @@ def area_totals(root: Path, nodes: list[Node]) -> dict[str, float]:
     }
 
 
+def gap_bound(run: Run) -> float | None:
+    """With an absent area, the bound is against the best schedule that keeps its flows."""
+    if run.HasField("frozen_gap_bound"):
+        return run.frozen_gap_bound
+    return None if run.no_gap_bound else run.gap_bound
+
+
 def summary(run: Run) -> dict[str, Any]:
     return {
         "run": run.id,
@@ -128,9 +144,36 @@ def summary(run: Run) -> dict[str, Any]:
         "reason": run.reason,
         "seconds": round(seconds_taken(run), 2),
         "rounds": run.progress.round,
-        "solves": dict(run.progress.solves),
-        "gap_bound": run.gap_bound,
+        "solves": sum(run.progress.solves.values()),
+        "absent": list(run.absent),
+        "held": list(run.held),
+        "gap_bound": gap_bound(run),
     }
+
+
+def publish(
+    traffic: Traffic, requests: list[tuple[str, int]], warm_up_s: float, until_s: float = math.inf
+) -> list[Run]:
+    """Runs each scenario from its period, beside what-ifs that are cancelled after the last."""
+    runs = []
+    with (
+        traffic.busy(finishing=False) as figures,
+        Coordinator(traffic.access.endpoint()) as coordinator,
+    ):
+        time.sleep(warm_up_s)
+        for scenario, from_period in requests:
+            runs.append(traffic.run(coordinator, scenario, from_period))
+            say(publishing=scenario or "cold", **summary(runs[-1]))
+            if time.monotonic() > until_s:
+                break
+    say(**figures)
+    return runs
+
+
+def drop_backlog(verdicts: list[Future[Verdict]]) -> None:
+    """Many machines can finish what-ifs faster than this one can check them."""
+    for verdict in verdicts:
+        verdict.cancel()
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -139,6 +182,9 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("study", type=Path, help="the generated study that it was laid out for")
     add("out", type=Path, help="a new folder, for study/, results/ and samples.json")
     add("--patience", type=float, default=300, metavar="SECONDS", help="for nodes to be ready")
+    add("--updates", type=int, default=0, metavar="N", help="runs after new wind forecasts")
+    add("--absent", action="append", default=[], metavar="AREA", help="as for `spread disturb`")
+    add("--time-limit", type=float, default=math.inf, metavar="SECONDS", help="for further updates")
     add_traffic_options(parser)
     add_checker_option(parser)
     parser.set_defaults(deadline=900)
@@ -147,27 +193,50 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 def main(arguments: argparse.Namespace) -> int:
     root, nodes = arguments.folder, read_nodes(arguments.folder)
     checks = Checks(copy_with_scenarios(arguments.study, arguments.out), arguments.checker)
-    if not arguments.what_ifs:
-        shutil.rmtree(checks.study / "scenarios")
-    late = await_ready(root, nodes, arguments.patience)
-    say(nodes=len(nodes), not_ready=[node.name for node in late])
     traffic = Traffic(root, checks, arguments)
+    present = [area for area in traffic.access.areas if area not in arguments.absent]
+    forecasts = add_forecasts(checks.study, arguments.updates, present)
+    # Each update keeps one period more, within the quarter that no forecast changes.
+    quarter = json.loads((checks.study / "grid.json").read_bytes())["periods"] // 4
+    updates = [(name, max(1, k)) for k, name in enumerate(forecasts, quarter + 1 - len(forecasts))]
+    until_s = time.monotonic() + arguments.time_limit
+    logging.disable(logging.WARNING)  # Each what-if warns of the absent areas.
+    await_ready(root, nodes, arguments.patience)
     traffic.load_study()
     coordinators = [node for node in nodes if node.role == "coordinator"]
-    with (
-        sampled(root, coordinators) as samples,
-        traffic.busy() as what_ifs,
-        Coordinator(traffic.access.endpoint()) as coordinator,
-    ):
-        time.sleep(arguments.warm_up if arguments.what_ifs else 0)
-        say(deadline_run=summary(traffic.run(coordinator)))
-    (arguments.out / "samples.json").write_text(json.dumps([s._asdict() for s in samples]))
-    say(what_ifs=what_ifs, areas=area_totals(root, nodes))
-    usages = {
-        n.name: resource_usage([s for s in samples if s.node == n.name]) for n in coordinators
-    }
-    say(coordinator=usages)
-    traffic.check_runs()
+    with judges() as pool:
+        verdicts: list[Future[Verdict]] = []
+
+        def judge_what_if(run: Run) -> None:
+            if run.request.what_if:
+                say(what_if=run.request.scenario, **summary(run))
+                if run.outcome == Run.OUTCOME_REFUSED:
+                    checks.faults += judge(root, checks, run).faults
+                else:
+                    verdicts.append(pool.submit(judge, root, checks, run))
+
+        traffic.on_outcome = judge_what_if
+        with sampled(root, coordinators) as samples:
+            runs = publish(traffic, [("", 0)], arguments.warm_up)
+            if updates and runs[0].version:
+                drop_backlog(verdicts)
+                wait(verdicts)  # Their plans in an absent area could not be read.
+                traffic.absent = arguments.absent
+                runs += publish(traffic, updates, arguments.warm_up, until_s)
+        drop_backlog(verdicts)
+        (arguments.out / "samples.json").write_text(json.dumps([s._asdict() for s in samples]))
+        for node in coordinators:
+            say(replica=node.name, **resource_usage([s for s in samples if s.node == node.name]))
+        say(areas=area_totals(root, nodes))
+        await_ready(root, nodes, arguments.patience)  # A version is whole once all areas are back.
+        versions = [pool.submit(judge, root, checks, run) for run in runs]
+        for run, version in zip(runs, versions, strict=True):
+            cost, bound = version.result().cost, gap_bound(run)
+            say(version=run.version, cost=cost, gap_percent=cost and bound and 100 * bound / cost)
+    judged = [each.result() for each in verdicts + versions if not each.cancelled()]
+    say(what_ifs_unchecked=sum(each.cancelled() for each in verdicts))
+    checks.count += len(judged)
+    checks.faults += [fault for verdict in judged for fault in verdict.faults]
     return checks.report()
 
 

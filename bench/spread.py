@@ -8,6 +8,7 @@ import itertools
 import json
 import subprocess
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -20,10 +21,12 @@ from tieline.client import Access, Coordinator, UnavailableError
 from tieline.operations.party.enrolment import monitor_at
 from tieline.operations.party.party import Party, replica_name
 from tieline.operations.programs import program
+from tieline.v1.coordinator_pb2 import Run
 
 FIRST_PORT = 9400
 REPLICAS = 3
 PATIENCE_S = 10.0
+DEAD_S = 20.0  # before a killed leader is started again
 _DIRECT = build_opener(ProxyHandler({}))
 
 
@@ -106,24 +109,9 @@ def lay_out(arguments: argparse.Namespace) -> None:
 
 
 def start(arguments: argparse.Namespace) -> None:
-    """Starts this host's nodes in the background. A replica's first start founds its store."""
+    """Starts those of this host's nodes that are not running."""
     for node in own_nodes(arguments):
-        folder = node.folder(arguments.folder)
-        config, log = folder / "node.json", folder / "node.log"
-        command = [program("tielined"), Path("serve"), config]
-        if node.role == "worker":
-            command = [program("tieline"), Path("worker"), config]
-        elif not log.exists():
-            subprocess.run([program("tielined"), "init", config], check=True)
-        with log.open("ab") as output:
-            process = subprocess.Popen(
-                command,
-                stdin=subprocess.DEVNULL,
-                stdout=output,
-                stderr=output,
-                start_new_session=True,
-            )
-        (folder / "node.pid").write_text(str(process.pid))
+        launch(arguments.folder, node)
 
 
 def stop(arguments: argparse.Namespace) -> None:
@@ -132,45 +120,87 @@ def stop(arguments: argparse.Namespace) -> None:
         kill(arguments.folder, node)
 
 
-def kill_leaders(arguments: argparse.Namespace) -> None:
-    """Waits until a publishing run reaches a round, and kills whichever of these groups' leaders
-    is on this host. Run it on the hosts of all their replicas."""
-    root, groups = arguments.folder, arguments.groups
-    replicas = [n for n in own_nodes(arguments) if n.role != "worker"]
-    replicas = [n for n in replicas if (n.area or n.role) in groups]
-    with Coordinator(Access.open(root).endpoint()) as coordinator:
-        while replicas:
+def disturb(arguments: argparse.Namespace) -> None:
+    """Kills replicas on this host during publishing runs. Run it on every host that has any."""
+    root = arguments.folder
+    replicas = [node for node in own_nodes(arguments) if node.role != "worker"]
+    may_lead = [node for node in replicas if (node.area or node.role) in arguments.leaders]
+    absent = [node for node in replicas if node.area in arguments.absent]
+    if not may_lead + absent:
+        return
+
+    def strike(victims: list[Node], run: Run) -> None:
+        for node in victims:
+            kill(root, node)
+            print(json.dumps({"at": time.time(), "killed": node.name, "run": run.id}), flush=True)
+
+    for number, run in enumerate(itertools.islice(publishing_runs(root), 1 + arguments.updates)):
+        if number == 1:  # The cold run has given the area its standing vote.
+            strike(absent, run)
+        if number % arguments.every == 0:
+            due_s = run.submitted.ToNanoseconds() / 1e9 + arguments.after
             # Looking first, or we might kill the successor of one that another host has killed.
-            leaders = [node for node in replicas if node.metrics(root).get("tieline_leader")]
-            if publishing_round(coordinator) >= arguments.round:
-                for node in leaders:
-                    kill(root, node)
-                    print(json.dumps({"killed": node.name, "at": time.time()}))
-                return
-            time.sleep(0.5)
+            time.sleep(max(0, due_s - 1 - time.time()))
+            leaders = [node for node in may_lead if node.metrics(root).get("tieline_leader")]
+            time.sleep(max(0, due_s - time.time()))
+            strike(leaders, run)
+            time.sleep(DEAD_S)
+            for node in leaders:
+                launch(root, node)
 
 
-def publishing_round(coordinator: Coordinator) -> int:
-    with suppress(UnavailableError):
-        publishing = (run for run in coordinator.runs(5) if not run.request.what_if)
-        return max((run.progress.round for run in publishing), default=0)
-    return 0
+def publishing_runs(root: Path) -> Iterator[Run]:
+    """Each, soon after it has been submitted."""
+    seen = set()
+    with Coordinator(Access.open(root).endpoint()) as coordinator:
+        while True:
+            with suppress(UnavailableError):
+                for run in reversed(coordinator.runs(10)):
+                    if not run.request.what_if and run.id not in seen:
+                        seen.add(run.id)
+                        yield run
+            time.sleep(1)
 
 
 def own_nodes(arguments: argparse.Namespace) -> list[Node]:
     return [node for node in read_nodes(arguments.folder) if node.host == arguments.host]
 
 
+def launch(root: Path, node: Node) -> None:
+    """Starts it in the background, unless it runs. A replica's first start founds its store."""
+    if process_of(root, node):
+        return
+    folder = node.folder(root)
+    config, log = folder / "node.json", folder / "node.log"
+    command = [program("tielined"), Path("serve"), config]
+    if node.role == "worker":
+        command = [program("tieline"), Path("worker"), config]
+    elif not log.exists():
+        subprocess.run([program("tielined"), "init", config], check=True)
+    with log.open("ab") as output:
+        process = subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True
+        )
+    (folder / "node.pid").write_text(str(process.pid))
+
+
 def kill(root: Path, node: Node) -> None:
+    with suppress(psutil.NoSuchProcess):
+        if process := process_of(root, node):
+            process.kill()
+
+
+def process_of(root: Path, node: Node) -> psutil.Process | None:
     with suppress(psutil.NoSuchProcess, FileNotFoundError):
         process = psutil.Process(int((node.folder(root) / "node.pid").read_text()))
         if str(node.folder(root) / "node.json") in process.cmdline():  # or the pid was reused
-            process.kill()
+            return process
+    return None
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     commands, added = parser.add_subparsers(required=True), {}
-    for command in (lay_out, start, stop, kill_leaders):
+    for command in (lay_out, start, stop, disturb):
         own = commands.add_parser(command.__name__.replace("_", "-"), help=command.__doc__)
         own.set_defaults(command=command)
         own.add_argument("folder", type=lambda text: Path(text).resolve())
@@ -183,8 +213,12 @@ def add_options(parser: argparse.ArgumentParser) -> None:
         add(f"--{role}", nargs="+", required=True, metavar="HOST")
     add("--workers-an-area", type=int, metavar="N", help="by default, one on each host")
     add("--solve-floor", action="append", default=[], metavar="[AREA=]SECONDS")
-    added[kill_leaders]("groups", nargs="+", help="`coordinator`, or an area")
-    added[kill_leaders]("--round", type=int, default=10)
+    add = added[disturb]
+    add("--leaders", nargs="+", default=[], metavar="GROUP", help="`coordinator`, or an area")
+    add("--after", type=float, default=30, metavar="SECONDS", help="into a run, the leaders die")
+    add("--every", type=int, default=3, metavar="N", help="in the cold run, and each Nth update")
+    add("--updates", type=int, default=0, metavar="N", help="as for `at-scale`")
+    add("--absent", action="append", default=[], metavar="AREA", help="dies in the first update")
 
 
 def main(arguments: argparse.Namespace) -> None:

@@ -20,13 +20,14 @@ from itertools import cycle
 from multiprocessing import get_context
 from pathlib import Path
 from statistics import median, quantiles
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
-from tieline.client import Access, Coordinator, Gateway, results
+from tieline.client import Access, BadRequestError, Coordinator, Gateway, UnavailableError, results
 from tieline.client.coordinator import seconds_taken
 from tieline.operations.cluster.folder_load import load_own_part
 from tieline.reference.audit import audit
 from tieline.study import load_study, read_result, scenario_names
+from tieline.study.documents import write_json
 from tieline.v1.coordinator_pb2 import Run, Schedule
 
 from bench.main_job import Checks, objections
@@ -72,6 +73,23 @@ def copy_with_scenarios(source: Path, folder: Path) -> Path:
     return study
 
 
+def add_forecasts(study: Path, count: int, areas: Sequence[str]) -> list[str]:
+    """Adds scenarios in which these areas' wind swings back and forth, and returns their names.
+
+    Each moves a random 40 to 100% of the way between the study's own two forecasts.
+    """
+    chance, names = random.Random(1), [f"forecast-{number}" for number in range(count)]
+    for file in (f"areas/{area}.json" for area in areas):
+        old, new = (
+            json.loads((folder / file).read_bytes())
+            for folder in (study, study / "scenarios/wind-forecast")
+        )
+        for name, shares in zip(names, cycle([(0.7, 1.0), (0.0, 0.3)])):
+            patch = _between(old, new, chance.uniform(*shares))
+            write_json(study / "scenarios" / name / file, patch)
+    return names
+
+
 def _between(base: Any, patch: Any, share: float) -> Any:
     """The patch, with its series only this share of the way from the file's."""
     if isinstance(patch, dict) and isinstance(base, dict):
@@ -94,6 +112,8 @@ class Traffic:
         self._runs: list[Run] = []
         self._digests: dict[tuple[int, str], bytes] = {}
         self._first_ends = threading.Semaphore(0)
+        self.absent: list[str] = []  # Runs may go on without these areas, and nobody reads there.
+        self.on_outcome: Callable[[Run], None] = lambda _: None
 
     def load_study(self) -> None:
         for access in Access.open(self._folder / "credentials/coordination"), self.access:
@@ -116,23 +136,31 @@ class Traffic:
 
         deadline = timedelta(seconds=self._options.deadline)
         run = coordinator.submit(
-            deadline, scenario=scenario, from_period=from_period, what_if=what_if
+            deadline,
+            scenario=scenario,
+            from_period=from_period,
+            what_if=what_if,
+            allow_hold=bool(self.absent),
         )
         run = coordinator.follow(run, watch)
         if not (stop and run.refusal == Run.REFUSAL_CANCELLED):
             self._runs.append(run)
+            self.on_outcome(run)
+        if run.version:
+            self._check_read(Schedule(version=run.version, flows=run.flows), 0)
         return run
 
     @contextmanager
-    def busy(self, replacing: bool = True) -> Iterator[dict[str, Any]]:
-        """Submits the what-ifs, replaces each that ends, and reads throughout. The first what-ifs
-        are left to finish. Afterwards the figures say how long all of them and the reads took."""
+    def busy(self, replacing: bool = True, finishing: bool = True) -> Iterator[dict[str, Any]]:
+        """Submits the what-ifs, replaces each that ends, and reads throughout. With `finishing`,
+        the first what-ifs are not cancelled at the end. The figures then say how long all took."""
         stop, read_s, before = threading.Event(), list[float](), len(self._runs)
         figures: dict[str, Any] = {}
 
         def ask_what_ifs(_: random.Random) -> None:
             try:
-                self.run(coordinator, next(self._scenarios), what_if=True)
+                until = None if finishing else stop
+                self.run(coordinator, next(self._scenarios), what_if=True, stop=until)
             finally:
                 self._first_ends.release()
             while replacing and not stop.is_set():
@@ -154,7 +182,7 @@ class Traffic:
         with ExitStack() as stack:
             coordinator = stack.enter_context(Coordinator(self.access.endpoint()))
             groups: dict[str, Coordinator | Gateway] = {"": coordinator}
-            for area in self.access.areas:
+            for area in (area for area in self.access.areas if area not in self.absent):
                 groups[area] = stack.enter_context(Gateway(self.access.endpoint(area)))
             pool = stack.enter_context(ThreadPoolExecutor(len(clients) + 1))
             stack.callback(stop.set)
@@ -180,25 +208,13 @@ class Traffic:
             self._checks.faults.append(f"version {version} has two contents for {what}")
 
     def check_runs(self) -> None:
-        """Saves each run's result beside the study, audits it, and compares the reads with it."""
-        study, checker, jobs = self._checks.study, self._checks.checker, []
-        for run in self._runs:
-            if run.outcome == Run.OUTCOME_REFUSED:
-                self._checks.faults.append(f"run {run.id} was refused: {run.reason}")
-                continue
-            out = study.with_name("results") / f"{run.id}-{run.request.scenario or 'base'}"
-            results.save_run(self.access, run, out)
-            if run.request.from_period:
-                with Coordinator(self.access.endpoint()) as coordinator:
-                    base = coordinator.schedule(run.version - 1)
-                results.save_version(self.access, base, self.access.areas, out / "base")
-            if run.version:
-                self._check_read(Schedule(version=run.version, flows=run.flows), 0)
-            jobs.append((study, out, run.request.scenario, run.request.from_period, checker))
-        # gRPC's threads do not survive a fork.
-        with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as pool:
-            self._checks.faults += [fault for faults in pool.map(_audit, jobs) for fault in faults]
-        self._checks.count += len(jobs)
+        """Judges every run so far."""
+        with judges() as pool:
+            for verdict in pool.map(
+                partial(judge, self._folder, self._checks, keep=True), self._runs
+            ):
+                self._checks.faults += verdict.faults
+                self._checks.count += 1
 
 
 def _describe(runs: list[Run], read_s: list[float]) -> dict[str, float]:
@@ -218,9 +234,34 @@ def _describe(runs: list[Run], read_s: list[float]) -> dict[str, float]:
     return figures
 
 
-def _audit(job: tuple[Path, Path, str, int, str | None]) -> list[str]:
-    study, out, scenario, from_period, checker = job
-    base = read_result(out / "base") if from_period else None
+class Verdict(NamedTuple):
+    faults: list[str]
+    cost: float | None = None
+
+
+def judges() -> ProcessPoolExecutor:
+    """Processes that give way to the clients. gRPC's threads would not survive a fork."""
+    return ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn"), os.nice, (10,))
+
+
+def judge(folder: Path, checks: Checks, run: Run, keep: bool = False) -> Verdict:
+    """Saves a result beside the study, and audits it. Without `keep`, only a faulty one stays."""
+    if run.outcome == Run.OUTCOME_REFUSED:
+        return Verdict([f"run {run.id} was refused: {run.reason}"])
+    access, study, base = Access.open(folder), checks.study, None
+    scenario, from_period = run.request.scenario, run.request.from_period
+    out = study.with_name("results") / f"{run.id}-{scenario or 'base'}"
+    try:
+        results.save_run(access, run, out)
+        if from_period:
+            with Coordinator(access.endpoint()) as coordinator:
+                before = coordinator.schedule(run.version - 1)
+            results.save_version(access, before, access.areas, out / "base")
+            base = read_result(out / "base")
+    except (BadRequestError, UnavailableError) as error:
+        return Verdict([f"{out.name} cannot be read: {error}"])
     found = audit(load_study(study, scenario or None), read_result(out), from_period, base)
-    faults = [*found.violations[:3], *objections(checker, study, out, scenario)]
-    return [f"{out.name}: {fault}" for fault in faults]
+    faults = [*found.violations[:3], *objections(checks.checker, study, out, scenario)]
+    if not faults and not keep:
+        shutil.rmtree(out)
+    return Verdict([f"{out.name}: {fault}" for fault in faults], found.cost)
