@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -95,14 +96,18 @@ def sampled(root: Path, nodes: list[Node]) -> Iterator[list[Sample]]:
 def resource_usage(samples: list[Sample]) -> dict[str, float]:
     """The processor time, memory and open runs of one replica."""
 
-    def cores(first: Sample, last: Sample) -> float:
-        return round((last.processor_s - first.processor_s) / (last.at - first.at), 2)
+    def cores(stretch: list[Sample]) -> float:
+        # The count begins again after a restart.
+        used_s = sum(max(0, b.processor_s - a.processor_s) for a, b in pairwise(stretch))
+        return round(used_s / (stretch[-1].at - stretch[0].at), 2)
 
     if len(samples) <= STRETCH:
         return {}
     return {
-        "mean_cores": cores(samples[0], samples[-1]),
-        "peak_cores": max(map(cores, samples, samples[STRETCH:])),
+        "mean_cores": cores(samples),
+        "peak_cores": max(
+            cores(samples[i : i + STRETCH + 1]) for i in range(len(samples) - STRETCH)
+        ),
         "peak_mb": round(max(sample.resident_mb for sample in samples)),
         "most_open_runs": max(sample.open_runs for sample in samples),
     }
@@ -201,8 +206,9 @@ def main(arguments: argparse.Namespace) -> int:
     updates = [(name, max(1, k)) for k, name in enumerate(forecasts, quarter + 1 - len(forecasts))]
     until_s = time.monotonic() + arguments.time_limit
     logging.disable(logging.WARNING)  # Each what-if warns of the absent areas.
+    await_ready(root, [node for node in nodes if node.role != "worker"], arguments.patience)
+    traffic.load_study()  # while the workers compile
     await_ready(root, nodes, arguments.patience)
-    traffic.load_study()
     coordinators = [node for node in nodes if node.role == "coordinator"]
     with judges() as pool:
         verdicts: list[Future[Verdict]] = []
