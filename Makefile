@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
 .PHONY: install wheel demo docs test simulate fuzz chains differential faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-storage faults-slow \
-	faults-hold faults-absent faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto requirements page-libraries clean go
+	faults-hold faults-absent faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto references requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -182,9 +182,12 @@ bench: install ## Time the main job on a fresh cluster; pass options in ARGS
 bench-failover: install ## Time the pause that a leader's death causes in a run
 	python -m bench failover $(or $(ARGS),--areas 3 --generators 6:10 --periods 8 --solve-floor 0.1)
 
-proto: go ## Regenerate the Go and Python code, and the OpenAPI description, from proto/
+proto: go ## Regenerate the Go and Python code from proto/, and then the references
 	$(call generate,.)
-	python docs/site/openapi.py > docs/openapi.json
+	$(MAKE) references
+
+references: install ## Regenerate docs/commands.md, docs/api.md and docs/openapi.json
+	python -m docs.site.reference docs
 
 requirements: ## Pin the dependencies in pyproject.toml (needs uv)
 	uv pip compile pyproject.toml --extra analysis --extra dev --extra pglib --python-version 3.11 \

@@ -22,7 +22,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "tielined", Short: "A replica of Tieline's coordinator or of a gateway", SilenceUsage: true}
 	root.Version = release.String()
-	root.AddCommand(nodeCommand("serve CONFIG", "Run the replica until it is interrupted", serve))
+	root.AddCommand(nodeCommand("serve CONFIG", serveHelp, serve))
 	root.AddCommand(maintenanceCommands()...)
 	if root.Execute() != nil {
 		os.Exit(1)

@@ -20,22 +20,24 @@ import (
 	"tieline/internal/platform/replica/rejoin"
 )
 
-// maintenanceCommands are the procedures of docs/nodes.md.
+// maintenanceCommands are the procedures of docs/runbook.md.
 func maintenanceCommands() []*cobra.Command {
 	return []*cobra.Command{
-		nodeCommand("init CONFIG", "Create an empty store. Do this only once, before a new group's first start", found),
-		nodeCommand("check CONFIG", "Check a replica's configuration and certificate", func(*cobra.Command, *config.Node, []string) error { return nil }),
-		withKeepFlag(withArchiveFlag(nodeCommand("backup CONFIG FILE", "Write a backup of the running group to a file, and keep the earlier ones beside it", backup))),
+		nodeCommand("init CONFIG", initHelp, found),
+		nodeCommand("check CONFIG", "Check a replica's configuration and certificate.", func(*cobra.Command, *config.Node, []string) error { return nil }),
+		withKeepFlag(withArchiveFlag(nodeCommand("backup CONFIG FILE", backupHelp, backup))),
 		withArchiveFlag(restoreCommand()),
-		nodeCommand("override CONFIG", "Let waiting replicas continue without members that are permanently lost", override),
+		nodeCommand("override CONFIG", overrideHelp, override),
 	}
 }
 
 // nodeCommand loads the configuration that is a command's first argument.
-func nodeCommand(use, short string, run func(*cobra.Command, *config.Node, []string) error) *cobra.Command {
+func nodeCommand(use, help string, run func(*cobra.Command, *config.Node, []string) error) *cobra.Command {
+	short, _, _ := strings.Cut(help, "\n")
 	return &cobra.Command{
 		Use:   use,
 		Short: short,
+		Long:  help,
 		Args:  cobra.ExactArgs(len(strings.Fields(use)) - 1),
 		RunE: func(command *cobra.Command, args []string) error {
 			node, err := config.Load(args[0])
@@ -54,7 +56,7 @@ func nodeCommand(use, short string, run func(*cobra.Command, *config.Node, []str
 const withoutArchive = "without-archive"
 
 func withArchiveFlag(command *cobra.Command) *cobra.Command {
-	command.Flags().Bool(withoutArchive, false, "leave out the versions that have moved to the archive")
+	command.Flags().Bool(withoutArchive, false, "leave out the versions that have moved to the archive, if that is out of reach or has backups of its own")
 	return command
 }
 
@@ -68,7 +70,7 @@ func includesArchive(command *cobra.Command) bool {
 const keep = "keep"
 
 func withKeepFlag(command *cobra.Command) *cobra.Command {
-	command.Flags().Uint16(keep, 0, "delete all but the newest `N` earlier backups (default: delete none)")
+	command.Flags().Uint16(keep, 0, "delete all but the newest `N` earlier backups, before and after writing (default: delete none)")
 	return command
 }
 
@@ -135,11 +137,11 @@ func fileToReplace(path string) (string, error) {
 // restoreCommand's flags are what only a person can decide. The restored group names the one that it waits for.
 func restoreCommand() *cobra.Command {
 	orders := &records.RestoreOrders{}
-	command := nodeCommand("restore CONFIG FILE", "Restore a stopped group from a backup. Do this on one replica only",
+	command := nodeCommand("restore CONFIG FILE", restoreHelp,
 		func(command *cobra.Command, node *config.Node, args []string) error {
 			return restore(command, node, args, orders)
 		})
-	command.Flags().BoolVar(&orders.Refounded, "refounded", false, "this is the right backup, although the group has been founded again since")
+	command.Flags().BoolVar(&orders.Refounded, "refounded", false, "this is the right backup, although the group has been founded again since, by a mistaken init or with all new authorities")
 	command.Flags().Uint64Var(&orders.GiveUpThrough, "give-up", 0, "make the versions up to `N` void for good if they cannot be rebuilt (coordinator only)")
 	command.Flags().StringVar(&orders.BelievedArea, "believe", "", "take the word of `AREA` for versions that the backup cannot verify (coordinator only)")
 	return command

@@ -2,27 +2,15 @@
 
 import subprocess
 import sys
-from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import pytest
 from tieline.cli.app import app
 from typer.main import get_command
 from typer.testing import CliRunner
 
+from docs.site.reference.commands import walk
 from tests.cluster.rig import BASIN, NORTH, tieline, tiny_study
-
-DOCS = Path(__file__).parents[2] / "docs"
-
-
-def walk(command: Any, *words: str) -> Iterator[tuple[str, Any]]:
-    if hasattr(command, "commands"):
-        for name, child in command.commands.items():
-            yield from walk(child, *words, name)
-    else:
-        yield " ".join(words), command
-
 
 COMMANDS = dict(walk(get_command(app)))
 
@@ -35,11 +23,6 @@ def test_a_command_explains_itself_and_speaks_json(name: str) -> None:
     shown = CliRunner().invoke(app, [*name.split(), "--help"])
     assert shown.exit_code == 0
     assert any("--json" in parameter.opts for parameter in command.params)
-
-
-def test_the_reference_has_every_command() -> None:
-    reference = (DOCS / "command-line.md").read_text()
-    assert [name for name in COMMANDS if f"`tieline {name}" not in reference] == []
 
 
 @pytest.mark.parametrize(

@@ -4,8 +4,6 @@ import http.client
 import json
 import re
 import ssl
-import subprocess
-import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -142,11 +140,6 @@ def example(schema, depth=6):
         return False if schema.get("type") == "boolean" else 0
     other = "1s" if "pattern" in schema else START.isoformat() if "format" in schema else ""
     return schema.get("enum", [other])[-1]
-
-
-def test_the_description_is_current():
-    generated = subprocess.check_output([sys.executable, ROOT / "docs/site/openapi.py"])
-    assert json.loads(generated) == API, "run `make proto`"
 
 
 def test_http_waits_for_the_next_version(rig):

@@ -88,4 +88,4 @@ def test_the_dashboards_queries_parse(tmp_path):
 
 def test_only_documented_metrics_are_used():
     used = set(re.findall(r"\btieline_(\w+?)(?:_count|_bucket)?\b", RULES.read_text() + DASHBOARD))
-    assert used - set(re.findall(r"`(\w+)", Path("docs/monitoring.md").read_text())) == set()
+    assert used - set(re.findall(r"\n- `(\w+)", Path("docs/api.md").read_text())) == set()

@@ -1,13 +1,10 @@
 """The documentation is held against the code that it describes."""
 
-import importlib
 import json
-import pkgutil
 import re
 from pathlib import Path
 
 import pytest
-import tieline.v1
 from pydantic import BaseModel
 from tieline.study import load_study
 from tieline.study.area_file import AreaFile, Outage, RenewableGenerator, ThermalGenerator
@@ -15,37 +12,9 @@ from tieline.study.grid_file import GridFile, Tie
 
 from tests.cluster.rig import write_json
 from tests.docs.markdown import ROOT, blocks
-from tests.privacy.test_access import AT_COORDINATOR, AT_GATEWAY
 
 FOLDERS = (".", "docs", "journal", "bench", "tests/faults")
 PAGES = [page for folder in FOLDERS for page in ROOT.glob(f"{folder}/*.md")]
-
-
-def documented_calls() -> dict[str, list[set[str]]]:
-    """What docs/api.md says that each call takes, returns and is open to."""
-    calls = {}
-    for section in (ROOT / "docs/api.md").read_text().split("\n### ")[1:]:
-        for call, *cells in re.findall(r"^\| `([A-Z]\w+)` \|(.*?)\|(.*?)\|(.*?)\|", section, re.M):
-            calls[f"{section.split()[0]}/{call}"] = [set(re.findall(r"\w+", c)) for c in cells]
-    return calls
-
-
-def test_the_api_reference_has_every_call_with_its_fields_and_its_callers() -> None:
-    names = (module.name for module in pkgutil.iter_modules(tieline.v1.__path__))
-    files = [
-        importlib.import_module(f"tieline.v1.{n}").DESCRIPTOR for n in names if n.endswith("_pb2")
-    ]
-    calls = {}
-    for service in (service for file in files for service in file.services_by_name.values()):
-        for method in service.methods:
-            name = f"{service.name}/{method.name}"
-            callers = AT_COORDINATOR.get(name, set()) | AT_GATEWAY.get(name, set())
-            calls[name] = [
-                set(method.input_type.fields_by_name),
-                set(method.output_type.fields_by_name),
-                {identity.rpartition("/")[2] for identity in callers},
-            ]
-    assert documented_calls() == calls
 
 
 @pytest.mark.parametrize(

@@ -23,7 +23,7 @@ const (
 )
 
 var eventSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
-	Name: "tieline_event_seconds", Help: "Events that this replica's state machine handled, one at a time.",
+	Name: "tieline_event_seconds", Help: "A histogram of the leader's events. The rate of its sum is the share of time that it is busy.",
 	Buckets: prometheus.ExponentialBuckets(0.0001, 10, 5),
 })
 

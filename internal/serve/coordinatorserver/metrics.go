@@ -18,7 +18,7 @@ const publishing, whatIf = "publishing", "what_if"
 
 var (
 	runSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name: "tieline_run_seconds", Help: "From submission to outcome, of the runs that this replica decided.",
+		Name: "tieline_run_seconds", Help: "A histogram of the runs that this replica decided. The kind is publishing or what_if.",
 		Buckets: []float64{1, 2, 5, 10, 20, 45, 90, 180, 300, 450, 600, 810, 900, 1800},
 	}, []string{"kind", "outcome"})
 	runRounds = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -103,12 +103,12 @@ func (s *session) gauges(gauge monitor.Gauge, areas []string) {
 	if c.Publishing == 0 {
 		return
 	}
-	gauge("urgent_run_left_seconds", "Time to the earliest deadline of a publishing run.", c.Left.Seconds())
-	gauge("urgent_run_round", "That run's round.", float64(c.Urgent.GetRound()))
-	gauge("urgent_run_mismatch_mw", "That run's widest disagreement on a tie.", c.Urgent.GetMismatchMw())
+	gauge("urgent_run_left_seconds", "Time to the earliest deadline of a publishing run, which is the urgent run.", c.Left.Seconds())
+	gauge("urgent_run_round", "The urgent run's round.", float64(c.Urgent.GetRound()))
+	gauge("urgent_run_mismatch_mw", "The urgent run's widest disagreement on a tie.", c.Urgent.GetMismatchMw())
 	for _, area := range areas {
 		awaited := slices.Contains(c.Urgent.GetWaitingFor(), area)
-		gauge("urgent_run_awaits", "Whether that run is waiting for the area.", monitor.Flag(awaited), "area", area)
+		gauge("urgent_run_awaits", "Whether the urgent run is waiting for the area.", monitor.Flag(awaited), "area", area)
 	}
 }
 

@@ -27,7 +27,7 @@ func Links(r *replica.Replica) (links []*pb.GetStatusResponse_Link) {
 func Gauges(r *replica.Replica, gauge monitor.Gauge) {
 	gauge("fit_to_lead", "Whether this replica may lead its group.", monitor.Flag(r.Unfit() == nil))
 	for _, link := range Links(r) {
-		gauge("link_up", "Whether this replica's probes of a link are answered.", monitor.Flag(!link.Cut), "to", link.To)
-		gauge("link_round_trip_seconds", "The usual round trip of those probes.", link.RoundTripMs/1000, "to", link.To)
+		gauge("link_up", "Whether this replica's probes of a peer, the coordinator or the workers are answered.", monitor.Flag(!link.Cut), "to", link.To)
+		gauge("link_round_trip_seconds", "The usual round trip of a link's probes.", link.RoundTripMs/1000, "to", link.To)
 	}
 }

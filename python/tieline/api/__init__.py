@@ -1,4 +1,4 @@
-"""Tieline for a script or a notebook. docs/python.md describes it.
+"""Tieline for a script or a notebook. docs/programming.md describes it.
 
 pandas, matplotlib and the solvers are imported only by the methods that use them.
 """

@@ -8,7 +8,7 @@ from tieline.v1.coordinator_pb2 import Progress
 
 @dataclass(frozen=True)
 class Round:
-    """Where a run stood when a round ended. docs/command-line.md explains each field."""
+    """Where a run stood when a round ended. `tieline trace --help` explains each field."""
 
     round: int
     branch: int

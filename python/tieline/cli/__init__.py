@@ -1,4 +1,4 @@
-"""The `tieline` command. docs/command-line.md describes it.
+"""The `tieline` command. docs/commands.md is made from its help texts.
 
 Readers poll `schedule`, which must answer within seconds, so a command that needs NumPy or a
 solver imports it itself.

@@ -37,6 +37,7 @@ app = typer.Typer(
     "4 unavailable or outcome unknown.",
     add_completion=False,
     no_args_is_help=True,
+    rich_markup_mode="markdown",  # It fits the paragraphs to the terminal.
     pretty_exceptions_enable=False,
 )
 

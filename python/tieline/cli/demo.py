@@ -29,11 +29,16 @@ CORES_FOR_REPLICATION = 4
 def demo(
     # Leaves time to look at the control-room page. The gain was not measured. It is off so that the
     # demo ends and cleans up by itself. Turn it on to explore the cluster. No journal entry covers
-    # it, but docs/command-line.md does.
-    stay: Annotated[bool, Option("--stay", help="Keep the cluster up until Ctrl-C.")] = False,
+    # it.
+    stay: Annotated[
+        bool, Option("--stay", help="Keep the cluster and its control-room page up until Ctrl-C.")
+    ] = False,
     as_json: options.Json = False,
 ) -> None:
-    """Start a cluster, commit a schedule for twelve small areas, show it, and stop."""
+    """Start a cluster, commit a schedule for twelve small areas, show it, and stop.
+
+    On fewer than four cores, each group has one replica instead of three.
+    """
     from tieline import generate
     from tieline.cli import screen, studies
     from tieline.operations.cluster import lifecycle

@@ -27,7 +27,8 @@ def up(
         list[str] | None,
         Option(
             metavar="[AREA=]SECONDS",
-            help="Imitate a slow solver: make every call take at least this long.",
+            help="Imitate a slow solver: make every call take at least this long. "
+            "Without AREA=, it applies to every area that you have not named.",
         ),
     ] = None,
     # Shows how a study fares with engines that return only whole plans. It gains a run nothing,
@@ -47,7 +48,8 @@ def up(
         list[str] | None,
         Option(
             metavar="AREA|all",
-            help="Let the relaxation of an area's file answer the rounds for its slow solver.",
+            help="Let the relaxation of an area's file answer the rounds for its slow solver. "
+            "The twin has no --solve-floor, and a redispatch takes a tenth of it.",
         ),
     ] = None,
     solver: Annotated[
@@ -61,7 +63,19 @@ def up(
     ] = None,
     as_json: options.Json = False,
 ) -> None:
-    """Start a trial cluster on this machine, or restart its nodes that are down."""
+    """Start a trial cluster on this machine, or restart its nodes that are down.
+
+    All the private keys are in one folder, so do not use it in production. In DIR, `cluster.json`
+    lists each node's `name`, `role`, `area`, `pid`, `data_dir`, `address`, `config`, `log` and
+    `monitor`. `nodes/NAME` has a node's files, `credentials` each party's, and `archive` the old
+    versions. Each cluster has its own loopback address, so several can run at once.
+
+    It returns when the cluster can take a run, and skips an invalid scenario with a warning. Run it
+    again with the same arguments to start the nodes that are down and load what has changed. The
+    study's folder need no longer exist. It only warns of a paused node, or of one that is still
+    catching up after 20 s. After a minute without progress it exits with status 4, and leaves the
+    nodes running.
+    """
     from tieline.operations.cluster import lifecycle
 
     if replicas not in (1, 3, 5):
@@ -86,7 +100,11 @@ def up(
 
 
 def status(folder: options.Dir, as_json: options.Json = False) -> None:
-    """Show the cluster's health. The exit status is 4 if it cannot take a run."""
+    """Show the cluster's health. The exit status is 4 if it cannot take a run.
+
+    It warns of links that are cut or slow, and says when each series runs out. Of another party's
+    area it shows only the connection to the coordinator.
+    """
     from tieline.cli import health
 
     if Cluster.is_in(folder):

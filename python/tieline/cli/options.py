@@ -48,7 +48,7 @@ GoodEnoughGap = Annotated[
         metavar="GAP",
         help="Stop looking for a cheaper schedule once it is proven to be this close to the "
         "optimum. Give an amount of money, or a share of the value traded such as "
-        "0.5%.",
+        "0.5%, which is the default.",
     ),
 ]
 ImproveFor = Annotated[
@@ -56,7 +56,8 @@ ImproveFor = Annotated[
     Option(
         metavar="TIME",
         help="Stop looking for a cheaper schedule this long after submission. 0s publishes "
-        "the first valid one.",
+        "the first valid one. The default is normally 2m. Relieving a slow area's neighbour may "
+        "take a few calls longer, and a run with no schedule yet goes on until its deadline.",
     ),
 ]
 

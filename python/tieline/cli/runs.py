@@ -49,7 +49,10 @@ def run(
     allow_hold: options.AllowHold = False,
     key: Annotated[
         str,
-        Option(help="A name for the run. If you give the same key again, no second run starts."),
+        Option(
+            help="A name for the run. If a run has this key already, the command follows "
+            "that run and ignores the other options."
+        ),
     ] = "",
     start: Annotated[
         str,
@@ -72,7 +75,16 @@ def run(
     out: options.Out = None,
     as_json: options.Json = False,
 ) -> None:
-    """Calculate and publish a schedule, and wait for the outcome."""
+    """Calculate and publish a schedule, and wait for the outcome.
+
+    It waits through failovers. Ctrl-C stops the waiting, but does not cancel the run. The deadline
+    counts from the submission. A local cluster first loads the scenario's files if they have
+    changed.
+
+    The exit status is 4 if the submission is not acknowledged within 30 s, if the outcome is still
+    unknown 15 s after the deadline, or if the result cannot be written. The run may have committed
+    nevertheless, so ask again with the key that the message gives.
+    """
     time_allowed = timedelta(seconds=options.seconds("--deadline", deadline))
     wanted = improvement(good_enough_gap, options.time_to_improve(improve_for))
     options.check_out(out)
@@ -142,7 +154,7 @@ def cancel(
     folder: options.Dir,
     as_json: options.Json = False,
 ) -> None:
-    """Cancel a run that has not finished."""
+    """Cancel a run. The exit status is 3 if it has already been committed or evaluated."""
     with Coordinator(Access.open(folder).endpoint()) as coordinator:
         decided = coordinator.cancel(run_id)
     if decided.outcome == Run.OUTCOME_REFUSED:

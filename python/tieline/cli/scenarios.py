@@ -14,7 +14,9 @@ from tieline.v1.coordinator_pb2 import ListScenariosResponse
 
 def scenarios(
     folder: options.Dir,
-    delete: Annotated[str, Option(metavar="NAME", help="Delete this scenario.")] = "",
+    delete: Annotated[
+        str, Option(metavar="NAME", help="Delete this scenario, and refuse its open runs.")
+    ] = "",
     as_json: options.Json = False,
 ) -> None:
     """List the scenarios or delete one. An operator sees only its own area's patches."""

@@ -41,7 +41,12 @@ def schedule(
         Option(metavar="N", min=0, max=2**63, help="Wait for the first version after this one."),
     ] = None,
     follow: Annotated[
-        bool, Option("--follow", help="Print each new version as it is committed, without end.")
+        bool,
+        Option(
+            "--follow",
+            help="Print each new version on a line of its own, without end. With --out, "
+            "write it to RESULT/VERSION.",
+        ),
     ] = False,
     timeout: Annotated[
         str,
@@ -59,7 +64,15 @@ def schedule(
     out: options.Out = None,
     as_json: options.Json = False,
 ) -> None:
-    """Print a committed version: a table on a terminal, and otherwise JSON."""
+    """Print a committed version: a table on a terminal, and otherwise JSON.
+
+    With an operator's credentials it asks the area's gateway, which knows only the area's own ties,
+    but can usually answer while the coordinator is out of reach. If no replica can be sure of the
+    answer within 7 s, the exit status is 4.
+
+    --after and --follow wait through any outage. Numbers can skip after a restore, so a script that
+    must miss nothing gives --after the last number that it has dealt with.
+    """
     waits = follow or after is not None
     if version and waits:
         raise BadRequestError("--version: cannot go with --after or --follow")

@@ -106,7 +106,11 @@ def generate(
     ] = False,
     as_json: options.Json = False,
 ) -> None:
-    """Write a synthetic study. It has a feasible schedule unless you give --day shortage."""
+    """Write a synthetic study. It has a feasible schedule unless you give --day shortage.
+
+    It replaces or deletes only the files that it wrote itself, as `OUT/.generated` lists them, and
+    that nobody has edited.
+    """
     from tieline import generate as generator
 
     settings = generator.Settings(
@@ -226,7 +230,12 @@ def check(
     # Off because it solves a linear programme for each area, where the rest is arithmetic. Turn it
     # on before money changes hands at those prices. See journal/end-prices.md.
     prices: Annotated[
-        bool, Option("--prices", help="Also check that each end price is a marginal cost, to 1%.")
+        bool,
+        Option(
+            "--prices",
+            help="Also check that each end price is a marginal cost, to 1%. That leaves out "
+            "an area with an unknown one, and an engine with its own format that only takes bids.",
+        ),
     ] = False,
     engines: options.Engines = None,
     as_json: options.Json = False,

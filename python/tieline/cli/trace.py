@@ -44,7 +44,20 @@ def trace(
     ] = None,
     as_json: options.Json = False,
 ) -> None:
-    """Show a run's iteration log: the stage, residuals, gap and penalties of each round."""
+    """Show a run's iteration log: the stage, residuals, gap and penalties of each round.
+
+    Each round has its `round`, its `branch` (0 is the main one), the `seconds` since submission,
+    the `stage`, the `task` that the areas had, and the area that it `waited_for`. `mismatch_mw` is
+    the widest disagreement on a tie. `primal_residual` values the areas' distance from their
+    targets at their prices, and `dual_residual` is the root mean square of their prices' distance
+    from the multipliers. `gap_bound` is the round's own, or else that of the best schedule so far.
+    `net_penalty` and `tie_penalty` are the median ADMM weights. An operator's trace is `redacted`:
+    it lacks the residuals, gaps, penalties and other areas' names.
+
+    An open run's trace goes up to its last checkpoint, and a failover loses no round. Rounds that
+    never finished are skipped, except a run's last. A run of up to 200 rounds keeps them all. The
+    last 500 longer runs keep up to about 5,000. Beyond that, a trace is `thinned` to 200 rounds.
+    """
     with Coordinator(Access.open(folder).endpoint()) as coordinator:
         message = coordinator.trace(run_id or newest(coordinator))
     found = Trace.from_message(message)

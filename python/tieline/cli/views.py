@@ -52,7 +52,12 @@ def diff(
     ] = None,
     as_json: options.Json = False,
 ) -> None:
-    """Compare the flows of two versions, or of a version and a what-if."""
+    """Compare the flows of two versions, or of a version and a what-if.
+
+    For each tie whose flow changed by more than 0.5 MW, it shows the largest change and the net
+    change in energy. With --json it gives every period. It matches ties by name and periods by
+    time, and numbers the periods as in TO.
+    """
     client = Client(folder)
     after = _fetch(client, second)
     if first is None and after.version == 1:

@@ -1,6 +1,6 @@
 """Tickets, with which a change takes effect at most once and never after a later one.
 
-See "Changes" in docs/api.md.
+See "Repeating a request" in docs/programming.md.
 """
 
 import uuid

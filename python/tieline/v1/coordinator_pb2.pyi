@@ -543,7 +543,7 @@ Global___StandingVote: _TypeAlias = StandingVote  # noqa: Y015
 
 @_typing.final
 class Progress(_message.Message):
-    """Progress is where an unfinished run stands."""
+    """Progress is where an unfinished run stood at its last checkpoint, so a failover does not set it back."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -683,7 +683,7 @@ class Progress(_message.Message):
     def waiting_for(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
     def solves(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
-        """Solver calls so far, by area."""
+        """The answers received so far, by area. Solves that were lost with a worker, or interrupted, do not count."""
 
     @_builtins.property
     def history(self) -> _containers.RepeatedCompositeFieldContainer[Global___Progress.Sample]:
@@ -748,6 +748,9 @@ class Run(_message.Message):
         REFUSAL_BAD_INPUT: Run._Refusal.ValueType  # 4
         """The private files of `areas_at_fault` are unusable. Their own gateways have the text."""
         REFUSAL_AREA_FAILED: Run._Refusal.ValueType  # 5
+        """An area's solver failed three times in a row. An answer counts as a failure if it is not finite, has the
+        wrong size or exceeds a tie's limits.
+        """
         REFUSAL_COORDINATOR_FAILED: Run._Refusal.ValueType  # 6
         """The coordinator met an error of its own, or was restored from a backup."""
         REFUSAL_HORIZON_MOVED: Run._Refusal.ValueType  # 7
@@ -767,6 +770,9 @@ class Run(_message.Message):
     REFUSAL_BAD_INPUT: Run.Refusal.ValueType  # 4
     """The private files of `areas_at_fault` are unusable. Their own gateways have the text."""
     REFUSAL_AREA_FAILED: Run.Refusal.ValueType  # 5
+    """An area's solver failed three times in a row. An answer counts as a failure if it is not finite, has the
+    wrong size or exceeds a tie's limits.
+    """
     REFUSAL_COORDINATOR_FAILED: Run.Refusal.ValueType  # 6
     """The coordinator met an error of its own, or was restored from a backup."""
     REFUSAL_HORIZON_MOVED: Run.Refusal.ValueType  # 7
@@ -824,7 +830,7 @@ class Run(_message.Message):
     """
     gap_bound: _builtins.float
     """The schedule costs at most this much more than the central optimum, in currency. It is infinite if
-    there is no bound, and `no_gap_bound` then says why.
+    there is no bound, as for an outcome that a restore rebuilt, and `no_gap_bound` then says why.
     """
     no_gap_bound: _builtins.str
     wide_gap: _builtins.bool
@@ -1592,7 +1598,7 @@ class SubmitRunRequest(_message.Message):
     """
     @_builtins.property
     def deadline(self) -> _duration_pb2.Duration:
-        """Counted from submission."""
+        """Counted from submission, and at most seven days. Every area's plan must be stored 250 ms before it."""
 
     @_builtins.property
     def start(self) -> _timestamp_pb2.Timestamp:

@@ -148,7 +148,8 @@ class CoordinatorServiceServicer:
     """
 
     def LoadGrid(self, request, context):
-        """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it.
+        """LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
+        cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -177,7 +178,8 @@ class CoordinatorServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def ListScenarios(self, request, context):
-        """Missing associated documentation comment in .proto file."""
+        """ListScenarios names the scenarios.
+        """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
@@ -190,7 +192,8 @@ class CoordinatorServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def ListTieOutages(self, request, context):
-        """Missing associated documentation comment in .proto file."""
+        """ListTieOutages lists the outages of ties and, on request, what a run would meet now.
+        """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
@@ -226,7 +229,8 @@ class CoordinatorServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def ListRuns(self, request, context):
-        """Missing associated documentation comment in .proto file."""
+        """ListRuns lists the most recent runs.
+        """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')

@@ -35,7 +35,9 @@ class CoordinatorServiceStub:
     @_typing.overload
     def __new__(cls, channel: _aio.Channel) -> CoordinatorServiceAsyncStub: ...
     LoadGrid: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.LoadGridRequest, _coordinator_pb2.LoadGridResponse]
-    """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it."""
+    """LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
+    cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
+    """
     CheckInput: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.CheckInputRequest, _coordinator_pb2.CheckInputResponse]
     """CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
     other things before such a call asks first.
@@ -45,9 +47,11 @@ class CoordinatorServiceStub:
     DeleteScenario: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.DeleteScenarioRequest, _coordinator_pb2.DeleteScenarioResponse]
     """DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs."""
     ListScenarios: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]
+    """ListScenarios names the scenarios."""
     ChangeTieOutages: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ChangeTieOutagesRequest, _coordinator_pb2.ChangeTieOutagesResponse]
     """ChangeTieOutages takes ties out of service or puts them back."""
     ListTieOutages: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListTieOutagesRequest, _coordinator_pb2.ListTieOutagesResponse]
+    """ListTieOutages lists the outages of ties and, on request, what a run would meet now."""
     ConfirmFiles: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ConfirmFilesRequest, _coordinator_pb2.ConfirmFilesResponse]
     """ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
     run is refused until this has been called. At other times it does nothing.
@@ -61,6 +65,7 @@ class CoordinatorServiceStub:
     GetTrace: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetTraceRequest, _coordinator_pb2.GetTraceResponse]
     """GetTrace reads a line for each round that a run has finished, whether or not it has an outcome."""
     ListRuns: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.ListRunsRequest, _coordinator_pb2.ListRunsResponse]
+    """ListRuns lists the most recent runs."""
     CancelRun: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.CancelRunRequest, _coordinator_pb2.CancelRunResponse]
     """CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs."""
     GetSchedule: _grpc.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]
@@ -88,7 +93,9 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
 
     def __init__(self, channel: _aio.Channel) -> None: ...
     LoadGrid: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.LoadGridRequest, _coordinator_pb2.LoadGridResponse]  # type: ignore[assignment]
-    """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it."""
+    """LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
+    cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
+    """
     CheckInput: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.CheckInputRequest, _coordinator_pb2.CheckInputResponse]  # type: ignore[assignment]
     """CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
     other things before such a call asks first.
@@ -98,9 +105,11 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     DeleteScenario: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.DeleteScenarioRequest, _coordinator_pb2.DeleteScenarioResponse]  # type: ignore[assignment]
     """DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs."""
     ListScenarios: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListScenariosRequest, _coordinator_pb2.ListScenariosResponse]  # type: ignore[assignment]
+    """ListScenarios names the scenarios."""
     ChangeTieOutages: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ChangeTieOutagesRequest, _coordinator_pb2.ChangeTieOutagesResponse]  # type: ignore[assignment]
     """ChangeTieOutages takes ties out of service or puts them back."""
     ListTieOutages: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListTieOutagesRequest, _coordinator_pb2.ListTieOutagesResponse]  # type: ignore[assignment]
+    """ListTieOutages lists the outages of ties and, on request, what a run would meet now."""
     ConfirmFiles: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ConfirmFilesRequest, _coordinator_pb2.ConfirmFilesResponse]  # type: ignore[assignment]
     """ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
     run is refused until this has been called. At other times it does nothing.
@@ -114,6 +123,7 @@ class CoordinatorServiceAsyncStub(CoordinatorServiceStub):
     GetTrace: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetTraceRequest, _coordinator_pb2.GetTraceResponse]  # type: ignore[assignment]
     """GetTrace reads a line for each round that a run has finished, whether or not it has an outcome."""
     ListRuns: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.ListRunsRequest, _coordinator_pb2.ListRunsResponse]  # type: ignore[assignment]
+    """ListRuns lists the most recent runs."""
     CancelRun: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.CancelRunRequest, _coordinator_pb2.CancelRunResponse]  # type: ignore[assignment]
     """CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs."""
     GetSchedule: _aio.UnaryUnaryMultiCallable[_coordinator_pb2.GetScheduleRequest, _coordinator_pb2.GetScheduleResponse]  # type: ignore[assignment]
@@ -144,7 +154,9 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _coordinator_pb2.LoadGridRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_coordinator_pb2.LoadGridResponse, _abc.Awaitable[_coordinator_pb2.LoadGridResponse]]:
-        """LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it."""
+        """LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
+        cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
+        """
 
     @_abc_1.abstractmethod
     def CheckInput(
@@ -177,7 +189,8 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         self,
         request: _coordinator_pb2.ListScenariosRequest,
         context: _ServicerContext,
-    ) -> _typing.Union[_coordinator_pb2.ListScenariosResponse, _abc.Awaitable[_coordinator_pb2.ListScenariosResponse]]: ...
+    ) -> _typing.Union[_coordinator_pb2.ListScenariosResponse, _abc.Awaitable[_coordinator_pb2.ListScenariosResponse]]:
+        """ListScenarios names the scenarios."""
 
     @_abc_1.abstractmethod
     def ChangeTieOutages(
@@ -192,7 +205,8 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         self,
         request: _coordinator_pb2.ListTieOutagesRequest,
         context: _ServicerContext,
-    ) -> _typing.Union[_coordinator_pb2.ListTieOutagesResponse, _abc.Awaitable[_coordinator_pb2.ListTieOutagesResponse]]: ...
+    ) -> _typing.Union[_coordinator_pb2.ListTieOutagesResponse, _abc.Awaitable[_coordinator_pb2.ListTieOutagesResponse]]:
+        """ListTieOutages lists the outages of ties and, on request, what a run would meet now."""
 
     @_abc_1.abstractmethod
     def ConfirmFiles(
@@ -235,7 +249,8 @@ class CoordinatorServiceServicer(metaclass=_abc_1.ABCMeta):
         self,
         request: _coordinator_pb2.ListRunsRequest,
         context: _ServicerContext,
-    ) -> _typing.Union[_coordinator_pb2.ListRunsResponse, _abc.Awaitable[_coordinator_pb2.ListRunsResponse]]: ...
+    ) -> _typing.Union[_coordinator_pb2.ListRunsResponse, _abc.Awaitable[_coordinator_pb2.ListRunsResponse]]:
+        """ListRuns lists the most recent runs."""
 
     @_abc_1.abstractmethod
     def CancelRun(

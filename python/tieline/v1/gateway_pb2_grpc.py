@@ -120,8 +120,10 @@ class GatewayServiceServicer:
     """
 
     def LoadArea(self, request, context):
-        """LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
-        says. A run keeps what it started with, unless another version overtakes it.
+        """LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
+        one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
+        result's revision as `replaces`. A run keeps the files that it started with, unless another version
+        overtakes it.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -171,7 +173,8 @@ class GatewayServiceServicer:
         raise NotImplementedError('Method not implemented!')
 
     def AcceptTies(self, request, context):
-        """AcceptTies says which ties, and how wide, the area answers for. It declines any other run.
+        """AcceptTies says which ties, and how wide, the area answers for. It declines any other run, and every run
+        until this has been called.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

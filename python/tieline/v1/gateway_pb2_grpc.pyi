@@ -37,8 +37,10 @@ class GatewayServiceStub:
     @_typing.overload
     def __new__(cls, channel: _aio.Channel) -> GatewayServiceAsyncStub: ...
     LoadArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.LoadAreaRequest, _gateway_pb2.LoadAreaResponse]
-    """LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
-    says. A run keeps what it started with, unless another version overtakes it.
+    """LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
+    one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
+    result's revision as `replaces`. A run keeps the files that it started with, unless another version
+    overtakes it.
     """
     GetArea: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]
     """GetArea reads the area's file as it was last loaded."""
@@ -55,7 +57,9 @@ class GatewayServiceStub:
     GetFailure: _grpc.UnaryUnaryMultiCallable[_gateway_pb2.GetFailureRequest, _gateway_pb2.GetFailureResponse]
     """GetFailure reads the text of the error that this area met in a run."""
     AcceptTies: _grpc.UnaryUnaryMultiCallable[_acceptance_pb2.AcceptTiesRequest, _acceptance_pb2.AcceptTiesResponse]
-    """AcceptTies says which ties, and how wide, the area answers for. It declines any other run."""
+    """AcceptTies says which ties, and how wide, the area answers for. It declines any other run, and every run
+    until this has been called.
+    """
     CapWhatIfs: _grpc.UnaryUnaryMultiCallable[_acceptance_pb2.CapWhatIfsRequest, _acceptance_pb2.CapWhatIfsResponse]
     """CapWhatIfs limits how many what-ifs the area answers from now on."""
     GetAcceptance: _grpc.UnaryUnaryMultiCallable[_acceptance_pb2.GetAcceptanceRequest, _acceptance_pb2.GetAcceptanceResponse]
@@ -79,8 +83,10 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
 
     def __init__(self, channel: _aio.Channel) -> None: ...
     LoadArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.LoadAreaRequest, _gateway_pb2.LoadAreaResponse]  # type: ignore[assignment]
-    """LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
-    says. A run keeps what it started with, unless another version overtakes it.
+    """LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
+    one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
+    result's revision as `replaces`. A run keeps the files that it started with, unless another version
+    overtakes it.
     """
     GetArea: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetAreaRequest, _gateway_pb2.GetAreaResponse]  # type: ignore[assignment]
     """GetArea reads the area's file as it was last loaded."""
@@ -97,7 +103,9 @@ class GatewayServiceAsyncStub(GatewayServiceStub):
     GetFailure: _aio.UnaryUnaryMultiCallable[_gateway_pb2.GetFailureRequest, _gateway_pb2.GetFailureResponse]  # type: ignore[assignment]
     """GetFailure reads the text of the error that this area met in a run."""
     AcceptTies: _aio.UnaryUnaryMultiCallable[_acceptance_pb2.AcceptTiesRequest, _acceptance_pb2.AcceptTiesResponse]  # type: ignore[assignment]
-    """AcceptTies says which ties, and how wide, the area answers for. It declines any other run."""
+    """AcceptTies says which ties, and how wide, the area answers for. It declines any other run, and every run
+    until this has been called.
+    """
     CapWhatIfs: _aio.UnaryUnaryMultiCallable[_acceptance_pb2.CapWhatIfsRequest, _acceptance_pb2.CapWhatIfsResponse]  # type: ignore[assignment]
     """CapWhatIfs limits how many what-ifs the area answers from now on."""
     GetAcceptance: _aio.UnaryUnaryMultiCallable[_acceptance_pb2.GetAcceptanceRequest, _acceptance_pb2.GetAcceptanceResponse]  # type: ignore[assignment]
@@ -124,8 +132,10 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _gateway_pb2.LoadAreaRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_gateway_pb2.LoadAreaResponse, _abc.Awaitable[_gateway_pb2.LoadAreaResponse]]:
-        """LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
-        says. A run keeps what it started with, unless another version overtakes it.
+        """LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
+        one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
+        result's revision as `replaces`. A run keeps the files that it started with, unless another version
+        overtakes it.
         """
 
     @_abc_1.abstractmethod
@@ -184,7 +194,9 @@ class GatewayServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _acceptance_pb2.AcceptTiesRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_acceptance_pb2.AcceptTiesResponse, _abc.Awaitable[_acceptance_pb2.AcceptTiesResponse]]:
-        """AcceptTies says which ties, and how wide, the area answers for. It declines any other run."""
+        """AcceptTies says which ties, and how wide, the area answers for. It declines any other run, and every run
+        until this has been called.
+        """
 
     @_abc_1.abstractmethod
     def CapWhatIfs(

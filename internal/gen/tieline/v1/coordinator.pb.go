@@ -147,7 +147,9 @@ const (
 	Run_REFUSAL_NO_AGREEMENT Run_Refusal = 2
 	Run_REFUSAL_CANCELLED    Run_Refusal = 3
 	// The private files of `areas_at_fault` are unusable. Their own gateways have the text.
-	Run_REFUSAL_BAD_INPUT   Run_Refusal = 4
+	Run_REFUSAL_BAD_INPUT Run_Refusal = 4
+	// An area's solver failed three times in a row. An answer counts as a failure if it is not finite, has the
+	// wrong size or exceeds a tie's limits.
 	Run_REFUSAL_AREA_FAILED Run_Refusal = 5
 	// The coordinator met an error of its own, or was restored from a backup.
 	Run_REFUSAL_COORDINATOR_FAILED Run_Refusal = 6
@@ -1278,7 +1280,7 @@ func (x *StandingVote) GetReplanning() bool {
 	return false
 }
 
-// Progress is where an unfinished run stands.
+// Progress is where an unfinished run stood at its last checkpoint, so a failover does not set it back.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stage Progress_Stage         `protobuf:"varint,1,opt,name=stage,proto3,enum=tieline.v1.Progress_Stage" json:"stage,omitempty"`
@@ -1286,7 +1288,7 @@ type Progress struct {
 	// The widest disagreement between the two ends of a tie.
 	MismatchMw float64  `protobuf:"fixed64,3,opt,name=mismatch_mw,json=mismatchMw,proto3" json:"mismatch_mw,omitempty"`
 	WaitingFor []string `protobuf:"bytes,4,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	// Solver calls so far, by area.
+	// The answers received so far, by area. Solves that were lost with a worker, or interrupted, do not count.
 	Solves map[string]uint32 `protobuf:"bytes,5,rep,name=solves,proto3" json:"solves,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Whether the run is building on an earlier version's prices. It may give them up once, and then
 	// returns to STAGE_PRICE.
@@ -1416,7 +1418,7 @@ type Run struct {
 	// `latest_version` is then only what that disk had, and must not be taken for the version in force.
 	LatestVersionUnconfirmed bool `protobuf:"varint,53,opt,name=latest_version_unconfirmed,json=latestVersionUnconfirmed,proto3" json:"latest_version_unconfirmed,omitempty"`
 	// The schedule costs at most this much more than the central optimum, in currency. It is infinite if
-	// there is no bound, and `no_gap_bound` then says why.
+	// there is no bound, as for an outcome that a restore rebuilt, and `no_gap_bound` then says why.
 	GapBound   float64 `protobuf:"fixed64,13,opt,name=gap_bound,json=gapBound,proto3" json:"gap_bound,omitempty"`
 	NoGapBound string  `protobuf:"bytes,30,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
 	// The run ended with its `gap_bound` still above the gap that would have been good enough.
@@ -2897,7 +2899,7 @@ func (*ConfirmFilesResponse) Descriptor() ([]byte, []int) {
 type SubmitRunRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Counted from submission.
+	// Counted from submission, and at most seven days. Every area's plan must be stored 250 ms before it.
 	Deadline *durationpb.Duration `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	Scenario string               `protobuf:"bytes,3,opt,name=scenario,proto3" json:"scenario,omitempty"`
 	// The periods before this one stay as the latest version has them. In a study with times, a

@@ -25,6 +25,9 @@ const (
 
 // Ticket goes with a request that changes something. The request then takes effect at most once, and never
 // after a later change to the same thing. Each copy of it gets the answer that the first one got.
+// The things are the grid, each scenario, each tie's outages and the timetable at the coordinator, and the area's
+// file, each patch, each scenario's accepted ties and the cap on what-ifs at a gateway. ConfirmFiles, with which
+// `tieline load` ends, also stops every earlier request that loads a scenario or a patch, unless that is `revised`.
 type Ticket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The `mark` that the same group returned when the caller read what it is changing, or just before the request.

@@ -1,4 +1,4 @@
-"""Telling a worker's own area how the worker is. docs/monitoring.md lists what it says."""
+"""Telling a worker's own area how the worker is. docs/api.md lists the metrics."""
 
 import hmac
 import threading
@@ -15,14 +15,14 @@ from tieline.client import BadRequestError
 
 JOB_SECONDS = Histogram(
     "tieline_job_seconds",
-    "From taking a job to handing it in or dropping it.",
+    "A histogram of solver calls, whose fate is done or dropped.",
     ["kind", "fate"],
     buckets=(0.01, 0.03, 0.1, 0.3, 1, 2, 5, 10, 20, 45, 90, 300),
 )
-INPUT_READS = Counter("tieline_input_reads", "Jobs for which the worker was not warm.")
+INPUT_READS = Counter("tieline_input_reads", "Jobs whose model the worker did not have in memory.")
 SOLVER_STARTS = Counter("tieline_solver_starts", "Solver processes started, the first included.")
 SOLVER_MEMORY = Gauge(
-    "tieline_solver_resident_memory_bytes", "Of a solver's process.", ["priority"]
+    "tieline_solver_resident_memory_bytes", "The memory of a solver's process.", ["priority"]
 )
 CERTIFICATE_EXPIRY = Gauge(
     "tieline_certificate_expiry_timestamp_seconds",

@@ -102,7 +102,8 @@ const (
 
 // CoordinatorServiceClient is a client for the tieline.v1.CoordinatorService service.
 type CoordinatorServiceClient interface {
-	// LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it.
+	// LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
+	// cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
 	LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error)
 	// CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
 	// other things before such a call asks first.
@@ -111,9 +112,11 @@ type CoordinatorServiceClient interface {
 	LoadScenario(context.Context, *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error)
 	// DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
 	DeleteScenario(context.Context, *v1.DeleteScenarioRequest) (*v1.DeleteScenarioResponse, error)
+	// ListScenarios names the scenarios.
 	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
 	// ChangeTieOutages takes ties out of service or puts them back.
 	ChangeTieOutages(context.Context, *v1.ChangeTieOutagesRequest) (*v1.ChangeTieOutagesResponse, error)
+	// ListTieOutages lists the outages of ties and, on request, what a run would meet now.
 	ListTieOutages(context.Context, *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error)
 	// ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
 	// run is refused until this has been called. At other times it does nothing.
@@ -125,6 +128,7 @@ type CoordinatorServiceClient interface {
 	GetRun(context.Context, *v1.GetRunRequest) (*v1.GetRunResponse, error)
 	// GetTrace reads a line for each round that a run has finished, whether or not it has an outcome.
 	GetTrace(context.Context, *v1.GetTraceRequest) (*v1.GetTraceResponse, error)
+	// ListRuns lists the most recent runs.
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
 	// CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs.
 	CancelRun(context.Context, *v1.CancelRunRequest) (*v1.CancelRunResponse, error)
@@ -503,7 +507,8 @@ func (c *coordinatorServiceClient) GetStatus(ctx context.Context, req *v1.GetSta
 
 // CoordinatorServiceHandler is an implementation of the tieline.v1.CoordinatorService service.
 type CoordinatorServiceHandler interface {
-	// LoadGrid stores grid.json. A run keeps its grid, unless another version overtakes it.
+	// LoadGrid stores grid.json, which must come before its scenarios. The number and length of its periods
+	// cannot change once a run has been accepted. A run keeps its grid, unless another version overtakes it.
 	LoadGrid(context.Context, *v1.LoadGridRequest) (*v1.LoadGridResponse, error)
 	// CheckInput fails as LoadGrid or SubmitRun would now, and changes nothing. A caller that must change
 	// other things before such a call asks first.
@@ -512,9 +517,11 @@ type CoordinatorServiceHandler interface {
 	LoadScenario(context.Context, *v1.LoadScenarioRequest) (*v1.LoadScenarioResponse, error)
 	// DeleteScenario makes a scenario unknown, if it is not already, and refuses its open runs.
 	DeleteScenario(context.Context, *v1.DeleteScenarioRequest) (*v1.DeleteScenarioResponse, error)
+	// ListScenarios names the scenarios.
 	ListScenarios(context.Context, *v1.ListScenariosRequest) (*v1.ListScenariosResponse, error)
 	// ChangeTieOutages takes ties out of service or puts them back.
 	ChangeTieOutages(context.Context, *v1.ChangeTieOutagesRequest) (*v1.ChangeTieOutagesResponse, error)
+	// ListTieOutages lists the outages of ties and, on request, what a run would meet now.
 	ListTieOutages(context.Context, *v1.ListTieOutagesRequest) (*v1.ListTieOutagesResponse, error)
 	// ConfirmFiles says that the grid and the scenarios are current. After a restore, every publishing
 	// run is refused until this has been called. At other times it does nothing.
@@ -526,6 +533,7 @@ type CoordinatorServiceHandler interface {
 	GetRun(context.Context, *v1.GetRunRequest) (*v1.GetRunResponse, error)
 	// GetTrace reads a line for each round that a run has finished, whether or not it has an outcome.
 	GetTrace(context.Context, *v1.GetTraceRequest) (*v1.GetTraceResponse, error)
+	// ListRuns lists the most recent runs.
 	ListRuns(context.Context, *v1.ListRunsRequest) (*v1.ListRunsResponse, error)
 	// CancelRun refuses a run, unless it already has an outcome. An operator may cancel only its area's what-ifs.
 	CancelRun(context.Context, *v1.CancelRunRequest) (*v1.CancelRunResponse, error)

@@ -80,8 +80,10 @@ const (
 
 // GatewayServiceClient is a client for the tieline.v1.GatewayService service.
 type GatewayServiceClient interface {
-	// LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
-	// says. A run keeps what it started with, unless another version overtakes it.
+	// LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
+	// one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
+	// result's revision as `replaces`. A run keeps the files that it started with, unless another version
+	// overtakes it.
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
 	// GetArea reads the area's file as it was last loaded.
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
@@ -96,7 +98,8 @@ type GatewayServiceClient interface {
 	GetPlan(context.Context, *v1.GetPlanRequest) (*v1.GetPlanResponse, error)
 	// GetFailure reads the text of the error that this area met in a run.
 	GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error)
-	// AcceptTies says which ties, and how wide, the area answers for. It declines any other run.
+	// AcceptTies says which ties, and how wide, the area answers for. It declines any other run, and every run
+	// until this has been called.
 	AcceptTies(context.Context, *v1.AcceptTiesRequest) (*v1.AcceptTiesResponse, error)
 	// CapWhatIfs limits how many what-ifs the area answers from now on.
 	CapWhatIfs(context.Context, *v1.CapWhatIfsRequest) (*v1.CapWhatIfsResponse, error)
@@ -375,8 +378,10 @@ func (c *gatewayServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusR
 
 // GatewayServiceHandler is an implementation of the tieline.v1.GatewayService service.
 type GatewayServiceHandler interface {
-	// LoadArea stores the area's file, or one scenario's patch. The outages in force stay, as docs/api.md
-	// says. A run keeps what it started with, unless another version overtakes it.
+	// LoadArea stores the area's file, or one scenario's patch. The outages in force stay. To end a recorded
+	// one, edit `recorded_outages` in the result of GetArea, even if that leaves it empty, and give that
+	// result's revision as `replaces`. A run keeps the files that it started with, unless another version
+	// overtakes it.
 	LoadArea(context.Context, *v1.LoadAreaRequest) (*v1.LoadAreaResponse, error)
 	// GetArea reads the area's file as it was last loaded.
 	GetArea(context.Context, *v1.GetAreaRequest) (*v1.GetAreaResponse, error)
@@ -391,7 +396,8 @@ type GatewayServiceHandler interface {
 	GetPlan(context.Context, *v1.GetPlanRequest) (*v1.GetPlanResponse, error)
 	// GetFailure reads the text of the error that this area met in a run.
 	GetFailure(context.Context, *v1.GetFailureRequest) (*v1.GetFailureResponse, error)
-	// AcceptTies says which ties, and how wide, the area answers for. It declines any other run.
+	// AcceptTies says which ties, and how wide, the area answers for. It declines any other run, and every run
+	// until this has been called.
 	AcceptTies(context.Context, *v1.AcceptTiesRequest) (*v1.AcceptTiesResponse, error)
 	// CapWhatIfs limits how many what-ifs the area answers from now on.
 	CapWhatIfs(context.Context, *v1.CapWhatIfsRequest) (*v1.CapWhatIfsResponse, error)

@@ -1,0 +1,41 @@
+package main
+
+// The first line of each is the command's summary. `make references` copies them into docs/commands.md.
+const (
+	serveHelp = `Run the replica until it is interrupted.
+
+Use this at every start, whether the disk is intact, empty, damaged or old.
+It logs to standard error, and stops on SIGTERM.`
+
+	initHelp = `Create an empty store. Do this only once, before a new group's first start.
+
+Never run it because you have found a replica's folder empty: serve refills
+that from the rest of the group.`
+
+	backupHelp = `Write a backup of the running group to a file, and keep the earlier ones beside it.
+
+It has every acknowledged write and every archived version. Without a leader it
+says so, and takes the latest state among the replicas that answer. It is not
+encrypted: a gateway's has the area's private data, and the coordinator's has
+the key that signs versions.
+
+FILE is always the newest, and may be a link but not a pipe or a device. The
+earlier ones are named by their times. If you use --keep, keep older backups
+elsewhere, since one may have a plan that the archive has lost. The command
+fails if it would take the space that the store needs.`
+
+	restoreHelp = `Restore a stopped group from a backup. Do this on one replica only.
+
+It refuses a backup of another party or another founding, and one that
+contradicts the archive. If a message asks for one of the options, restore the
+same backup again with it. Before --give-up, restore any gateway whose backup
+has the missing flows. Before --believe, compare the version with what was
+published.`
+
+	overrideHelp = `Let waiting replicas continue without members that are permanently lost.
+
+The remaining replicas must be a majority, and you vouch that none of their
+disks is an older copy. If one is, acknowledged writes may be lost without
+warning. If a lost machine turns up again, empty its data_dir before you start
+it.`
+)
