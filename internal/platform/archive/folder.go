@@ -1,4 +1,8 @@
 // Package archive keeps records that never change, and are seldom read, outside a group's store.
+//
+// A version leaves the store only once a majority of the group has read its files back. No file is ever overwritten: if
+// one is damaged or holds something else, the version stays in the store until a person moves that file away. A restore
+// puts back the files that the folder lacks, and renames a damaged one to *.damaged.
 package archive
 
 import (

@@ -1,4 +1,4 @@
-// Package config reads the file that describes one replica. docs/nodes.md
+// Package config reads the file that describes one replica. docs/runbook.md
 // explains each field.
 package config
 
@@ -37,7 +37,7 @@ type Node struct {
 	// Members and Coordinator, if given, stand in for the trust file's addresses, as behind a proxy.
 	// The gain was not measured. They are off because they must be edited when a replica moves, whereas the trust file
 	// follows it (journal/trust.md). Give them only if its addresses do not work from here. No journal entry covers
-	// the two fields themselves, but docs/nodes.md does.
+	// the two fields themselves, but docs/runbook.md does.
 	Members     []identity.Member `json:"members,omitempty"`
 	Coordinator []string          `json:"coordinator,omitempty"`
 

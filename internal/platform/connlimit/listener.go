@@ -1,10 +1,21 @@
 // Package connlimit bounds the connections of a port, so that no caller can use up a replica's
-// files, memory or processors, or keep the others out. docs/limits.md has the figures.
+// files, memory or processors, or keep the others out.
 //
 // A connection passes through three stages: waiting for its first complete message, the handshake, and open.
 // Each stage has a fixed number of places. When one is full, whoever holds the most places there loses one.
 // The listener never stops accepting, because then idle connections would keep everybody else waiting in the
 // kernel's queue.
+//
+// The places follow F, the process's limit on open files, up to the number in brackets:
+//
+//	port     waiting       in a handshake  handshakes a second  open
+//	api      F/8 (2,048)   F/16 (1,024)    1,000                by party: see docs/limits.md
+//	peer     F/16 (1,024)  F/64 (256)      500                  F/16 (1,024)
+//	page     F/16 (1,024)  F/32 (512)      500                  F/8 (2,000)
+//	monitor  48            16              200                  32
+//
+// Until its handshake ends, a caller is known by its address, or by its IPv6 /64. The kernel holds a silent connection
+// for its first 3 s, so SYN cookies must stay enabled. Package rpc limits the calls on an open connection.
 package connlimit
 
 import (

@@ -1,6 +1,23 @@
 // Package replica makes a process one member of a replicated group, on an
 // embedded etcd. It adds what etcd leaves to its users: epochs that fence a
 // deposed leader, a safe return from a lost or old disk, and upkeep.
+//
+// # Damage
+//
+// A replica that reads a damaged record stops answering, restarts within its process, and copies its group's state.
+// Damage that the background scan finds is less urgent: the replica reports it, hands over, and repairs itself once the
+// group has a majority without it. Damage does not spread, because a replica rewrites and inspects each database that
+// it takes over, and its own at every start. Damage to the database's structure can still end the process.
+//
+// # A disk that hangs
+//
+// A replica counts itself as down after 4 s, if it has waited five times as long as another that is fit to lead. So a
+// group of one, or one on a single slow disk, only reports the wait. A disk counts as bad once one step of a read for a
+// rejoining takes 30 s, or opening the database takes 30 s and as much again for every 256 MiB. The next start allows
+// twice that time.
+//
+// A page fault on such a disk can stop the whole process. So a replica locks the first 512 MiB of its database in memory,
+// as far as its limit allows, until a quarter of the machine's or the control group's memory is locked.
 package replica
 
 import (

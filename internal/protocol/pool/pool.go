@@ -11,7 +11,10 @@
 //   - Side branches get what the main branches leave: see sides.go.
 //   - A job that takes far longer than the other workers' calls is given to a spare as well.
 //
-// docs/scheduling.md says what an operator sees of this, and journal/scheduling.md why it is so.
+// A run goes behind the others after 300 rounds, and a what-if after 150. So does a publishing run that has gone ten
+// rounds without reaching a new stage or halving its mismatch, once a later one has used half of its own time.
+//
+// docs/architecture.md says what an operator sees of this, and journal/scheduling.md why it is so.
 package pool
 
 import (

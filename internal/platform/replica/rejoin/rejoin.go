@@ -9,6 +9,11 @@
 // rejoined are a minority. Others can vouch for a disk only after an orderly stop,
 // or after a crash that has spared the machine.
 // journal/rejoining.md has the argument.
+//
+// Vouching takes one witness in a group of three, and two in a group of five. A witness remembers only in memory, and
+// only for the very next start. So a member waits after all if its witness has restarted, or if it stops again before it
+// has rejoined. After a crash it also waits if it died while it logged a large batch, if its witness has since been sent
+// a whole database, or if it has a new /dev/shm, as most containers do.
 package rejoin
 
 import (
