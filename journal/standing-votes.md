@@ -133,6 +133,30 @@ So a plain restart during an absence stops the runs until the area returns. Befo
 | Let a majority of the areas confirm it. | That is safe only if a majority must also vote in person, which forbids two absent areas of three. |
 | Let a dispatcher vouch for the disk. | This is the likely fix. It needs a command and an entry in the audit log. |
 
-**W69 is open.** An area stores one standing plan, and a private plan replaces it. On its return every missed version gets that plan, even one that
-committed before the files changed. To keep the first plan for those would not do: the area may have planned several times, and only two parties' clocks say which
-came first. The next run must also continue from the plan that the area really followed. A fix needs each plan stored with its time and its files, which is a new stored format.
+**W69.** An area stored one standing plan, and a private plan replaced it. On its return every missed version got that plan, even one that
+committed before the files changed. To keep the first plan for those would not do, since the area may have planned several times.
+
+## A fourth reader
+
+**W69 is fixed.** The area keeps the plans that it replaces, each with its files and the time at which the gateway saw them. A missed version gets the last
+of those from before its decision, whose time the certificate already had. The keys are new, so a store without them behaves as before.
+
+| Choice | Why |
+|---|---|
+| Clocks decide the order. | No message passes between the two while the area is cut off. A wrong clock gives a version the plan before or after, which is confirmed for the same flows. A later version never gets an earlier plan. |
+| A plan counts from the change of the files, and not from when it was found. | A version that commits while the area is still planning would otherwise use a unit that is known to be out. |
+| At most 97 replaced plans are kept. | A forecast may come every minute. The vote's own plan stands in for those that were dropped, so a version never gets a plan from after its time. |
+| The run after a return continues from the latest version's plan, as it always did. | Its kept periods must equal that version's. If no version has committed since the area's last private plan, that plan is in none. |
+
+The first draft had a side effect. Workers take a rolled plan's starting state again from the plan of the version before the roll, to mend plans of protocol 3.
+That version may now have an earlier plan than the one which the area followed up to the roll. So the gateway withholds it after a roll in which the area was absent or held.
+
+**H37 stays open.** Two more options were examined, and neither was built.
+
+| Option | Why not |
+|---|---|
+| Trust the mark that a replica leaves in its machine's memory. | The coordinator may have run on another machine since, as in `TestALoneCoordinatorThatReturnsToItsFirstMachineDoesNotSayThatThereIsNoVersion`. Its first disk and that mark then still match. |
+| Let the present areas be witnesses of its last life. | That other life may have spoken only to the area that is now absent. |
+
+In that history the disk, the mark and every present area are just as after a plain restart. So no rule that reads only those can go on in the one case and wait in the other.
+It takes a person's word, or three replicas.

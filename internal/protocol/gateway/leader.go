@@ -36,7 +36,9 @@ type Term struct {
 	Send func(*pb.Report)
 	// Random returns 64 random bits.
 	Random func() uint64
-	Log    *slog.Logger
+	// TimeOfDay reads the machine's own clock, which nobody has confirmed.
+	TimeOfDay func() time.Time
+	Log       *slog.Logger
 }
 
 // Leader carries out the coordinator's orders. Its exported methods are its events.

@@ -50,7 +50,8 @@ type replan struct {
 	vote  *pb.StandingVote
 	plan  *records.StandingPlan
 	files *records.Inputs
-	since time.Time
+	// noticed is when the leader saw these files, and since when it saw the first that it has yet to plan for.
+	noticed, since time.Time
 
 	pooled *pool.Branch
 	job    *frozenJob
@@ -118,7 +119,7 @@ func (l *Leader) replaceReplan(next *replan) {
 		}
 	}
 	if l.standing.replan = next; next != nil {
-		next.since = since
+		next.noticed, next.since = l.TimeOfDay(), since
 	}
 }
 
@@ -149,7 +150,7 @@ func (l *Leader) advanceReplan() {
 			err = l.Area.Revoke(ctx, p.vote, failure, func(copied *records.Inputs) bool { return !bytes.Equal(filesDigest(copied), filesDigest(p.files)) })
 		}
 		if err == nil && unsaved {
-			err = l.Area.Replan(ctx, plan, p.files)
+			err = l.Area.Replan(ctx, plan, p.files, p.noticed)
 		}
 		if err != nil {
 			return func() { l.warn("cannot bring the standing vote up to date", err) }

@@ -14,7 +14,7 @@ import (
 
 // This is an area's side of standing votes.
 const (
-	// StandingPrefix has the next three keys.
+	// StandingPrefix has the next four keys.
 	StandingPrefix = "standing/"
 	// standingVoteKey has the vote that the installed version lists.
 	standingVoteKey = StandingPrefix + "vote"
@@ -22,6 +22,8 @@ const (
 	standingPlanKey = StandingPrefix + "plan"
 	// replannedKey has their sources, if those are not the installed version's.
 	replannedKey = StandingPrefix + "sources"
+	// replannedAtKey has the time from which they count, in Unix milliseconds, unless they are the vote's own.
+	replannedAtKey = StandingPrefix + "since"
 	// ownRevocationKey counts the versions whose votes the area has revoked, and whyRevokedKey has the last reason.
 	ownRevocationKey, whyRevokedKey = "revoked", "why-revoked"
 )
@@ -73,16 +75,6 @@ func (a Area) StandingVote(ctx context.Context, also ...store.Query) (vote *pb.S
 
 // StandingPlan reads that vote's plans.
 func StandingPlan(into **records.StandingPlan) store.Query { return store.One(standingPlanKey, into) }
-
-// Replan stores new plans for a standing vote with their sources, unless another has replaced the vote.
-func (a Area) Replan(ctx context.Context, plan *records.StandingPlan, files *records.Inputs) error {
-	made := sources{inputs: proto.CloneOf(files), brief: plan.Brief}
-	_, err := a.Store.Write(ctx, store.Change{
-		If:  []store.Condition{{Key: standingVoteKey, Exists: true, Value: encode(plan.Vote)}},
-		Put: []store.Entry{store.Record(standingPlanKey, plan), {Key: replannedKey, Value: made.record()}},
-	})
-	return err
-}
 
 // Revoke has the area ask the coordinator to end a vote. It covers any that an open run may yet take from files that are outdated.
 func (a Area) Revoke(ctx context.Context, vote *pb.StandingVote, why string, outdated func(*records.Inputs) bool) error {
@@ -154,7 +146,7 @@ func OnHorizon(plan *records.StandingPlan, horizon placed) *records.StandingPlan
 
 // installVote adds to the change that installs a version what becomes of the standing vote, if the area voted in person.
 func installVote(change *store.Change, offer *records.StandingPlan) {
-	change.Delete = append(change.Delete, store.Key(replannedKey))
+	change.Delete = append(change.Delete, store.Key(replannedKey), store.Key(replannedAtKey), store.Under(replacedPrefix))
 	if offer != nil {
 		change.Put = append(change.Put, store.Record(standingVoteKey, offer.Vote), store.Record(standingPlanKey, offer))
 	} else {
@@ -171,21 +163,20 @@ func installForgotten(change *store.Change, version *pb.Version, latest uint64) 
 		return
 	}
 	change.Put = append(change.Put, store.Record(standingVoteKey, vote))
-	change.Delete = append(change.Delete, store.Key(standingPlanKey), store.Key(replannedKey))
+	change.Delete = append(change.Delete, store.Key(standingPlanKey), store.Key(replannedKey), store.Key(replannedAtKey), store.Under(replacedPrefix))
 }
 
 // installAbsence returns the area's plan for a version that committed without it, unless a restore has lost that.
 func (a Area) installAbsence(ctx context.Context, change *store.Change, version *pb.Version) (plan []byte, made sources, err error) {
-	var stored *records.StandingPlan
-	err = store.Read(ctx, a.Store, StandingPlan(&stored), store.One(sourcesKey(version.Number-1), &made.inputs), store.One(replannedKey, &made.inputs))
-	standing := OnHorizon(stored, version.Key)
+	then, newest, files, err := a.standingAt(ctx, change, version)
+	standing := OnHorizon(then, version.Key)
 	if standing == nil || version.StandingThrough > standing.Vote.LastVersion || !SameMW(WithoutTails(standing.Flows), WithoutTails(version.Flows)) {
 		return nil, sources{}, err
 	}
-	if standing != stored {
-		change.Put = append(change.Put, store.Record(standingVoteKey, standing.Vote), store.Record(standingPlanKey, standing))
+	if rolled := OnHorizon(newest, version.Key); rolled != nil && rolled != newest {
+		change.Put = append(change.Put, store.Record(standingVoteKey, rolled.Vote), store.Record(standingPlanKey, rolled))
 	}
-	if len(made.inputs.GetAreaGzip()) > 0 {
+	if made.inputs = files; len(files.GetAreaGzip()) > 0 {
 		made.brief = FrozenTask(standing, 0, int(min(max(version.Origin.GetFromPeriod(), standing.Brief.FromPeriod), standing.Brief.Periods-1))).Brief
 		made.brief.Run, made.brief.BaseVersion, made.brief.Ties = version.Key.Run, version.Key.BaseVersion, version.Ties
 	}

@@ -63,7 +63,7 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	}
 	loop, uplink := machine.NewLoop(ctx), ls.coordinator.newUplink()
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
-		Name: ls.node.Area, Host: loop,
+		Name: ls.node.Area, Host: loop, TimeOfDay: time.Now,
 		Area: publish.Area{
 			Store: archive.Behind(term, ls.node), Doubt: ls.doubt,
 			Inquire: ls.coordinator.inquire, Poll: ls.coordinator.poll, Unconfirmed: ls.coordinator.noteUnconfirmed,

@@ -55,7 +55,7 @@ func newBorder(t testing.TB) *border {
 	_, err = acceptance.AcceptTies(t.Context(), b.area.Store, "north", &pb.AcceptTiesRequest{Grids: map[string]*pb.Grid{"": grid}})
 	must(t, err)
 	b.north, err = gateway.NewLeader(t.Context(), gateway.Term{
-		Name: "north", Host: b, Area: b.area, Log: slog.New(slog.NewTextHandler(panicLog{t}, nil)),
+		Name: "north", Host: b, TimeOfDay: b.Now, Area: b.area, Log: slog.New(slog.NewTextHandler(panicLog{t}, nil)),
 		Send:   func(report *pb.Report) { b.reports = append(b.reports, report) },
 		Random: func() uint64 { b.draws += 2; return b.draws },
 	})

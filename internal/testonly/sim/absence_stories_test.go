@@ -476,8 +476,53 @@ func TestAMissedVersionKeepsThePlanThatWasInForceAtItsCommit(t *testing.T) {
 		t.Fatal("version 3 lacks the new plan")
 	}
 	if fileOf(2) != before.Data {
-		t.Skip("known issue W69: version 2 has a plan for a file that was loaded after its commit")
+		t.Error("version 2 has a plan for a file that was loaded after its commit")
 	}
+}
+
+func TestEachMissedVersionHasThePlanAndTheFilesOfItsTime(t *testing.T) {
+	s := newVoting(t)
+	s.lose(s.north)
+	want := map[uint64]string{}
+	commit := func(run *submission) {
+		want[s.wantAbsent(run, absentAfter, "north").Version] = s.planInForce(s.north).Data
+		s.runFor(time.Minute)
+	}
+	revise := func() {
+		s.must(func() error { return s.loadArea(s.north) })
+		s.runFor(time.Minute)
+	}
+	commit(s.goOn())
+	revise()
+	revise() // No version has the one before.
+	commit(s.goOn())
+	commit(s.rollTo(midnight))
+	s.kill(s.north.leader())
+	revise()
+	commit(s.goOn())
+	revise()
+	newest := s.planInForce(s.north).Data
+	s.bringBack(s.north)
+	for version, data := range want {
+		s.must(func() error {
+			var plan toy.Plan
+			got, err := gateway.ReadPlan(ctx, s.gateway(s.north), "north", &pb.GetPlanRequest{Of: &pb.GetPlanRequest_Version{Version: version}, WithInputs: true})
+			if err = errors.Join(err, json.Unmarshal(got.GetJson(), &plan)); err == nil && (plan.Data != data || string(got.Inputs.AreaJson) != data) {
+				t.Errorf("version %d was for %s, but has a plan for %s and the file %s", version, data, plan.Data, got.Inputs.AreaJson)
+			}
+			return err
+		})
+	}
+	if plan := s.planInForce(s.north); plan.Data != newest || plan.StartUnixMS != midnight.UnixMilli() {
+		t.Errorf("north follows %v, and not its plan for %s", plan, newest)
+	}
+	s.must(func() error {
+		earlier, err := s.gateway(s.north).RolledFromPlan(ctx, &pb.Brief{BaseVersion: 5, RolledFromVersion: 3})
+		if earlier != nil {
+			t.Error("north's workers would take its starting state from a plan that it has replaced")
+		}
+		return err
+	})
 }
 
 func TestAHeldAreaCrossesARollOnItsStandingVote(t *testing.T) {

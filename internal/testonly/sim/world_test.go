@@ -237,7 +237,8 @@ func (w *world) coordinatorTerm(l *leader, fenced replica) coordinator.Term {
 func (w *world) gatewayTerm(l *leader, fenced replica) gateway.Term {
 	return gateway.Term{
 		Name: l.group.area, Host: l, Area: publish.Area{Store: l.group.archived(fenced), Inquire: w.inquirer(l.group), Poll: w.poller(l.group)}, Random: w.Uint64, Log: withoutPanics,
-		Send: func(report *pb.Report) { w.send(step{leader: l, area: l.group.area, report: report}) },
+		Send:      func(report *pb.Report) { w.send(step{leader: l, area: l.group.area, report: report}) },
+		TimeOfDay: func() time.Time { return w.clock(&l.process) },
 	}
 }
 
