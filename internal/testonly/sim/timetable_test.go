@@ -450,6 +450,7 @@ func TestARestoredCoordinatorKeepsSeriesAlignedToTheDay(t *testing.T) {
 	for name, byHand := range map[string][]*pb.SubmitRunRequest{
 		"a slot's version is the latest": nil,
 		"a run by hand has followed it":  {dayAhead(period / 2)},
+		"a run has gone back to it":      {startingAt(dawn.Add(6 * period)), backTo(5)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, aligned := withDailyLimits(t)
