@@ -3,6 +3,13 @@
     python egret_engine.py plan REQUEST ANSWER
 
 Each bid step becomes a generator at its tie's bus, and each bid's base a load there.
+
+It never sheds load, and holds each line to its lowest limit in any period. Egret takes only
+start-up costs that rise with the time off, so any that fall are approximated. To try it:
+
+    pip install -r requirements-egret.txt
+    tieline import-rts-gmlc build/rts --no-reactances --no-storage
+    tieline up build/rts --dir build/egret --engine "area-1=python examples/egret/egret_engine.py"
 """
 
 import json

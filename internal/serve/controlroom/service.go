@@ -2,6 +2,18 @@
 //
 // Certificates call the API on a replica's own port. Browsers call the same handlers on the
 // page's port, with a login that a certificate has asked for and that stands in for it.
+//
+// A login never outlasts its certificate. It also ends when its organisation has made 100 newer ones, or the
+// group is restored. So that no other site can act in a user's name, it is not a cookie, the page cannot be
+// framed, and a replica rejects an action from another origin or for another domain name than its url's. An
+// IP address or localhost is accepted, for the sake of SSH tunnels.
+//
+// All pages that are open at a replica share at most 20 reads of the store a second, so that they hardly
+// affect runs.
+//
+// The page is plain JavaScript modules in page/, with no build step, and loads nothing from other servers.
+// Start at main.js, or at area.js for an area's own. page/lib has unmodified copies of lit-html, uPlot and
+// d3-force, which `make page-libraries` fetches again. tests/page drives Chromium against a real cluster.
 package controlroom
 
 import (

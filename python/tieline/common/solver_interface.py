@@ -182,7 +182,14 @@ class Solution:
 
 
 class Engine(ABC):
-    """An area's own model. `violations` and `cost` should share no code with what makes plans."""
+    """An area's own model. `violations` and `cost` should share no code with what makes plans.
+
+    Keep `__init__` quick, since it is also called to check a plan. It is taken to hang after twice
+    `time_limit_s`, or 20 s if that is longer.
+
+    To find its end prices, a quick engine is called up to three more times, within 1 MW of its
+    plan. Those calls may pass a tie's limit or ramp by that much, and their plans are not used.
+    """
 
     typical_price: float
     """About what a MW costs for one period. A factor of ten either way is near enough."""
@@ -221,7 +228,14 @@ class Engine(ABC):
 
 
 class Solver(Engine):
-    """An engine that is convex once its `decisions` are fixed or relaxed, and can do either."""
+    """An engine that is convex once its `decisions` are fixed or relaxed, and can do either.
+
+    A target is never a hard constraint, so every request has a solution if the area is feasible at
+    any flows. The values in `fixed` come from the solver's own earlier solutions. Relaxed solutions
+    must be truly optimal. Any worker can get any request, so none may depend on an earlier one.
+
+    About three requests with every decision fixed find the end prices, to 0.5%.
+    """
 
     time_limit_s = 300.0
 

@@ -1,4 +1,32 @@
-"""Seeded synthetic studies, each built around a schedule that proves it feasible."""
+"""Seeded synthetic studies, each built around a schedule that proves it feasible.
+
+Each of these scenarios is feasible from period 0, and leaves the horizon's first quarter unchanged:
+
+- `cold-snap`: demand rises by 6% over four hours.
+- `wind-forecast`: the wind falls 35% short of its forecast.
+- `tie-outage`: the largest tie trips.
+- `unit-loss`: a large, cheap unit does not return from overhaul. It needs an area with eight units
+  that are not must-run.
+
+`--updates` adds a chain of scenarios, each of which changes demand by about 0.1% and wind by about
+1%. Run `update-002-from-24` with `--from-period 24`. They are not guaranteed to be feasible.
+
+`--day` gives a study one difficulty. The first four kinds have only the scenario `tie-outage`,
+because the others might make them infeasible.
+
+- `scarce`: in one period only 0.2 to 5% of all capacity is left after demand and reserve.
+- `shortage`: capacity is 0.5 to 2% too low, so a run must be refused.
+- `priced-shortage`: the same, but every area has a `shedding_price` of 3,000 to 20,000 a MWh.
+- `solar`: solar that cannot be curtailed meets 60 to 90% of every area's load at noon.
+- `negative-prices`: in a third of the areas, the cheaper units are paid to run.
+- `price-steps`: all costs are a hundred times higher in up to half of the areas.
+- `open-borders`: one tie, a third of the ties or all of them have a limit of 1e9 MW.
+- `small-areas`: each area has 5 to 40 units, whatever `--generators` says.
+- `large-units`: each area has two to four inflexible units, each with 8 to 15% of the capacity of
+  its others.
+- `rival-stations`: three stations, which run flat out or not at all, share a corridor that carries
+  only one or two. It needs five areas.
+"""
 
 from pathlib import Path
 

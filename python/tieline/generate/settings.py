@@ -33,7 +33,7 @@ class Fleet(StrEnum):
 
 
 class Day(StrEnum):
-    """What makes the study hard. docs/formats.md describes each kind."""
+    """What makes the study hard. The package's docstring describes each kind."""
 
     ORDINARY = "ordinary"
     SCARCE = "scarce"

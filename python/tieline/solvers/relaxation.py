@@ -122,7 +122,14 @@ class Solver(Protocol):
 
 
 class Relaxation(Solver, Protocol):
-    """A Solver that also proves bounds."""
+    """A Solver that also proves bounds.
+
+    One of your own, named by `tieline up --solver module:Class`, is built from an `AreaProblem`.
+    Its `solve` must solve a convex relaxation, which is a feasible plan once every unit is fixed.
+    It must allow for `problem.reliefs`, and return their amounts in `relief_mw`. Tieline still
+    rounds and validates, but the run's gap bound is only as reliable as `bound`. Any exception
+    counts as a failed call. `tieline conform` does not test it.
+    """
 
     def bound(self, multipliers: Floats, shortfall_price: float) -> float:
         """Return a proven lower bound on cost + sum(multipliers * x), with nothing fixed."""

@@ -100,7 +100,12 @@ class RenewableGenerator(Model):
 
 
 class Outage(Model):
-    """When something is out of service: by the numbers of the file's periods, or by time."""
+    """When something is out of service: by the numbers of the file's periods, or by time.
+
+    `"x-booked": true` marks it as booked ahead, so that `tieline outage --over` spares it until it
+    begins. Without a mark it is booked too, unless it has begun or, in a study without times,
+    includes period 0.
+    """
 
     since: Moment = Field(alias="from")
     until: Moment | None = None  # when it is back

@@ -1,4 +1,9 @@
-"""An entry of `limits` in grid.json: an interface, a net position or a flow-based row."""
+"""An entry of `limits` in grid.json: an interface, a net position or a flow-based row.
+
+A tie on outage, or an area that has yet to join, counts as zero. A scenario that removes a tie must
+remove its weights too. The limits' lists are stored with each version: at 150 ties and 192 periods
+there is room for 1.5 million numbers.
+"""
 
 from collections.abc import Iterator
 from typing import Annotated, Any, Self

@@ -21,7 +21,10 @@ from xsdata_pydantic.bindings import XmlParser, XmlSerializer
 
 from tests.api.exports.made import EAST, FAR, WEST, schedule
 
-# The schema is ENTSO-E's, so the repository has no copy. docs/exports.md says where to get one.
+# The schema is ENTSO-E's, so the repository has no copy. Install xmllint, and name
+# iec62325-451-2-schedule_v5_2.xsd here, in a folder with the two code lists that it imports. They
+# are in ENTSO-E's EDI library. We used version 91 of the lists, from public/schemas in the
+# repository Fingrid/reservimarkkinat.
 SCHEMA = os.environ.get("SCHEDULE_XSD")
 
 CODES = {

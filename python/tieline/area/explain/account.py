@@ -1,4 +1,9 @@
-"""What a plan costs an area, what its trade earns, and its gain against going alone."""
+"""What a plan costs an area, what its trade earns, and its gain against going alone.
+
+These are also the fields of `tieline report --json`. `net_cost` is `cost` less `income`, which is
+the sum of the `trades` at their border prices. `gain` is `alone.cost` less `net_cost`. `least_gain`
+is proven, since it starts from the lower bound `alone.least_cost`.
+"""
 
 import math
 from collections.abc import Mapping, Sequence

@@ -1,4 +1,16 @@
-"""Explains each period of a plan, as far as the area's kind of model allows."""
+"""Explains each period of a plan, as far as the area's kind of model allows.
+
+Every area gets `ties` and `changes`. Beyond those:
+
+- A pglib-uc file, or a PyPSA network that the built-in solver plans, gets everything. In PyPSA,
+  only the buses that lines join to the ties have a price.
+- An LP or MPS file gets each row whose dual is not zero, in the model's own units.
+- Any other PyPSA network, or a solver that states its network, gets the lines at their limits.
+
+A period that a run kept has the prices of the version that last planned it. A shared limit is shown
+only if it weighs no ties but the area's own, since the sum would reveal others' flows. Only the
+coordinator has those limits, so they are missing while it is out of reach, and on the area's page.
+"""
 
 from collections.abc import Callable
 from contextlib import suppress
