@@ -42,7 +42,8 @@ def rig(engine: Path) -> Iterator[Rig]:
 
 def test_the_guide_shows_the_examples() -> None:
     guide = (ROOT / "docs" / "solvers.md").read_text()
-    for name in ("harbour.py", "areas/harbour.json", "areas/quarry.json", "areas/valley.json"):
+    assert "(../examples/engines/harbour.py)" in guide
+    for name in ("areas/harbour.json", "areas/quarry.json", "areas/valley.json"):
         assert (ENGINES / name).read_text() in guide
 
 
