@@ -14,7 +14,8 @@ from tests.docs.test_examples import run
 
 pytestmark = pytest.mark.xdist_group("programming")  # They share one cluster.
 
-SAMPLE = re.compile(r"^tieline_(\w+?)(?:_sum|_count|_bucket|_created)?\b(.*)", re.M)
+# Python's library adds a series with the time at which each metric was created.
+SAMPLE = re.compile(r"^tieline_(?!\w+_created\b)(\w+?)(?:_sum|_count|_bucket)?\b(.*)", re.M)
 
 
 @pytest.fixture(scope="module")
