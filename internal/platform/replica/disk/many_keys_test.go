@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	bolt "go.etcd.io/bbolt"
@@ -44,4 +45,20 @@ func TestASoundStoreOfManySmallRecordsPassesInspection(t *testing.T) {
 	must(t, db.Close())
 	_, err = runChecker(image.Database, smallHeapVariable+"=1")
 	must(t, err)
+	_, err = runChecker(image.Database, smallHeapVariable+"=1", "GOGC=off") // like a collector that has fallen behind
+	must(t, err)
+}
+
+func TestABranchThatLeadsToItselfFailsInspection(t *testing.T) {
+	_, image := founded(t)
+	fill(t, image.Database)
+	db, err := bolt.Open(image.Database, 0, &bolt.Options{ReadOnly: true})
+	must(t, err)
+	var branch int
+	must(t, db.View(func(tx *bolt.Tx) error { branch = int(tx.Bucket(schema.Key.Name()).Root()); return nil }))
+	must(t, db.Close())
+	edit(t, image.Database, func(file []byte) { order.PutUint64(file[branch*page+headerBytes+8:], uint64(branch)) })
+	if _, err = runChecker(image.Database, smallHeapVariable+"=1"); err == nil || !strings.Contains(err.Error(), "the pages never end") {
+		t.Errorf("the verdict is %v", err)
+	}
 }
