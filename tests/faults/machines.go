@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -62,6 +64,10 @@ func observe(ctx context.Context, f folder, options load.Options, rota nemesis.R
 	if err != nil {
 		return err
 	}
+	if options.Voters, err = votersOf(f.study()); err != nil {
+		return err
+	}
+	options.Hold = options.Hold || len(options.Voters) > 0
 	log, err := record.Create(f.record())
 	if err != nil {
 		return err
@@ -74,8 +80,38 @@ func observe(ctx context.Context, f folder, options load.Options, rota nemesis.R
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	err = rota.Intrude(ctx, clients)
+	if len(options.Voters) > 0 {
+		useVotes(ctx, clients, load.Random(options.Seed, "votes"))
+	}
 	<-ctx.Done()
 	return errors.Join(err, clients.Finish())
+}
+
+// useVotes makes runs that can go on without an area, and revokes a vote now and then. On one machine the stories
+// do that. The other dispatchers soon wait for an area that is out of reach, in a run that allows no hold.
+func useVotes(ctx context.Context, clients *load.Load, random *rand.Rand) {
+	for ctx.Err() == nil {
+		clients.TryWithout(2 * record.AbsentAfter)
+		if random.IntN(10) == 0 {
+			clients.RevokeVote(load.Pick(random, clients.Voters()))
+		}
+		load.Sleep(ctx, load.Between(random, 0, 2*time.Second))
+	}
+}
+
+// votersOf lists the areas of a study that give standing votes.
+func votersOf(study string) (voters []string, err error) {
+	var grid struct{ Areas []string }
+	err = testbed.ReadJSON(filepath.Join(study, "grid.json"), &grid)
+	for _, area := range grid.Areas {
+		var file struct {
+			Votes bool `json:"standing_vote"`
+		}
+		if err = errors.Join(err, testbed.ReadJSON(filepath.Join(study, "areas", area+".json"), &file)); file.Votes {
+			voters = append(voters, area)
+		}
+	}
+	return voters, err
 }
 
 func observeCommand() *cobra.Command {

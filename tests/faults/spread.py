@@ -38,6 +38,10 @@ def generate(study: Path, args: argparse.Namespace) -> list[str]:
         if not args.all_reactances:
             keep_one_loop(study, grid)
         write(study / "grid.json", grid)
+    if args.standing_votes:
+        for area in grid["areas"][:-1]:
+            file = study / f"areas/{area}.json"
+            write(file, read(file) | {"standing_vote": True})
     return list(grid["areas"])
 
 
@@ -146,6 +150,7 @@ def main() -> None:
     option("--workers", type=int, default=2, help="in each area")
     option("--data-root", type=Path, default=Path("/var/lib/tieline"))
     option("--seed", type=int, default=1)
+    option("--standing-votes", action="store_true", help="from every area but the last")
     option("--full-size", action="store_true", help="twelve areas, with a loop of reactances")
     option("--all-reactances", action="store_true", help="on every AC tie but the last area's")
     option("--slow-area", type=float, default=0, metavar="SECONDS", help="for each of its calls")
