@@ -16,6 +16,7 @@ import (
 
 	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
+	"tieline/internal/platform/durable"
 	"tieline/internal/protocol/publish"
 )
 
@@ -160,7 +161,7 @@ func Unpack(archived *io.SectionReader, node *config.Node) error {
 		case !errors.Is(err, fs.ErrNotExist):
 			return err
 		}
-		if err := os.MkdirAll(string(folder), 0o700); err != nil {
+		if err := durable.MakeFolder(string(folder)); err != nil {
 			return err
 		}
 		return folder.Put(file.Key, file.Owner, file.Value)

@@ -2,7 +2,9 @@
 package durable
 
 import (
+	"cmp"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -37,6 +39,15 @@ func put(path string, write func(*os.File) error, name func(partial, path string
 		return err
 	}
 	return SyncFolder(folder)
+}
+
+// MakeFolder creates a folder and those above it, if they are missing, and returns once the new names are on disk.
+func MakeFolder(path string) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return os.MkdirAll(path, 0o700) // which fails unless it is a folder
+	}
+	return cmp.Or(MakeFolder(parent), os.MkdirAll(path, 0o700), SyncFolder(parent))
 }
 
 // SyncFolder returns once the names in a folder are on disk.

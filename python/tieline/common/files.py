@@ -1,5 +1,6 @@
 """Files that several commands and nodes may use at once."""
 
+import errno
 import fcntl
 import json
 import os
@@ -13,7 +14,8 @@ from tieline.common import changed
 
 
 def write(path: Path, content: bytes, mode: int = 0o644) -> None:
-    """Replaces a file so that a reader, or a power cut, finds the old one or the new one."""
+    """Replaces a file all at once, and returns when the new one would outlast a power cut."""
+    new_folders = [folder for folder in path.parents if not folder.exists()]
     path.parent.mkdir(parents=True, exist_ok=True)
     partial = path.with_name(f".{path.name}.{os.getpid()}.partial")
     with open(partial, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
@@ -24,6 +26,27 @@ def write(path: Path, content: bytes, mode: int = 0o644) -> None:
     partial.replace(path)
     if differs:
         changed.note()
+    for named in (path, *new_folders):
+        _sync_folder(named.parent)
+
+
+def rename(path: Path, name: str) -> None:
+    """Renames a file within its folder, and returns when that would outlast a power cut."""
+    path.replace(path.with_name(name))
+    _sync_folder(path.parent)
+
+
+def _sync_folder(folder: Path) -> None:
+    try:
+        descriptor = os.open(folder, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        # A drop box cannot be opened, and some network file systems sync only files.
+        if error.errno not in (errno.EACCES, errno.EINVAL):
+            raise
 
 
 def write_json(path: Path, document: object) -> None:

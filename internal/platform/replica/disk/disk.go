@@ -52,7 +52,7 @@ type Dir struct {
 // Open locks a data directory, and completes an Install that a crash cut short. Otherwise it needs to
 // write nothing, so that a disk which takes no writes can still be read.
 func Open(path string, group Group) (*Dir, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.MakeFolder(path); err != nil {
 		return nil, err
 	}
 	folder, err := os.Open(path)

@@ -35,7 +35,7 @@ def found(folder: Path, settings: Settings, areas: list[str], solvers: dict[str,
     coordination = _found_party(cluster, None)
     _found_areas(cluster, areas, solvers)
     _enrol(cluster, coordination, None, "")
-    unfinished.rename(folder / "settings.json")
+    files.rename(unfinished, "settings.json")
     return cluster
 
 

@@ -92,7 +92,7 @@ def accept(folder: Path, grant: Grant, **settings: object) -> None:
     if trust.own.serial >= held.own.serial or not is_signed(held, trust.own):
         trust.write(folder)
     files.write(stem.with_suffix(".pem"), grant.certificate.encode())
-    key.replace(stem.with_suffix(".key"))
+    files.rename(key, f"{stem.name}.key")
     (folder / REQUEST).unlink(missing_ok=True)
     if is_node:
         keep_or_write_token(folder, grant.monitor_token)
