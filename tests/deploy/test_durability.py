@@ -17,9 +17,9 @@ pytestmark = pytest.mark.skipif(not shutil.which("strace"), reason="needs strace
 def unsynced_names(root: Path, name: str, *arguments: str | Path) -> set[Path]:
     """Runs a command, and lists what it has left under `root` that a power cut could take."""
     trace = root / "trace"
-    options = ["-f", "-y", "-z", "-o", trace, "-e", "trace=/^(mkdir|rename|link|fsync)"]
+    options = ["-f", "-y", "-z", "-o", str(trace), "-e", "trace=/^(mkdir|rename|link|fsync)"]
     subprocess.run(["strace", *options, program(name), *arguments], check=True)
-    made, unsynced = 0, set()
+    made, unsynced = 0, set[Path]()
     for line in trace.read_text().splitlines():
         if synced := re.search(r"fsync\(\d+<(.*)>", line):
             unsynced -= {path for path in unsynced if path.parent == Path(synced[1])}
@@ -31,7 +31,7 @@ def unsynced_names(root: Path, name: str, *arguments: str | Path) -> set[Path]:
 
 
 def test_a_new_party_is_on_disk(tmp_path: Path) -> None:
-    found = ["party", "found", tmp_path / "new/party", "--replica", "co.example"]
+    found = ["party", "found", str(tmp_path / "new/party"), "--replica", "co.example"]
     assert not unsynced_names(tmp_path, "tieline", *found)
 
 
