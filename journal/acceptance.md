@@ -7,7 +7,7 @@ numbers add up to. At eb95a54 a gateway answered any task for any ties. In an ea
 of a million MW recovered 602 of its 783 cost segments in 292 calls, and the gateway logged nothing. A dispatcher with only public
 patches got its spare capacity and demand, by forcing 28 GW over a tie of 3.5 GW.
 
-[The rule](../docs/acceptance.md) is now that an area answers only for the ties and limits that its operator has accepted.
+[The rule](../docs/daily-use.md#accept-your-ties) is now that an area answers only for the ties and limits that its operator has accepted.
 
 ## Where to enforce it
 

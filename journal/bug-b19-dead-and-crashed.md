@@ -2,7 +2,7 @@
 
 **State:** partly fixed. After a crash of the process alone the group now goes on, as a rule. After a machine's crash, no fix keeps the promise that one bad disk loses nothing.
 
-**How it shows.** [Network faults](../docs/partitions.md) promises that a run can commit as long as a majority of every group can reach each other (P65). Let one replica of three be dead, and a second crash and
+**How it shows.** [Network faults](../docs/limits.md#network-faults) promises that a run can commit as long as a majority of every group can reach each other (P65). Let one replica of three be dead, and a second crash and
 start again with a good disk. The two reach each other, and yet the group answers nothing until the first is back or replaced, or an operator runs `tielined override`. Nothing is lost, and no answer is wrong.
 
 **Cause.** The restarted replica cannot know that its disk is not an older copy, and the dead one may be the only other to have had a write.
@@ -30,7 +30,7 @@ fields. A replica of an earlier build sends none, and so is no witness. A machin
 
 **What remains.** After a machine's crash, the two survivors have the same disks and memory in a history in which going on loses an acknowledged write. [Limits that have no fix](limits-without-a-fix.md) has the argument, and the ways out
 that were considered. `TestBareEtcdLosesAnAcknowledgedWrite` shows what going on costs. `TestAMajorityGoesOnAfterACrashWhileOneMemberIsDead` is the expected failure. A crashed process also still waits in
-[a few cases](../docs/nodes.md#restarting-and-lost-disks), chiefly if its witness has restarted too, or if it crashes again before it has rejoined.
+[a few cases](../docs/runbook.md#which-restarts-are-safe), chiefly if its witness has restarted too, or if it crashes again before it has rejoined.
 A group of five goes on after these two faults.
 
 **A second reader** found no way to lose a write. Real processes in groups of three and five were killed under writes 161 times, with as many others dead as leaves no majority, and every count was checked against 8,767

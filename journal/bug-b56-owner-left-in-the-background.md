@@ -17,6 +17,6 @@ So is one that an earlier leader of the gateway gave out.
 
 **A second reader** found no fault, by reading and in [the random mixes of B55](bug-b55-long-call-dropped-again-and-again.md). The tests of both bugs fail without their fixes.
 
-**What is left** breaks the rule of [the scheduling guide](../docs/scheduling.md#on-a-shared-machine) that the foreground process solves for the run that has reserved the worker.
+**What is left** breaks the rule of [the scheduling guide](../docs/architecture.md#sharing-the-workers) that the foreground process solves for the run that has reserved the worker.
 `TestARunWithLongCallsIsNotLeftInTheBackgroundForAMinute` is expected to fail: after a call of a second, the next is not recalled in a minute. It is recalled if the exception for long calls is taken out,
 but then a long call that is nearly done would be lost too. The test has no worker, so it does not measure the delay.

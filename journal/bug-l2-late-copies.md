@@ -12,7 +12,7 @@ numbers its answers to such calls, in the same transaction as the change. A requ
 caller read first, and a random id. The answers since that number show whether a copy was answered, in which case this
 one gets the same answer, and whether another request for the same thing came in between, in which case it changes
 nothing. Requests that changed nothing, were rejected or had no ticket are numbered too. A restore draws a new era,
-which voids the earlier marks. [The API](../docs/api.md#changes) has the rule as a caller sees it.
+which voids the earlier marks. [The API](../docs/programming.md#repeating-a-request) has the rule as a caller sees it.
 
 A revision for each thing would not have been enough: it does not move for a request that changes nothing, it needs a
 tombstone for every deleted scenario, and it repeats after a restore.

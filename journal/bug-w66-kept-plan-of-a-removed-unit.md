@@ -1,6 +1,6 @@
 # W66: A kept plan went on running a unit that the area's model no longer had
 
-**State:** fixed for MPS, LP and PyPSA files. An engine in another format has its own check, and [the guide](../docs/solvers.md#intraday-runs-and-changes-to-your-data) now says what that must do.
+**State:** fixed for MPS, LP and PyPSA files. An engine in another format has its own check, and [the guide](../docs/solvers.md#intraday-runs) now says what that must do.
 
 **How it showed.** A tester suspected it from the code, and a developer tried it on a local cluster. An LP model lost a unit of 10 MW, and as much demand. The next version kept the old plan, in which that unit still ran.
 

@@ -67,7 +67,7 @@ asks every two seconds for its own latest version, and goes on if the coordinato
 The fault harness has a story that flips a bit in each kind of record in turn, under running leaders and followers of every group.
 With the check left out of etcd's comparisons (`planted/unchecked-comparison.patch`) it finds version numbers going backwards. With it, 121 flips during 165
 versions gave no wrong answer. That run still failed on one count: a what-if missed its deadline of ten minutes. We had given each area one worker,
-which a publishing run [owns](../docs/scheduling.md), and the load publishes without a pause. One worker made 16 calls for the what-if, and 4,751 for other runs.
+which a publishing run [owns](../docs/architecture.md#sharing-the-workers), and the load publishes without a pause. One worker made 16 calls for the what-if, and 4,751 for other runs.
 We left that as it is, since what-ifs are meant to yield. A run of the final code with the harness's usual two workers an area had 81 flips and 66 versions, and kept every promise.
 
 `TestNoFlippedBitGivesAWrongAnswer` flips bits anywhere in the file, half of them in the pages' own headers. It never saw a wrong answer, but it

@@ -10,7 +10,7 @@ searched.
 ## The pages
 
 We rewrote them for a power-systems engineer who does not know the project. A page now begins with an example, and
-[the glossary](../docs/glossary.md) defines our own terms. Tables whose cells held whole rules in shorthand became
+[the glossary](../docs/limits.md#glossary) defines our own terms. Tables whose cells held whole rules in shorthand became
 paragraphs. Lists of test names moved to the end of the guarantees, and some internal figures were dropped, such as how
 many solver states a gateway keeps. The pages became longer, which we accept. Nearly all headings were kept, so that old
 links still work.
@@ -47,6 +47,6 @@ be settled from the pages:
 
 - The method does not say what the 0.03% in a rung is a share of, how short a slow area's calls may be, or when rounds
   count as slow. Nor does it say whether the 85 slow rounds may go beyond an explicit `--improve-for`.
-- Its diagram has no node for the survey that [the loop law](../docs/loop-law.md) describes.
+- Its diagram has no node for the survey that [the loop law](../docs/formats.md#loop-flows) describes.
 - `tieline timetable --help` gives both 20 and 0 as the default of `--limit`, and the last line of `tieline --help`
   leaves out exit status 1.

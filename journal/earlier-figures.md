@@ -324,7 +324,7 @@ times as long as alone.
 
 ## 300 consecutive runs
 
-Six days of the [timetable](../docs/timetable.md), with seconds standing in for half hours and small areas for real ones:
+Six days of the [timetable](../docs/daily-use.md#set-the-timetable), with seconds standing in for half hours and small areas for real ones:
 three replicas a group, two workers an area, 450 to 500 forecasts, 15 to 23 outages and about 75 faults each time.
 These are all the series of the final system (3f80413). They ran side by side, on one 32-core machine that other work kept at a load of 10 to 83.
 
@@ -452,7 +452,7 @@ runs on this page, with some slack; we did not run exactly these layouts.
 ## Open pages
 
 `python -m bench load pages --pages 500`: a cold full-size run beside 500
-[control-room pages](../docs/control-room.md), all at the coordinator's leader. The pages were stand-ins that
+[control-room pages](../docs/daily-use.md#the-control-room-page), all at the coordinator's leader. The pages were stand-ins that
 make a browser's calls. All ran on one 32-core machine that was busy with other work, three times each
 in turn.
 
@@ -793,9 +793,9 @@ These figures are from the commits named in the linked pages.
 | RTS-GMLC with reactances, four days, real cluster, at 804a558 | 20 to 50 s, against a target of 60. The gap bound was 0.20 to 0.74%, and over its target on one day: **0.58%** against 0.5. |
 | Full size with reactances, two seeds, rehearsed at 1174952 | Single buses: 6 s and 0.01%. Networks: 33 s and 0.04%. One area at 40 s: 198 s and 0.03%. |
 | Three to twelve small areas with reactances, the same | Seven of eight runs took 8 to 110 s. The eighth had an agreement after 13 s, with a gap bound of **6.6%**, and we stopped its search. A cost within 0.5% of the best central schedule is **not shown** for nine to twelve areas. |
-| [Six public grids of 800 to 2,900 buses](../docs/real-grids.md#large-networks) with reactances, real cluster | 39 to 225 s. Four had gap bounds under 0.5%, and two of about **6%**. `case3022_goc`, rehearsed, had **no agreement** after 770 s. |
-| [`case4661_sdet` and `case793_goc`](../docs/real-grids.md#large-networks) with scheduled exchanges, real cluster | 182 s with a gap bound of 0.23%, and 120 s with one of **5.8%**. |
-| [10,000 buses](../docs/real-grids.md#large-networks), two grids, real cluster | 29 and 120 s. The target of three times the speed of eb95a54 is **not shown**. Earlier rehearsals gave 2.3 and 1.9 times, and only the second grid has become faster since. |
+| [Six public grids of 800 to 2,900 buses](../docs/performance.md) with reactances, real cluster | 39 to 225 s. Four had gap bounds under 0.5%, and two of about **6%**. `case3022_goc`, rehearsed, had **no agreement** after 770 s. |
+| [`case4661_sdet` and `case793_goc`](../docs/performance.md) with scheduled exchanges, real cluster | 182 s with a gap bound of 0.23%, and 120 s with one of **5.8%**. |
+| [10,000 buses](../docs/performance.md), two grids, real cluster | 29 and 120 s. The target of three times the speed of eb95a54 is **not shown**. Earlier rehearsals gave 2.3 and 1.9 times, and only the second grid has become faster since. |
 | [1, 4 and 12 integer-only areas](integer-only.md#figures-after-these-changes) at 40 s, 20 rehearsals each, cold | 117, **402** s; 282, **652** s; 400, **560** s. The targets of 180, 390 and 480 s were met by 19, 18 and 18 runs. One run was too dear, at **0.82%**, and none was refused. |
 | The same, intraday | 66, 76 s; 152, **758** s; 140, **481** s. The targets of 130, 210 and 320 s were met by 20, 19 and 18 runs. One run was too dear, at **0.11%**. |
 | 4 and 12 such areas, two studies each, real cluster | Cold 245 and 283 s; 321 and 361 s. Intraday 144 and 151 s; 120 and 121 s. |

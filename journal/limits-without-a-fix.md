@@ -19,7 +19,7 @@ B and C have the same disks and memory in both. To go on is right in the second,
 `TestBareEtcdLosesAnAcknowledgedWrite` and `TestReplicasWaitInsteadOfLosingIt` show the two choices. The ways out each change the premise. Writes could wait for all three replicas, and then no single failure
 would be survived. A counter that cannot be rolled back needs hardware. A group of five goes on, and after an orderly stop C can vouch for B's disk.
 
-**[Network faults](../docs/partitions.md) promises more:** that a run can commit as long as a majority of every group can reach each other. B and C are such a majority. That sentence is true only of replicas that have
+**[Network faults](../docs/limits.md#network-faults) promises more:** that a run can commit as long as a majority of every group can reach each other. B and C are such a majority. That sentence is true only of replicas that have
 rejoined their group, and it cannot be made true of B without breaking the promise that one bad disk loses nothing. This is [B19](bug-b19-dead-and-crashed.md).
 
 **A third reader** tried two more ways out.

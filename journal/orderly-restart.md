@@ -61,4 +61,4 @@ caught up 1.0 to 1.9 s after it was started, and a new run committed without the
 ## What still waits
 
 A crash or a kill of the second replica, a changed disk, both survivors restarted at once, and a second stop before the first start has
-rejoined. `status` says so whenever a group has no replica to spare, and [docs/nodes.md](../docs/nodes.md#restarting-and-lost-disks) says when to run five.
+rejoined. `status` says so whenever a group has no replica to spare, and [docs/nodes.md](../docs/runbook.md#which-restarts-are-safe) says when to run five.

@@ -1,4 +1,4 @@
-# Give each party one scrape job, whose name begins with "tieline". See docs/monitoring.md.
+# Give each party one scrape job, whose name begins with "tieline". See docs/runbook.md.
 groups:
   - name: Tieline availability
     rules:

@@ -39,35 +39,16 @@ nav:
   - Start:
       - Overview: README.md
       - docs/tutorial.md
-      - docs/glossary.md
   - Use it:
-      - docs/command-line.md
-      - docs/python.md
-      - docs/control-room.md
-      - docs/timetable.md
-      - docs/loading.md
-      - docs/forecasts.md
-      - docs/outages.md
-      - docs/storage.md
-      - docs/absence.md
-      - docs/acceptance.md
+      - docs/daily-use.md
+      - docs/commands.md
   - Connect to it:
       - docs/formats.md
-      - docs/real-grids.md
-      - docs/borders.md
-      - docs/loop-law.md
       - docs/solvers.md
-      - docs/pypsa.md
-      - docs/explaining.md
-      - docs/exports.md
+      - docs/programming.md
       - docs/api.md
   - Run it:
       - docs/runbook.md
-      - docs/nodes.md
-      - docs/monitoring.md
-      - docs/audit.md
-      - docs/scheduling.md
-      - docs/partitions.md
       - docs/limits.md
   - Evaluate it:
       - docs/guarantees.md
