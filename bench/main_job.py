@@ -338,8 +338,8 @@ def measure_chain(arguments: argparse.Namespace, checks: Checks, folder: Path) -
         base = result
 
 
-def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
-    study, cluster, result = study_of(arguments, folder), folder / "cluster", folder / "result"
+def measure(arguments: argparse.Namespace, folder: Path, study: Path) -> dict[str, Any]:
+    cluster, result = folder / "cluster", folder / "result"
     checks = Checks(study, arguments.checker)
     started = time.monotonic()
     with running(study, cluster, *up_options(arguments)):
@@ -404,7 +404,7 @@ def measure(arguments: argparse.Namespace, folder: Path) -> dict[str, Any]:
 
 def main(arguments: argparse.Namespace) -> int:
     with workspace(arguments.keep) as folder:
-        figures = measure(arguments, folder)
+        figures = measure(arguments, folder, study_of(arguments, folder))
     if arguments.json:
         print(json.dumps(figures))
     else:

@@ -6,6 +6,7 @@ from statistics import median
 from typing import Any
 
 from bench import main_job
+from bench.forecast import NEW_FORECAST, add_new_forecast
 
 _QUARTER_HOURS = {"periods": 192, "period_minutes": 15}
 _CONTINENT = _QUARTER_HOURS | {"areas": 60, "ties": 150, "networks": "all", "buses": 100}
@@ -39,7 +40,10 @@ def main(arguments: argparse.Namespace) -> int:
     for seed in range(int(arguments.seed), int(arguments.seed) + arguments.count):
         job = _job(arguments, seed)
         with main_job.workspace(arguments.keep and arguments.keep / str(seed)) as folder:
-            figures = main_job.measure(job, folder)
+            study = main_job.study_of(job, folder)
+            if job.intraday == [NEW_FORECAST] and not job.study:
+                add_new_forecast(study, job.day, int(job.from_period))
+            figures = main_job.measure(job, folder, study)
         label, failure = f"{seed} {job.day}", figures["reason"] or "; ".join(figures["faults"])
         status = status or main_job.exit_status(figures)
         if arguments.json:
@@ -65,10 +69,7 @@ def _job(arguments: argparse.Namespace, seed: int) -> argparse.Namespace:
     job = argparse.Namespace(**case | chosen | {"seed": str(seed)})
     job.from_period = str(int(job.periods) // 4)
     if not job.updates and not job.intraday:
-        if job.day == "ordinary":
-            job.intraday = ["wind-forecast"]
-        else:  # such a day has no scenarios of its own
-            job.updates = "1"
+        job.intraday = ["wind-forecast" if job.day == "ordinary" else NEW_FORECAST]
     return job
 
 
