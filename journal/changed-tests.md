@@ -139,3 +139,16 @@ A reader who wrote none of these changes, except the last, read each changed lin
 | `publish/recollections_test.go`, `coordinator/marks_test.go` and `adapter/test_lost_levels.py`, at d02f3475 and 62a64af9 | Imports, and one new test each. | The old tests are unchanged, and a second reader found nothing in the new ones that depends on chance. The test of the trust file checks only a helper function, so it would pass even if a recovery did not call it. |
 
 The tests of [H35's fix](bug-h35-restore-after-areas-left.md#the-fix-is-undone) were removed when that fix was undone, and its first test became an expected failure.
+
+## Four changes that had no second reader, and those since d001542b
+
+This reader wrote none of them, except as the last row says.
+
+| Change | Verdict |
+|---|---|
+| c77f777c: a lone coordinator publishes without an area only once its disk is confirmed | As strict. It only adds tests, and the simulator's new switch is off in all the old ones. The rule also covers a run that had frozen an area before the restart. |
+| 9d0f53d1: the store's checker collects garbage before its verdict | As strict, but neither side of that guard had a test. One now fails without the change, and another shows that a branch which leads to itself is still caught. |
+| d001542b: `cluster/test_backups.py` stops a replica before it removes its note | As strict. The next step stopped it anyway, and no assertion has changed. |
+| The case "a run has gone back to it", which cf9abd30 removed, and not ea5962f1 | **Weaker, and restored.** No reason was given, and it passes. The test beside it has the earlier version in the backup, so it did not cover this. |
+| `tests/faults/machines.go`, up to 88464eb3 | As strict. It adds runs and revocations for studies with standing votes. No privacy test and no check of the harness has changed. |
+| W69's expected failure | It now fails where it skipped. This reader made that change, which has had no second reader. |

@@ -570,6 +570,36 @@ The recorder has new options. With `--absent` all areas but one give standing vo
 | `wrong_prices` in the chains | Weaker only for a lossy tie within 2 MW of idle at a negative price. The old rule was wrong there, since turning the tie round pays at any such price. |
 | `reference/prices.py` | Stricter. It now judges such ties, except for own solvers, where it used to skip every idle lossy tie. |
 
+## The thirteenth check
+
+A thirteenth reader, who had written only the fix of W69, used the recorder on what the harness leaves out. Each run had three small areas, three replicas a group and three cores.
+The recorder can now cut an area off while its gateways run on (`--cut`), restore the coordinator and renew certificates. A client waits for each version at every group.
+
+| | Commit | Options | Faults | Versions | Calls | Verdict |
+|---|---|---|---|---|---|---|
+| 149 | f414370d | `--restore --operators --renew --seed 1101` | 84 | 8 | 5,886 | **Failed:** P16, by the recorder's mistake. |
+| 150 | f414370d | `--timed --events --hold --absent --cut --seed 1102` | 48 | 28 | 6,523 | **Failed:** P4 and P34, within their documented limits. 20 versions had an absent area, 18 results a private plan, and two crossed a roll. |
+| 151 | f414370d | `--timed --events --hold --twin --bids-only --seed 1103` | 64 | 21 | 8,931 | All kept, with holds, 13 outages and two rolls. Four of 11 slots of 20 s were refused. |
+| 152 | f414370d | `--operators --renew --hold --absent --restore --seed 1104` | 42 | 19 | 6,672 | **Failed:** P289, by the recorder's mistake. P304 was broken. |
+| 153 | beeca203 | `--operators --renew --twin --events --seed 1105` | 118 | 8 | 6,162 | **Failed:** P65, for two what-ifs. |
+| 154 | 88464eb3 | `--timed --events --hold --absent --cut --twin --operators --renew --seed 1106` | 48 | 19 | 5,735 | **Failed:** P4, P23 and P37. |
+
+- **Run 149.** A run that a restore rebuilds has its deadline to the millisecond. The recorder now allows that, and the record passes.
+- **Run 150.** Five private plans changed a period that had not begun, but that the next version's run kept, as P310 says. Three versions opened a period that had begun before the private plan,
+  and so had the plan for the earlier forecast there. The recorder now checks just those conditions, and the record passes.
+- **Run 152.** A rebuilt run no longer shows `allow_hold`, which the recorded command had. An operator with a quota of two had three what-ifs evaluated, since a restore forgets those since the backup. That is not fixed.
+- **Run 153.** Two what-ifs made only 19 and 29 rounds in 150 s. A publishing run was open nearly all that time, and their jobs took up to 21 s, mostly in waiting. None was stuck. That is not fixed.
+- **Run 154.** Two replies took 5.3 and 5.8 s, of which the witness stalled for 2.5 s. The other failures have not been explained.
+- **The chains** passed on seeds 300 to 305 with `--twin all` added to `up`, in 72 runs. That option is not part of `make chains`.
+
+Of the 317 promises, these runs kept 28, kept 6 in part, broke 5 and did not check 278.
+
+| Verdict | Promises |
+|---|---|
+| **Kept** | P1 to P3, P5 to P8, P16 to P18, P26 to P31, P33, P36, P45, P46, P57 to P59, P69, P72, P95, P289 and P303 |
+| **Kept** in part | P34 and P310, but for their stated limit. P290 for the flows. P300 for replicas that are renewed by name. P305 for ties and keys. P313 in that no version had later files. |
+| **Broken** | P4, P23, P37, P65 and P304, as above |
+
 ## Each promise
 
 *Kept* means that the runs put the promise to the test and found nothing, within the limits that the list gives for its checks. It is true of their commits only.
