@@ -589,16 +589,18 @@ The recorder can now cut an area off while its gateways run on (`--cut`), restor
   and so had the plan for the earlier forecast there. The recorder now checks just those conditions, and the record passes.
 - **Run 152.** A rebuilt run no longer shows `allow_hold`, which the recorded command had. An operator with a quota of two had three what-ifs evaluated, since a restore forgets those since the backup. That is not fixed.
 - **Run 153.** Two what-ifs made only 19 and 29 rounds in 150 s. A publishing run was open nearly all that time, and their jobs took up to 21 s, mostly in waiting. None was stuck. That is not fixed.
-- **Run 154.** Two replies took 5.3 and 5.8 s, of which the witness stalled for 2.5 s. The other failures have not been explained.
+- **Run 154.** Two replies took 5.3 and 5.8 s, of which the witness stalled for 2.5 s. The rest was explained by reading the record, which was not judged again.
+  Three versions tripped a unit for its outage, rightly: from 279 MW it could reach only 160.7 MW, and may stop from 157.1. One private plan started a unit in a period that its version's run kept, as in run 150.
+  One version had an absent area's earlier plan, 16 s after a revision. Its run was older than the revision, so P37 held. But two gateways had failed meanwhile, and a new leader dates a change from when it sees it, which limits P313.
 - **The chains** passed on seeds 300 to 305 with `--twin all` added to `up`, in 72 runs. That option is not part of `make chains`.
 
-Of the 317 promises, these runs kept 28, kept 6 in part, broke 5 and did not check 278.
+Of the 317 promises, these runs kept 29, kept 7 in part, broke 3 and did not check 278.
 
 | Verdict | Promises |
 |---|---|
-| **Kept** | P1 to P3, P5 to P8, P16 to P18, P26 to P31, P33, P36, P45, P46, P57 to P59, P69, P72, P95, P289 and P303 |
-| **Kept** in part | P34 and P310, but for their stated limit. P290 for the flows. P300 for replicas that are renewed by name. P305 for ties and keys. P313 in that no version had later files. |
-| **Broken** | P4, P23, P37, P65 and P304, as above |
+| **Kept** | P1 to P3, P5 to P8, P16 to P18, P26 to P31, P33, P36, P37, P45, P46, P57 to P59, P69, P72, P95, P289 and P303 |
+| **Kept** in part | P4, P34 and P310, but for their stated limits in an absent area. P290 for the flows. P300 for replicas that are renewed by name. P305 for ties and keys. P313 in that no version had later files. |
+| **Broken** | P23, P65 and P304, as above |
 
 ## Each promise
 
