@@ -89,7 +89,7 @@ class LocalCluster:
         self._daemon("backup", group)
 
     def restore(self, group: str | None) -> None:
-        """As docs/nodes.md has it, but for the outages."""
+        """As docs/runbook.md has it, but for the outages."""
         replicas = Cluster.open(self._dir).replicas(group)
         processes.stop(processes.find(replicas).values())
         for replica in replicas:

@@ -328,7 +328,7 @@ class _Events:
                         self._record(name, outage)
 
     def _recover(self, area: str) -> None:
-        """The area has lost its plans. As docs/timetable.md has it, its operator states where the
+        """The area has lost its plans. As docs/daily-use.md has it, its operator states where the
         units stand, and a dispatcher starts a horizon there."""
         base, system = self._chain.latest, self._system
         shift = self._rng.randint(1, PERIODS) if system.timed else 0

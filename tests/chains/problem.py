@@ -1,7 +1,7 @@
 """What a run has to solve: its open periods, starting from the true past.
 
 The allowances for a past that today's files contradict are those of docs/formats.md, and the
-trips are those of docs/outages.md. Periods in this file count from the first open one.
+trips are those of docs/daily-use.md. Periods in this file count from the first open one.
 """
 
 from dataclasses import dataclass, replace

@@ -2,7 +2,7 @@
 //
 // An area's answers trace its cost curve over the range of flows that its ties allow. With an invented
 // tie of a million MW that would be the whole curve. So an area answers only for the ties and limits
-// in the public files that its own operator has loaded. See docs/acceptance.md.
+// in the public files that its own operator has loaded. See docs/daily-use.md.
 package acceptance
 
 import (

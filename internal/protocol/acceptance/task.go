@@ -6,7 +6,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 )
 
-// A physical flow may pass its tie's limit by the larger of overloadMW and overloadShare of it: see docs/loop-law.md.
+// A physical flow may pass its tie's limit by the larger of overloadMW and overloadShare of it: see docs/formats.md.
 // The coordinator asks for no check whose margin would use up all of overloadMW.
 const (
 	overloadMW    = 1

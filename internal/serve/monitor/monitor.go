@@ -1,4 +1,4 @@
-// Package monitor tells a replica's own organisation how the replica is. docs/monitoring.md lists
+// Package monitor tells a replica's own organisation how the replica is. docs/api.md lists
 // what it says.
 //
 // It has a port of its own, because a probe holds no certificate and the API's port is open to

@@ -1,6 +1,6 @@
 """Accepting ties: an area's gateway answers only for those in the public files that it was given.
 
-See docs/acceptance.md.
+See docs/daily-use.md.
 """
 
 from collections.abc import Mapping

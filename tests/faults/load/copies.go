@@ -35,7 +35,7 @@ var lateCopies = dispatcher{"late copies", 8 * time.Second, func(l *Load, random
 	send(record.LateCopy, ending)
 }}
 
-// ticket is for one change at the coordinator, as docs/api.md describes.
+// ticket is for one change at the coordinator, as docs/programming.md describes.
 func (l *Load) ticket() *pb.Ticket {
 	ticket := &pb.Ticket{Id: fmt.Sprintf("%032x", rand.Uint64())}
 	l.atAny(record.Coordinator, record.Call{Op: record.ReadMark}, func(ctx context.Context, node *testbed.Node, _ *record.Call) error {

@@ -10,7 +10,7 @@ import (
 	"tieline/tests/faults/testbed"
 )
 
-// keysKept is how many runs that published nothing the service remembers (docs/api.md).
+// keysKept is how many runs that published nothing the service remembers (docs/programming.md).
 const keysKept = 2000
 
 // keepReading reads from one replica.

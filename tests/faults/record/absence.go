@@ -8,7 +8,7 @@ const (
 	ReadInForce Op = "flows in force"
 )
 
-// What docs/absence.md promises.
+// What docs/daily-use.md promises.
 const (
 	VoteLasts   = 96
 	AbsentAfter = 15 * time.Second

@@ -1,1 +1,1 @@
-"""Schedules and plans in the forms that other programs read. docs/exports.md describes each."""
+"""Schedules and plans in the forms that other programs read. docs/formats.md describes each."""

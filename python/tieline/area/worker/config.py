@@ -1,4 +1,4 @@
-"""A worker's configuration file. docs/nodes.md explains each field."""
+"""A worker's configuration file. docs/runbook.md explains each field."""
 
 import json
 import math
@@ -47,7 +47,7 @@ class WorkerConfig(BaseModel):
     # Reaches the gateways at other addresses than the trust file's. The gain was not measured. It
     # is off because the worker then does not avoid a gateway whose certificate has been revoked.
     # Set it only if the trust file's addresses do not work from here, as behind a proxy. No journal
-    # entry covers it, but docs/nodes.md does.
+    # entry covers it, but docs/runbook.md does.
     gateways: list[str] = Field(default_factory=list)
     tls: Tls
     # Serves probes and metrics. The gain was not measured. It is off because it opens a port with

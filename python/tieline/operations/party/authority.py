@@ -1,4 +1,4 @@
-"""A certificate authority, with its keys and signatures. docs/nodes.md has the rules."""
+"""A certificate authority, with its keys and signatures. docs/architecture.md has the rules."""
 
 import base64
 import json
