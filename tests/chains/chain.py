@@ -18,8 +18,8 @@ from tests.cluster.rig import write_json
 
 # A run without any schedule need not be proved so, and may last until its deadline.
 HOPELESS_DEADLINE_S = 4
-# On a busy machine a what-if may get no processor time at all (docs/architecture.md). So one that is
-# late is at fault only if it has had far more rounds than it should need.
+# On a busy machine a what-if may get no processor time at all (docs/architecture.md). So one that
+# is late is at fault only if it has had far more rounds than it should need.
 WHAT_IF_DEADLINE_S, STALLED_ROUNDS = 30, 100
 # The worth of a plan's tolerance at the dearest price.
 COST_TOLERANCE = TOLERANCE_MW * SHEDDING_PRICE
