@@ -15,7 +15,7 @@ SHELL := bash
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
-.PHONY: install wheel demo docs test simulate fuzz chains differential faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-storage faults-slow \
+.PHONY: install wheel demo docs test quick simulate fuzz chains differential faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-storage faults-slow \
 	faults-hold faults-absent faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto references requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
@@ -36,6 +36,9 @@ docs: .venv/docs ## Build the documentation into build/site, and fail on a broke
 
 test: install .venv/pypsa .venv/egret ## Run every linter, type check and test; a failure leaves a report in build/test-reports
 	tests/run $(JOBS)
+
+quick: install .venv/pypsa .venv/egret ## Run the linters, the type checks and the tests that need no cluster, before each commit
+	tests/run $(JOBS) quick
 
 simulate: go ## Simulate a million schedules of faults
 	go test ./internal/testonly/sim -run '^TestSchedules' -timeout 0 -v -schedules 1000000
