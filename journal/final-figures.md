@@ -77,8 +77,60 @@ On the same study `validate` took 6.2 s, `load` 6.8, `run --out` 38.4, `check` 1
 
 Thirty clearings on four cores took 12.9 ms on average and 17.7 at worst. With 120 flow-based rows they took 37.5 and **54.9**.
 
+### Three slow areas
+
+This run and the next two sections are for bc9436ec, which is d001542b with a trial change for slow areas.
+`python -m bench targets continent-slow --seed 43050 --count 1 --deadline 300s`, an ordinary day, was **refused** while still pricing, in round 31 with a mismatch of 6,403 MW.
+Each slow area had answered seven `plan` calls, and the others 1,254 `price` calls in all. Of 1,079 core-seconds, the solvers used only 255.
+In [the earlier series](continental-figures.md), seed 42005 had left pricing after one `plan` call.
+
+## HiGHS
+
+`tieline central STUDY --gap 0.001 --time-limit 420s` had one core for each study, while the rehearsals below used the other 28. So it may be quicker on an idle machine, or with more threads.
+
+| Study | Seconds | Schedule | Lower bound | Tieline's cold cost over it, % |
+|---|---|---|---|---|
+| 43000, hours | 424 | None | 364,397,490 | 0.031 |
+| 43003, hours | 425 | None | 348,324,502 | 0.024 |
+| 43004, hours | 429 | None | 311,462,768 | 0.037 |
+| 43000, quarter-hours | Stopped at 470 | None | | |
+
+We did not try it on sixty areas.
+
+## Rehearsals
+
+```sh
+seeds="--seeds reporting --skip 23100"
+small="tiny-areas small-areas small-scarce small-solar medium-areas --count 4"
+python -m bench suite twins approximate-twins mixed-days slow-area all-engines --size full --count 6 $seeds
+python -m bench central $small $seeds --time-limit 60
+python -m bench suite $small $seeds
+```
+
+None was refused. Lists are for seeds 43100 onwards, and pairs are the median and the worst. The targets ask for twenty studies of each kind, and fifty small ones.
+
+| Kind | Cold, s | Over the best known, % | Update, s | Over the best known, % | Cold gaps within 0.1, and the widest |
+|---|---|---|---|---|---|
+| `mixed-days` | 9, 7, 24, 8, 7, 6 | 0.002, 0.039 | | | 5; **0.129** |
+| `twins` | 52, 56, 101, 51, 53, 50 | 0.001, **0.112** | 45, 45, 45, 85, 41, 45 | 0.001, 0.013 | 5; **0.206** |
+| `approximate-twins` | 135, 138, 181, 134, 137, 135 | 0.020, **0.258** | 93, 132, **765**, 131, 131, 136 | 0.001, **0.454** | No proof |
+| `all-engines` | 401, 441, 481, 441, 400, 480 | 0.007, 0.066 | 280, 280, 400, 361, 360, 320 | 0.001, 0.032 | No proof |
+| `slow-area` | 80, 89, 134, 86, 131, 81 | 0.016, 0.033 | 46, 44, 44, 44, 44, 46 | 0.054, **0.152** | 3; **0.123** |
+
+| Kind | Seconds | Gaps | Worst over the best known, % |
+|---|---|---|---|
+| `tiny-areas` | 121, 46, 121, 121 | 7.6, 0.14, 3.3, 1.9 | 0.048 |
+| `small-areas` | 121, 70, 121, 121 | 2.3, 0.22, 1.6, 1.6 | 0.048 |
+| `small-scarce` | 38, 18, 121, 121 | 0.25, 0.03, 15.3, 3.3 | 0.029 |
+| `small-solar` | 121, 121, 121, 121 | 2.9, 0.34, 5.7, 0.48 | 0.200 |
+| `medium-areas` | 121, 6, 41, 100 | 0.99, 0.08, 0.92, 0.19 | 0.137 |
+
+The central searches were stopped after 480 s, when eleven of the twenty had ended. Those are probably the easier ones, and the other nine are compared only with themselves.
+So this does not overturn [the earlier miss](earlier-figures.md#fifty-small-studies), in which 43 of 47 were within 0.5% and the worst was 2.8% too dear.
+
 ## Not measured again
 
+Sixty engines with twins were not run, since [their fault](continental-figures.md#continents) is not fixed.
 The page's loading time at sixty areas, a gateway leader's death there, and hard days with every feature were not measured. Nor were the public grids.
 These are their last single rehearsals of 48 hours, up to the first agreement. The solver was tuned on them, and all but `case3022_goc` ran on an earlier method.
 
