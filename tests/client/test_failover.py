@@ -2,14 +2,23 @@
 
 import socket
 import subprocess
+import threading
 from collections.abc import Iterator
 from contextlib import closing
 from datetime import timedelta
 from pathlib import Path
+from types import SimpleNamespace
 
 import grpc
 import pytest
-from tieline.client import BadRequestError, Coordinator, Endpoint, MismatchError, UnavailableError
+from tieline.client import (
+    BadRequestError,
+    Coordinator,
+    Endpoint,
+    MismatchError,
+    UnavailableError,
+    replicas,
+)
 from tieline.client import coordinator as coordinator_module
 from tieline.client.protocol import PROTOCOL
 from tieline.operations.programs import program
@@ -58,6 +67,19 @@ def test_passes_a_paused_a_dead_and_an_unavailable_replica(group: Group) -> None
         group.add("healthy")
         with group.client() as client:
             assert client.submit(timedelta(minutes=1)).id == "healthy"
+
+
+def test_a_wait_ends_though_its_time_runs_out_as_it_begins(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(replicas, "time", SimpleNamespace(monotonic=lambda: -1e-9))
+
+    def wait_often() -> None:  # The thread must be delayed at the wrong moment, which is rare.
+        for _ in range(200_000):
+            replicas._Race(["replica"], 1).wait(0)
+
+    waiter = threading.Thread(target=wait_often, daemon=True)
+    waiter.start()
+    waiter.join(120)
+    assert not waiter.is_alive()
 
 
 def test_every_attempt_at_a_submission_has_the_same_key(group: Group) -> None:

@@ -37,7 +37,7 @@ def ask(
             name: TrustServiceStub(channel).ExchangeTrust.future(request, timeout=_PATIENCE_S)
             for name, channel in channels.items()
         }
-    done: queue.SimpleQueue[str] = queue.SimpleQueue()
+    done: queue.Queue[str] = queue.Queue()
     for name, call in calls.items():
         call.add_done_callback(partial(lambda name, _: done.put(name), name))
     replies: Replies = {}

@@ -12,7 +12,7 @@ import math
 import threading
 import time
 from collections.abc import Callable
-from queue import Empty, SimpleQueue
+from queue import Empty, Queue
 from typing import Any, Generic, Self, TypeVar
 
 import grpc
@@ -132,7 +132,8 @@ class _Race:
     def __init__(self, replicas: list[str], hedge_s: float) -> None:
         self._hedge_s = hedge_s
         self._open: dict[str, grpc.Future[Any]] = {}
-        self._finished: SimpleQueue[str] = SimpleQueue()
+        # Python 3.11's SimpleQueue waits for ever if a time-out passes just as the wait begins.
+        self._finished: Queue[str] = Queue()
         self._retry_at = dict.fromkeys(replicas, 0.0)
         self._hedge_at = 0.0
         self._failures: dict[str, str] = {}

@@ -1,0 +1,23 @@
+# The proof on the round's last code
+
+These are the long runs. The [independent recorder](promise-checks.md), [real power cuts](power-cuts.md) and [1,000 nodes](thousand-nodes.md) have entries of their own.
+All ran on one machine of 32 cores, which was full throughout, and whose host took about 8% of its time.
+
+## The continental day
+
+```sh
+python -m bench absence --areas 60 --ties 150 --periods 192 --period-minutes 15 --fleet pglib --networks all --buses 100 --seed 44003
+```
+
+It ran at d001542b on 20 cores, with two what-ifs open at all times, and took about 60 GB. **It hung after 82 of its 97 versions,**
+through [H38](bug-h38-worker-that-waits-for-ever.md). The record is judged only at the end, so **no version was checked independently.**
+
+| | |
+|---|---|
+| The cold run, with every area's tail | 145 s |
+| 81 updates, 73 of them with one to three areas absent | Median 20 s, worst **128 s**. 23 took over 30 s, and 18 over 60 s. |
+| The roll | **Refused once,** in 0.3 s. One of three absent areas had a vote without a plan for the tail, although its file had the data. No log says why. It committed once they were back. |
+| What-ifs | 550 evaluated, most of them after the hang. One was **refused** at its deadline of 15 minutes, since publishing runs filled the cores. |
+| A replica of the coordinator | At most 555 MB of its own memory, in three samples |
+
+The one long update that was traced had agreed after 42 s, and then searched for a cheaper schedule until its two minutes were over.
