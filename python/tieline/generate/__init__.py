@@ -25,7 +25,15 @@ because the others might make them infeasible.
 - `large-units`: each area has two to four inflexible units, each with 8 to 15% of the capacity of
   its others.
 - `rival-stations`: three stations, which run flat out or not at all, share a corridor that carries
-  only one or two. It needs five areas.
+  only one or two. It needs five areas. Its scenario `rota` fixes the choice among them.
+
+Other options draw from these ranges:
+
+- `--storage`: three to eight stores in each area, with 5 to 15% of its peak.
+- `--losses`: 0.5 to 2% on AC ties without a reactance, and 2 to 4% on HVDC links.
+- `--contingencies`: emergency limits of 125%, or what the known schedule needs.
+- `--reactances`: ties and lines large enough for that schedule's loop flows.
+- `--fleet pglib`: real units, with new initial conditions and each area's own fuel price.
 """
 
 from pathlib import Path
