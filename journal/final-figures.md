@@ -82,6 +82,7 @@ Thirty clearings on four cores took 12.9 ms on average and 17.7 at worst. With 1
 This run and the next two sections are for bc9436ec, which is d001542b with a trial change for slow areas.
 `python -m bench targets continent-slow --seed 43050 --count 1 --deadline 300s`, an ordinary day, was **refused** while still pricing, in round 31 with a mismatch of 6,403 MW.
 Each slow area had answered seven `plan` calls, and the others 1,254 `price` calls in all. Of 1,079 core-seconds, the solvers used only 255.
+At d001542b the same study was refused in the same round, with the same mismatch, so the trial change is not the cause.
 In [the earlier series](continental-figures.md), seed 42005 had left pricing after one `plan` call.
 
 ## HiGHS
