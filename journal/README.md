@@ -19,7 +19,7 @@ are in [docs/performance.md](../docs/performance.md).
 | **Hard days and slow engines** | [Fitted prices](fitted-prices.md) · [Rounding by prices](rounding.md) · [Load pockets](pockets.md) · [Loops of lossy ties](lossy-loops.md) · [Twins](twins.md) · [One stand-in, and fewer heuristics](one-stand-in.md) |
 | **An absent area** | [Standing votes](standing-votes.md) · [The plans behind them](standing-plans.md) |
 | **Operating it** | [Explaining a plan](explaining-a-plan.md) · [Forecasts and delivery days](forecasts-and-days.md) · [Operators' what-ifs](operators-what-ifs.md) · [Setting up and renewal](one-command-setup.md) |
-| **The proof** | [The long runs](final-proof.md) · [A worker that waited for ever](bug-h38-worker-that-waits-for-ever.md) · [Power cuts](power-cuts.md) · [A thousand nodes](thousand-nodes.md) |
+| **The proof** | [The long runs](final-proof.md) · [The figures](final-figures.md) · [Slow areas among sixty](sixty-areas.md) · [A short manual](short-manual.md) · [A worker that waited for ever](bug-h38-worker-that-waits-for-ever.md) · [Power cuts](power-cuts.md) · [A thousand nodes](thousand-nodes.md) |
 | **Real areas and borders** | [Stores and losses](stores-and-losses.md) · [N-1 security](network-security.md) · [Shared limits](shared-limits.md) · [Translating PyPSA](pypsa-translation.md) |
 
 ## Bugs of commit 5489f1a

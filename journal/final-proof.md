@@ -21,3 +21,21 @@ through [H38](bug-h38-worker-that-waits-for-ever.md). The record is judged only 
 | A replica of the coordinator | At most 555 MB of its own memory, in three samples |
 
 The one long update that was traced had agreed after 42 s, and then searched for a cheaper schedule until its two minutes were over.
+
+## The fault runs
+
+These ran at 3dc2b555, each on three or four cores of its own, which it filled. Only H38's fix, in the Python client, changed the product afterwards.
+
+| Run | Result |
+|---|---|
+| `faults-restores`, `-absent`, `-hold`, `-archive`, `-held-bids` | Every promise kept |
+| `faults` | **Failed** after 294 faults. A bit that was flipped in a running gateway's database ended that replica with a stack overflow, which breaks *stays up*, *available* and *prompt*. The run stopped there, without the last reads that *atomic* and *one outcome* need. Not fixed. |
+| `faults-day`, `-events`, `-storage` | DAYS |
+| `faults-slow` | Stopped after two minutes, to free its cores |
+| The other ten `faults-*` targets, and `chains` | **Not run,** for lack of time |
+| `fuzz`, at 20 s for each target | Passed |
+| `go test -race -short`, without the simulator and the fault tests | Passed |
+| `planted`, at 8f7a2420, on cores that other work shared | Of 19 bugs, 11 were caught, **four were missed** and four were not tried. |
+
+The four were `unchecked-comparison`, `plans-the-past`, `archive-drops-plans` and `outage-erases-others`. Their runs broke other promises than the one expected,
+with late replies and refusals that suggest overload. They were not repeated on free cores. B16 and H17 were not worked on.

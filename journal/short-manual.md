@@ -1,6 +1,6 @@
 # A short manual
 
-The manual had 33 pages and about 70,000 words, and said many things several times. It now has 14 pages and about 29,500.
+The manual had 33 pages and about 70,000 words, and said many things several times. It now has 14 pages and about 29,900.
 
 - **Outline.** Users read the tutorial, daily use, formats, solvers and programming. Administrators read the runbook and
   limits. Evaluators read the guarantees, architecture, method, performance and known issues. `make references`

@@ -90,5 +90,7 @@ Other programs were using the same cores in every run. Before these, the Go test
 | 08013ec8, ccd07f8c | 12 | Side by side | 16 and 14 min | A format, a planted bug's patch and a test of `status`, which had not followed two fixes. All were mended in 62a9cd07. |
 | 4303621d, 0485f6c6, 442e211a twice, d02f3475 | 12 | Side by side | 11 to 14 min | None |
 | 62a64af9 | 12 | Side by side | 15 min | One story of the simulator, in which a slot committed before a run by hand. It failed 20 times in 20 there, and never in 1,500 once [that commit's change to a recovery](bug-h35-restore-after-areas-left.md#the-fix-is-undone) was undone. |
+| d001542b | 32, with 18 Python processes | Side by side | 9 min, installed already | None |
+| cffa3ee6, fresh clone | 12, shared with the race detector | Side by side | 28 min | None |
 
 The runs between d503a6e and aebb2a37 are not listed. **Ten passes in a row have not been reached.**
