@@ -1,10 +1,8 @@
 """Tiny studies whose twins once cost a run its proof, or its schedule."""
 
 import pytest
-from tieline.area.engines.builtin_planner import DivingPlanner
 from tieline.area.engines.engine import Bounds
 from tieline.area.engines.twin import Twin
-from tieline.area.tasks.plans_only import PlansOnlyTasks
 
 from tests.negotiation.test_awkward_studies import area, excess_cost, play, study, unit
 
@@ -57,24 +55,3 @@ def test_a_firm_target_that_starts_a_large_unit_is_not_the_last_word(negotiator,
     areas = {"a": area([50] * 3, unit(200, 60)), "b": area([0] * 3, large, twin="relaxation")}
     lumpy = study(tmp_path, ["ab"], 2000, **areas)
     assert excess_cost(lumpy, play(lumpy, negotiator, slow="b", improve_for_s=None)) < 1e-2
-
-
-def test_an_engine_that_plans_again_starts_from_its_last_plan(negotiator, tmp_path, monkeypatch):
-    """From nothing it would miss other targets, and among sixty engines some always do."""
-    calls, beside_twin, plan = tmp_path / "calls", PlansOnlyTasks.beside_twin, DivingPlanner.plan
-
-    def twice(tasks, job, twin):
-        job.state, job.task.confirm.exact = beside_twin(tasks, job, twin).state, True
-        return beside_twin(tasks, job, twin)
-
-    def recorded(planner, bids, limit_s, start=None):
-        with calls.open("a") as file:
-            print("warm" if start else "cold", file=file)
-        return plan(planner, bids, limit_s, start)
-
-    monkeypatch.setattr(PlansOnlyTasks, "beside_twin", twice)
-    monkeypatch.setattr(DivingPlanner, "plan", recorded)
-    twinned = area(DEMAND_MW, unit(1000, 30), twin="relaxation")
-    day = study(tmp_path, ["ab"], 100, a=area(DEMAND_MW, unit(2000, 20)), b=twinned)
-    assert excess_cost(day, play(day, negotiator, slow="b", engines="b")) < 1e-3
-    assert calls.read_text().split()[:2] == ["cold", "warm"]

@@ -23,7 +23,6 @@ from tieline.solvers.relaxation import FREE, Fixings, Solver, Terms, prices_only
 from tieline.v1.border_pb2 import ConfirmTask, Task
 
 _MARGIN_PERIODS = 2  # around those in which a dive did badly, and that are searched again
-_MISSED_MW = 0.01
 _MOST_UNIT_PERIODS_BY_COLUMNS = 40_000  # Beyond this, a dive by column generation takes minutes.
 
 
@@ -74,9 +73,6 @@ class DivingPlanner:
             np.full((len(self._problem.units), self._problem.periods), FREE, np.int8)
         )
         node = polish(diver, diver.solve(self._commitment(start)) if start else diver.advance(root))
-        if start and (missed := _missed_firm_targets(diver.terms, node)).any():
-            found = recommit(diver, node, to_release(missed, _MARGIN_PERIODS), thorough=True)
-            node = min(node, found, key=lambda each: each.objective)
         if node.has_shortfall:
             released = to_release(node.solution.shortfall_mw > NOISE_MW, _MARGIN_PERIODS)
             node = recommit(diver, node, released, thorough=not diver.large)
@@ -136,13 +132,6 @@ class BranchingPlanner(DivingPlanner):
             timed_out=found.timed_out,
             own_bound=max(bound, _from_base(root.objective, terms, bids)),
         )
-
-
-def _missed_firm_targets(terms: Terms, node: Node) -> Bools:
-    """The periods in which a plan leaves a base although even the first MW costs a premium."""
-    firm = np.abs(terms.step_slopes).min(axis=-1) > np.abs(terms.multipliers)
-    missed = np.abs(node.solution.exports_mw - terms.targets_mw) > _MISSED_MW
-    return np.asarray((firm & missed).any(axis=0))
 
 
 def _from_base(objective: float, terms: Terms, bids: Bids) -> float:

@@ -84,7 +84,7 @@ class PlansOnlyTasks:
         if task.HasField("keep"):
             return self._keep(task, state)
         start = None
-        if state.plan.size:
+        if state.plan.size and not task.confirm.exact:
             start = self._prices.as_start(self._remembered(state), state.planned_mw)
         return self._planned(task, self._reader.exact(task), state, start)
 
@@ -142,10 +142,10 @@ class PlansOnlyTasks:
             limit_s: float, start: tuple[WholePlan, Verdict] | None
         ) -> Attempt[tuple[WholePlan, Verdict]]:
             found = None
-            if kept and not start and not task.confirm.exact:
+            if kept and not start:
                 with suppress(NoSolutionError):
                     found = self._planner.redispatch(bids, limit_s, kept)
-            found = found or _call(self._planner, bids, limit_s, state, start[0] if start else kept)
+            found = found or _call(self._planner, bids, limit_s, state, start[0] if start else None)
             verdict, gap = validate(self._inputs, found.plan), found.relative_gap
             if verdict.cost is not None and found.own_bound is not None:
                 objective = verdict.cost - bids.earnings(found.exports_mw)
