@@ -160,7 +160,7 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 				premium = 1
 			}
 		}
-		if a.IntegerOnly && a.Pinned && c.PinnedCalls[a.Index] == 0 { // So the flows can move to what it finds dear to change.
+		if (a.IntegerOnly || r.SlowCalls.Unpinned) && a.Pinned && c.PinnedCalls[a.Index] == 0 { // So the flows can move to what it finds dear to change.
 			premium = 1
 		}
 		return min(c.inRelief(a, t, premium*usual), most*b.Market.TypicalPrice)

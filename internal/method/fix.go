@@ -43,6 +43,8 @@ func (f *fixing) step(b *branch) event {
 		return stuck
 	case again:
 		f.Repriced++
+	case cannotFollowPlans(b):
+		return strained
 	case f.Turns.Taken > 0 && f.Turns.Taken < len(r.Names):
 		f.Turns.Taken, f.Repriced = f.Turns.Taken+1, 0
 	case f.Turns.Taken > 0 && unrest > f.Turns.ClashUnrest:

@@ -42,6 +42,8 @@ type slowCalls struct {
 	ProvenAt float64
 	// Interrupted says that an attempt has been given up for an area that turned slow.
 	Interrupted bool
+	// Unpinned says that the others could not follow the plans: see relief.go.
+	Unpinned bool
 }
 
 func startPlanning(b *branch) stage {

@@ -84,3 +84,31 @@ func (r *Run) relieving() bool {
 	c, ok := r.Branches[0].Stage.(*confirming)
 	return ok && c.Strains != nil && r.Budget.affordsRelief()
 }
+
+// A congested area's plan may be thousands of MW from its targets at almost the same prices, so the stopping test passes. If a
+// neighbour's network cannot take that split, it starts every unit that helps, and relief would come too late to stop them.
+// journal/sixty-areas.md has the measurements.
+
+func holdsItsSplit(a *area) bool {
+	return a.Pinned && a.Plan != nil && !a.IntegerOnly && slices.Contains(a.Congested, true)
+}
+
+// cannotFollowPlans reports whether such a neighbour has lost enough for relief while it is still fixing its units.
+func cannotFollowPlans(b *branch) bool {
+	r, m := b.run, b.Market
+	most := max(r.Settings.SlowAreas.StrainShare*r.Equilibrium.ValueTraded, r.Settings.Improve.GoodEnoughMoney)
+	return b.Attempt.Number == 0 && !r.Budget.hurried() && m.some(func(a *area) bool {
+		for i := range a.Ties {
+			if other, _ := m.neighbour(a, i); holdsItsSplit(a) && called(other) && other.short() && other.Residual > most {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// startUnpinned makes the first attempt again, against stand-ins at the converged flows. The slow areas then confirm last.
+func startUnpinned(b *branch) stage {
+	b.run.SlowCalls.Unpinned, b.run.Attempts = true, 0
+	return startAttempt(b)
+}

@@ -35,3 +35,29 @@ func TestAReliefThatIsNotAnsweredEndsInItsOwnTime(t *testing.T) {
 	}
 	t.Error("no agreement was relieved")
 }
+
+func TestAPlanThatANeighbourCannotFollowIsUnpinned(t *testing.T) {
+	grid, fleets := slowDay.study(0)
+	m, pinnedFirst, freed := slowDay.trial(t, Problem{Grid: grid}, fleets), false, false
+	m.watch = func() {
+		if !m.in(is[*fixing]) || m.main().Attempt.Number > 0 {
+			return
+		}
+		slow, neighbour := m.main().Market.Areas[0], m.main().Market.Areas[1]
+		if freed = freed || !slow.Pinned; slow.Pinned && !pinnedFirst {
+			always := []bool{true, true, true}
+			pinnedFirst, slow.Congested, neighbour.Shortfall, neighbour.Residual = true, always, always, m.run.Equilibrium.ValueTraded
+			m.run.Equilibrium.Market.Areas[0].Congested = always
+			if !cannotFollowPlans(m.main()) {
+				t.Fatal("the neighbour's loss went unnoticed")
+			}
+			m.main().endRound()
+			m.main().Stage, m.main().StageRounds = next(m.main(), strained), 0
+			m.main().Stage.step(m.main())
+		}
+	}
+	m.playUntilDeadline()
+	if agreed, failure := m.run.Outcome(); agreed == nil || !pinnedFirst || !freed {
+		t.Errorf("pinned first: %v, then freed: %v, failure: %v", pinnedFirst, freed, failure)
+	}
+}

@@ -140,6 +140,8 @@ func pinPlans(b *branch) {
 		}
 		if a.IntegerOnly && (a.ByRounds || !a.Confirmed || !b.run.Budget.dearToCall(a.Index)) {
 			a.Pinned, a.Confirmed, a.Shortfall = false, false, nil
+		} else if b.run.SlowCalls.Unpinned && holdsItsSplit(a) {
+			a.Pinned, a.Confirmed, a.Shortfall, a.Curve = false, false, nil, a.Terms
 		}
 	}
 }

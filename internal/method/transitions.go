@@ -73,6 +73,7 @@ var transitions = []transition{
 
 	{is[*fixing], slowed, (*branch).isMain, interruptAttempt},
 	{is[*fixing], slowed, always, endBranch},
+	{is[*fixing], strained, always, startUnpinned},
 	{is[*fixing], finished, always, startSettling},
 
 	{is[*trading], declined, always, startDiving},
