@@ -29,8 +29,9 @@ These ran at 3dc2b555, each on three or four cores of its own, which it filled. 
 | Run | Result |
 |---|---|
 | `faults-restores`, `-absent`, `-hold`, `-archive`, `-held-bids` | Every promise kept |
-| `faults` | **Failed** after 294 faults. A bit that was flipped in a running gateway's database ended that replica with a stack overflow, which breaks *stays up*, *available* and *prompt*. The run stopped there, without the last reads that *atomic* and *one outcome* need. Not fixed. |
-| `faults-day`, `-events`, `-storage` | DAYS |
+| `faults` | **Failed** after 294 faults. A bit that was flipped in a running gateway's database ended that replica with a stack overflow in bbolt's search, which breaks *stays up*, *available* and *prompt*. The run stopped there, without the last reads that *atomic* and *one outcome* need. Not fixed. |
+| `faults-day`, `-events` | **Failed** *prompt* (23 and 8 times) and *once a slot* (6 and 2 times). Every other promise was kept. Overload is likely, but not shown. |
+| `faults-storage` | Stopped unfinished after an hour |
 | `faults-slow` | Stopped after two minutes, to free its cores |
 | The other ten `faults-*` targets, and `chains` | **Not run,** for lack of time |
 | `fuzz`, at 20 s for each target | Passed |
