@@ -40,3 +40,9 @@ These ran at 3dc2b555, each on three or four cores of its own, which it filled. 
 
 The four were `unchecked-comparison`, `plans-the-past`, `archive-drops-plans` and `outage-erases-others`. Their runs broke other promises than the one expected,
 with late replies and refusals that suggest overload. They were not repeated on free cores. B16 and H17 were not worked on.
+
+## The suite
+
+It passed at cffa3ee6, and **failed** at 0a80d8ab, in `test_a_restored_archive_is_on_disk`. There strace itself ended with an error from `PTRACE_LISTEN`.
+A small Go program that exits while it collects garbage gave the same error in 13 of 24,000 traces, and in none of 24,000 without Go's pre-emption by signals.
+The test now turns that off. Its assertions are unchanged.

@@ -18,6 +18,8 @@ def unsynced_names(root: Path, name: str, *arguments: str | Path) -> set[Path]:
     """Runs a command, and lists what it has left under `root` that a power cut could take."""
     trace = root / "trace"
     options = ["-f", "-y", "-z", "-o", str(trace), "-e", "trace=/^(mkdir|rename|link|fsync)"]
+    # strace can fail if a program exits during a signal, and Go pre-empts its threads by signals.
+    options += ["-E", "GODEBUG=asyncpreemptoff=1"]
     subprocess.run(["strace", *options, program(name), *arguments], check=True)
     made, unsynced = 0, set[Path]()
     for line in trace.read_text().splitlines():
