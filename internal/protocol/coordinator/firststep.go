@@ -81,9 +81,9 @@ func withCommittedSteps(grid *pb.Grid, starting []*pb.Flow, past publish.Base) *
 	if shift, leadsIn := past.Shift(publish.HorizonOf(grid, grid.Start)); !leadsIn || shift != 0 {
 		return grid
 	}
-	grid = proto.CloneOf(grid)
+	grid, committed := proto.CloneOf(grid), past.FlowsIn(grid)
 	for _, tie := range grid.Ties {
-		from, to := publish.FlowsOn([]*pb.Tie{tie}, starting), publish.FlowsOn([]*pb.Tie{tie}, past.Version.GetFlows())
+		from, to := publish.FlowsOn([]*pb.Tie{tie}, starting), publish.FlowsOn([]*pb.Tie{tie}, committed)
 		if hasRamp(tie) && len(from) > 0 && len(to) > 0 && len(to[0].Mw) > 0 && beyondFirstLimits(tie, to[0].Mw[0]) <= coupling.RoundingMW {
 			tie.RampMw[0] = max(tie.RampMw[0], math.Abs(to[0].Mw[0]-from[0].Mw[0]))
 		}

@@ -158,9 +158,10 @@ func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 	if grid.TiesBefore, grid.Day, grid.Rolled = nil, nil, nil; from == 0 { // They are no part of a version.
 		return grid, nil
 	}
-	grid, flows := proto.CloneOf(grid), base.FlowsIn(horizon)
+	grid = proto.CloneOf(grid)
+	shift, _ := base.Shift(horizon)
 	for _, old := range base.Basis.GetGrid().GetTies() {
-		past := publish.FlowsOn([]*pb.Tie{old}, flows)[0].Mw[:from]
+		past := publish.FlowsOn([]*pb.Tie{old}, base.Version.Flows)[0].Mw[shift:][:from]
 		if !slices.ContainsFunc(past, func(mw float64) bool { return mw != 0 }) {
 			continue
 		}
@@ -174,7 +175,7 @@ func gridAfter(grid *pb.Grid, from int, base publish.Base) (*pb.Grid, error) {
 			grid.Ties = append(grid.Ties, &pb.Tie{
 				Name: old.Name, FromArea: old.FromArea, ToArea: old.ToArea, Kind: old.Kind, LimitMw: none, ReverseLimitMw: none,
 			})
-		} else if grid.Ties[i].FromArea != old.FromArea || grid.Ties[i].ToArea != old.ToArea {
+		} else if publish.Direction(old, grid.Ties[i]) != 1 {
 			return nil, fmt.Errorf("grid.json: ties.%s: must connect the same areas as in version %d, because the run keeps that version's past periods", old.Name, base.Version.Number)
 		}
 	}

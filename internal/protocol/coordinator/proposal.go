@@ -46,9 +46,9 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 			Key: key, Flows: agreement.Flows, Progress: proto.CloneOf(r.progress),
 			Basis: &records.Basis{
 				Scenario: r.Request.Scenario, Grid: r.grid, WarmStart: method.Backfill(fitted(r.grid, agreement).WarmStart, l.inherited(r)),
-				Prices:        borderPrices(r.grid, agreement.Prices, past.PricesIn(r.horizon())),
-				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, past.PhysicalFlowsIn(r.horizon())),
-				ShadowPrices:  shadowPrices(r.grid, agreement.ShadowPrices, past.ShadowPricesIn(r.horizon())),
+				Prices:        borderPrices(r.grid, agreement.Prices, past.PricesIn(r.grid)),
+				PhysicalFlows: physicalFlows(r.grid, agreement.PhysicalFlows, past.PhysicalFlowsIn(r.grid)),
+				ShadowPrices:  shadowPrices(r.grid, agreement.ShadowPrices, past.ShadowPricesIn(r.grid)),
 				Carried:       past.CarriedInto(r.horizon()),
 			},
 		}

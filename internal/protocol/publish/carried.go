@@ -84,12 +84,8 @@ func carrying(tie *pb.Tie, mw float64) *records.Carried_Tie {
 // flowOn signs a flow as the tie is signed today. A tie that did not then join these two areas carried nothing.
 func flowOn(tie *pb.Tie, carried []*records.Carried_Tie) float64 {
 	for _, was := range carried {
-		switch {
-		case was.Name != tie.Name:
-		case was.FromArea == tie.FromArea && was.ToArea == tie.ToArea:
-			return was.Mw
-		case was.FromArea == tie.ToArea && was.ToArea == tie.FromArea:
-			return 0 - was.Mw
+		if direction := Direction(was, tie); direction != 0 {
+			return signed([]float64{was.Mw}, direction)[0]
 		}
 	}
 	return 0

@@ -121,26 +121,13 @@ func ownShadowPrices(area string, grid *pb.Grid, prices []*pb.ShadowPrice) []*pb
 	isOwn := func(tie *pb.Tie) bool { return tie.FromArea == area || tie.ToArea == area }
 	foreignLoops := slices.ContainsFunc(grid.GetTies(), func(tie *pb.Tie) bool { return tie.Reactance != nil && !isOwn(tie) })
 	own := map[string]bool{}
-	for _, limit := range grid.GetLimits() {
-		ties, areas, foreign := weighed(limit.Ties), weighed(limit.NetExports), false
-		for _, tie := range grid.Ties {
-			if ties[tie.Name] || areas[tie.FromArea] || areas[tie.ToArea] {
-				own[limit.Name], foreign = own[limit.Name] || isOwn(tie), foreign || !isOwn(tie) || tie.Reactance != nil && foreignLoops
-			}
-		}
-		if own[limit.Name] && foreign {
+	isForeign := func(tie *pb.Tie) bool { return !isOwn(tie) || tie.Reactance != nil && foreignLoops }
+	for limit, ties := range publish.LimitedTies(grid) {
+		if own[limit] = slices.ContainsFunc(ties, isOwn); own[limit] && slices.ContainsFunc(ties, isForeign) {
 			return nil
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(prices), func(price *pb.ShadowPrice) bool { return !own[price.Limit] })
-}
-
-func weighed(weights []*pb.Limit_Weight) map[string]bool {
-	names := map[string]bool{}
-	for _, weight := range weights {
-		names[weight.Name] = true
-	}
-	return names
 }
 
 // whyStuck tells an area no more of an open run than it would be told of that run's refusal.
