@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from tieline import Client
 from tieline.client import Coordinator, Gateway
-from tieline.client.protocol import HEADER, PROTOCOL
+from tieline.client.protocol import API, HEADER
 from tieline.operations.cluster import Cluster
 from tieline.study import load_study
 from tieline.study.documents import Source
@@ -204,7 +204,7 @@ def test_curl_reads_the_schedule_only_with_a_certificate(rig: Rig) -> None:
     curl = [
         *("curl", "--silent", "--fail", "--noproxy", "*", "--cacert", f"{keys}/ca.pem"),
         *("--header", "Content-Type: application/json", "--data", "{}"),
-        *("--header", f"{HEADER}: {PROTOCOL}"),
+        *("--header", f"{HEADER}: {API}"),
         f"https://{address}/tieline.v1.CoordinatorService/GetSchedule",
     ]
     assert subprocess.run(curl, capture_output=True).returncode != 0

@@ -11,7 +11,7 @@ from pathlib import Path
 import psutil
 import pytest
 import tieline.v1
-from tieline.client.protocol import HEADER, PROTOCOL
+from tieline.client.protocol import API, HEADER
 from tieline.operations.cluster import Cluster, Node, processes
 from tieline.operations.party.party import Party
 
@@ -186,7 +186,7 @@ def status(address: str | None, certificate: Path | None, path: str) -> int | No
     ) as call:
         call.connect()  # In TLS 1.3 the client's certificate is judged after this.
         try:
-            headers = {"Content-Type": "application/json", HEADER: str(PROTOCOL)}
+            headers = {"Content-Type": "application/json", HEADER: str(API)}
             call.request("POST", path, b"{}", headers)
             return call.getresponse().status
         except (ssl.SSLError, ConnectionError):

@@ -9,7 +9,7 @@ const (
 	// Name is the release, as pyproject.toml has it.
 	Name = "0.1.0"
 	// Protocol is that of replicas and workers, which work together only if theirs are equal.
-	Protocol = 5
+	Protocol = 6
 	// API is that of users' programs. It rises only with a change that would break one.
 	API = 4
 	// Format is that of a store. Package migration brings any earlier one up to it. None has format 5,
