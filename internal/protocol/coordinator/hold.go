@@ -250,7 +250,7 @@ func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 		proposal.FrozenGapBound = new(proposal.GapBound)
 	}
 	stateGap(proposal, &method.Agreement{NoGapBound: strings.Join(slices.Concat(were(key.Held, "held"), were(key.Absent, "absent")), ", and ")})
-	keepHeldEnds(proposal.Basis.Prices, l.pastOfProposal(r).PricesIn(r.horizon()), r.grid, r.held, int(r.Request.FromPeriod))
+	keepHeldEnds(proposal.Basis.Prices, l.pastOfProposal(r).PricesIn(r.grid), r.grid, r.held, int(r.Request.FromPeriod))
 }
 
 func were(areas []string, state string) []string {

@@ -68,7 +68,7 @@ func (l *Leader) addTail(r *run, proposal *records.Proposal) {
 	for _, flow := range proposal.Flows {
 		flow.TailMw = make([]float64, r.tailPeriods())
 	}
-	for k, mw := range coupling.New(grid, from, proposed.FlowsIn(publish.HorizonOf(grid, grid.Start))...).Project(wantedMW) {
+	for k, mw := range coupling.New(grid, from, proposed.FlowsIn(grid)...).Project(wantedMW) {
 		tie, tailMW := grid.Ties[k], flowOn(grid.Ties[k].Name, proposal.Flows).GetTailMw()
 		for t := range tailMW {
 			tailMW[t] = table.Clamp(mw[t], -tie.ReverseLimitMw[from+t], tie.LimitMw[from+t])
