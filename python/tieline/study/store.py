@@ -15,9 +15,7 @@ _OVERFULL = 1.05  # a gauge may read a little above the stated capacity
 class Measurement(Model):
     """A store's level as a period began.
 
-    It counts at the nearest beginning of a period, if that lies between the start of the latest
-    version's horizon and the run's first open period. The planned powers and the inflow since then
-    are added to it.
+    area/model/store_account.py says how it counts.
     """
 
     at: Moment

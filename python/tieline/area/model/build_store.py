@@ -6,6 +6,7 @@ import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import StorePlan
+from tieline.area.model.store_account import ledgers
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import Component, InfeasibleAreaError, Quantity, Rule
 from tieline.study.series import at_periods
@@ -63,15 +64,17 @@ def join_stores(
 ) -> dict[str, StorePlan]:
     """Join the past to each store's quantities. A store keeps its level while it is absent."""
     start, periods, past = inputs.brief.from_period, inputs.brief.periods, inputs.past.storage
-    plans = {
-        n: StorePlan.idle(periods, each.initial_mwh) for n, each in inputs.file.storage.items()
-    }
-    for name, before in past.items() if start else ():
-        if name not in plans and not np.any([mw[:start] for mw in before[:-1]]):
-            continue
-        plans[name] = StorePlan.idle(periods, before.level_mwh[start - 1])
-        for row, old in zip(plans[name], before, strict=True):
+    assert inputs.initial or not inputs.file.storage
+    plans = {}
+    accounts = ledgers(inputs.initial, inputs.base, periods) if inputs.initial else {}
+    for name, ledger in accounts.items():
+        plan = StorePlan.idle(periods, ledger.openings_mwh[start])
+        plan.level_mwh[:start] = ledger.ends_mwh[:start]
+        for row, old in zip(plan, past.get(name, ()), strict=False):
             row[:start] = old[:start]
+        has_moved = np.any(plan[:-1]) or (plan.level_mwh != ledger.openings_mwh[:-1])[:start].any()
+        if name in inputs.file.storage or has_moved:
+            plans[name] = plan
     for name in inputs.file.storage:
         for key, series in ahead[name].items():
             getattr(plans[name], key)[start:] = series

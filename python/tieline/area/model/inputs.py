@@ -17,13 +17,8 @@ from tieline.area.model.rolling import (
     roll,
     series_before,
 )
-from tieline.area.model.store_levels import (
-    carry_stores,
-    check_levels_known,
-    measured_levels,
-    planned_levels,
-    with_dropped_measurements,
-)
+from tieline.area.model.store_account import with_accounts, with_readings
+from tieline.area.model.store_levels import carry_stores, check_levels_known
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
@@ -66,9 +61,9 @@ class AreaInputs:
         cls, name: str, file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Plan | None = None
     ) -> Self:
         """Bring a file and a base plan to the run's horizon, or raise InputError."""
-        stated, earlier, base = file, base, roll(base, brief) if base else None
-        if isinstance(file, AreaFile) and earlier and base and base is not earlier:
-            base = with_dropped_measurements(file, brief, earlier, base)
+        if isinstance(file, AreaFile) and base and bool(base.start) == bool(brief.start_unix_ms):
+            base = with_accounts(base, file, brief)
+        stated, base = file, roll(base, brief) if base else None
         initial = base.initial if base else None
         # An area that has lost its plan in a restore learns of a roll from the brief.
         rolled = brief.rolled or bool(initial and initial.carried)
@@ -80,14 +75,13 @@ class AreaInputs:
         record = initial_of(file, brief, initial)
         if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
             file = carry_units(file, record, brief.from_period)
-        if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and file.storage:
-            measured = measured_levels(name, stated, brief, base)
+        if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and record.storage:
+            record = with_readings(name, stated, brief, record, base)
             if brief.rolled and not base:
-                check_levels_known(name, stated, brief, measured)
-            levels = planned_levels(base, record, brief.from_period) | measured
+                check_levels_known(name, stated, brief, record)
             follows_on = rolled or brief.from_period > 0
-            known = measured | (initial.storage if initial and follows_on else {})
-            file = carry_stores(file, brief, levels, known, follows_on=follows_on)
+            known = initial.storage if initial and follows_on else {}
+            file = carry_stores(file, brief, record, base, known, follows_on=follows_on)
         return cls(name, file, carry_ties(brief, record), base, record)
 
     @classmethod

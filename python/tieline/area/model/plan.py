@@ -4,10 +4,10 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import lru_cache
-from typing import Any, NamedTuple, Self
+from typing import Annotated, Any, NamedTuple, Self
 
 import numpy as np
-from pydantic import Field
+from pydantic import Field, Strict
 from pydantic_core import to_json
 
 from tieline.area.model.overhead import overhead
@@ -80,8 +80,26 @@ class UnitState(Model):
     reserve_mw: Number
 
 
-# How a plan names `Initial.aligned_to_day`.
-_ALIGNED = "x-aligned_to_day"
+class Reading(Model):
+    """A store's measured level as a period began. That period may lie before the horizon."""
+
+    period: int
+    level_mwh: Number
+    counted_from: int | None = None  # the first period whose plan follows from it, if any does
+
+
+class StoreAccount(Model):
+    """What a store's published levels do not say. store_account.py keeps it."""
+
+    readings: list[Reading] = Field(default_factory=list)  # oldest first
+    # Each period whose plan began at another level than the period before had ended at.
+    openings_mwh: dict[Annotated[int, Strict(False)], Number] = Field(default_factory=dict)
+    # The planned change of level in each period before the horizon, for up to a horizon's length.
+    earlier_changes_mwh: list[float] = Field(default_factory=list)
+
+
+# A plan has these fields of `Initial` only if they are set, and as notes that readers may skip.
+_NOTES = {"aligned_to_day": "x-aligned_to_day", "accounts": "x-accounts"}
 
 
 class Initial(Model):
@@ -91,6 +109,7 @@ class Initial(Model):
     flows: dict[str, Number]
     thermal: dict[str, UnitState]
     storage: dict[str, Number] = Field(default_factory=dict)  # levels, in MWh
+    accounts: dict[str, StoreAccount] = Field(default_factory=dict)  # by store
     # From an area's own solver: up to a horizon's length of each series, oldest first.
     series: dict[str, list[float]] = Field(default_factory=dict)
     # The horizon begins after midnight, and files without a start did not begin with it. A stored
@@ -143,8 +162,9 @@ class Plan:
             document["start"] = time_text(self.start)
         if self.initial:
             initial = self.initial.model_dump(exclude=None if self.initial.storage else {"storage"})
-            if initial.pop("aligned_to_day"):
-                initial[_ALIGNED] = True
+            for name, note in _NOTES.items():
+                if value := initial.pop(name):
+                    initial[note] = value
             document["initial"] = initial
         return _json_object(document)
 
@@ -153,8 +173,9 @@ class Plan:
         """Read an area's dispatch document, or raise InputError."""
 
         def validate(document: dict[str, Any]) -> Plan:
-            if isinstance(initial := document.get("initial"), dict) and _ALIGNED in initial:
-                document = document | {"initial": initial | {"aligned_to_day": initial[_ALIGNED]}}
+            if isinstance(initial := document.get("initial"), dict):
+                noted = {name: initial[note] for name, note in _NOTES.items() if note in initial}
+                document = document | {"initial": initial | noted}
             read = _Dispatch.from_document(document, periods=periods)
             thermal = {}
             for name, unit in read.thermal.items():

@@ -14,7 +14,7 @@ import numpy as np
 
 from tieline.area.model.plan import IDLE_MW, Initial, Plan, StorePlan, UnitPlan, UnitState
 from tieline.area.model.ramp_start import TOLERATED_MW
-from tieline.area.model.store_levels import planned_levels
+from tieline.area.model.store_account import ledgers
 from tieline.common.arrays import Bools, Floats
 from tieline.study import AreaFile, OwnFile
 from tieline.study.area_file import ThermalGenerator
@@ -42,11 +42,13 @@ def roll(base: Plan, brief: border_pb2.Brief) -> Plan | None:
 
     before = base.initial.thermal
     units = dict.fromkeys(before, UnitPlan.off(brief.periods)) | dict(base.thermal)
+    stores = ledgers(base.initial, base, brief.periods)
     initial = Initial(
         carried=True,
         flows={name: float(mw[shift - 1]) for name, mw in base.flows_mw.items()},
         thermal={n: _state_after(before.get(n), unit, shift) for n, unit in units.items()},
-        storage=planned_levels(base, base.initial, shift),
+        storage={name: float(ledger.openings_mwh[shift]) for name, ledger in stores.items()},
+        accounts={name: ledger.rolled(shift) for name, ledger in stores.items()},
         series={
             name: row[-brief.periods :].tolist()
             for name, row in series_before(base, shift).items()
@@ -126,16 +128,20 @@ def initial_of(file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Initial 
     flows = {tie.name: tie.flow_t0_mw for tie in brief.ties if tie.HasField("flow_t0_mw")}
     stores = file.storage if isinstance(file, AreaFile) else {}
     levels = {name: store.initial_mwh for name, store in stores.items()}
+    accounts = base.accounts
     if base.carried or brief.from_period > 0:
         levels |= base.storage
         units, flows = units | base.thermal, flows | base.flows
     else:  # A unit that this version lacks is off in it, and a roll must not take it for a new one.
         units = base.thermal | units
+        restated = {name for name in levels if levels[name] != base.storage.get(name)}
+        if not brief.rolled:  # Otherwise the files' levels are those of an earlier time.
+            accounts = {name: each for name, each in accounts.items() if name not in restated}
     if brief.from_period == 0:
         for flow in brief.starting_flows:
             flows[flow.tie] = _own_mw(base.flows.get(flow.tie), flow.mw[0])
     record = {"thermal": units, "flows": flows, "aligned_to_day": bool(since_midnight_ms(brief))}
-    return base.model_copy(update=record | {"storage": levels})
+    return base.model_copy(update=record | {"storage": levels, "accounts": accounts})
 
 
 def _own_mw(recorded_mw: float | None, published_mw: float) -> float:

@@ -1,0 +1,98 @@
+"""A measurement counts exactly once, and stays counted."""
+
+from dataclasses import replace
+from random import Random
+
+import numpy as np
+import pytest
+
+from tests.area.model.test_stores import PERIODS, PRICES, inputs, planned, time
+
+# This one gives 20 MW in every period, and the next is too dear to give any.
+LAKE = {"charge_mw": 0, "capacity_mwh": 1000, "initial_mwh": 500, "final_mwh": 0}
+IDLE = LAKE | {"cost_per_mwh": 99}
+
+
+def measured(hour, level_mwh):
+    return {"measured": {"at": time(hour), "level_mwh": level_mwh}}
+
+
+def version(store, base=None, first=0, hour=0, **area):
+    return planned(inputs(store, base, first, hour, **area), prices=PRICES[first:])
+
+
+def opening_mwh(store, base, first=0, hour=0):
+    return inputs(store, base, first, hour).file.storage["s"].initial_mwh
+
+
+def test_a_roll_that_keeps_periods_counts_what_was_measured_in_those_that_it_drops():
+    rolled = version(IDLE | measured(1, 100), version(IDLE), first=1, hour=3)
+    assert rolled.storage["s"].level_mwh.tolist() == [500] + [100] * 5
+    for first in range(3):
+        assert opening_mwh(IDLE, rolled, first, hour=3) == 100
+
+
+def test_a_measurement_counts_although_it_comes_after_the_roll_that_dropped_its_period():
+    rolled = version(LAKE, version(LAKE), hour=3)
+    assert opening_mwh(LAKE | measured(2, 100), rolled, 1, hour=3) == 100 - 2 * 20
+
+
+def test_a_later_file_neither_loses_a_measurement_nor_brings_back_an_older_one():
+    plan = version(IDLE | measured(2, 100), version(IDLE), first=2)
+    assert opening_mwh(IDLE, plan, 2) == opening_mwh(IDLE, plan, hour=2) == 100
+    assert opening_mwh(IDLE | measured(1, 300), plan, 3) == 100
+
+
+def test_a_measurement_outlasts_a_run_from_an_earlier_period():
+    plan = version(IDLE, version(IDLE | measured(3, 100), version(IDLE), first=3), first=1)
+    assert plan.storage["s"].level_mwh.tolist() == [500] * PERIODS
+    assert opening_mwh(IDLE, plan, 4) == 100
+
+
+def test_a_measurement_outlasts_the_stores_absence():
+    plan = version(IDLE | measured(1, 100), version(IDLE), first=1)
+    for first in (1, 3):
+        plan = version(None, plan, first, storage={})
+        assert opening_mwh(IDLE, plan, 4) == opening_mwh(IDLE, plan, 1, hour=4) == 100
+
+
+def test_a_mistyped_measurement_can_be_put_right():
+    plan = version(LAKE | measured(1, 30), version(LAKE), first=4)
+    assert opening_mwh(LAKE | measured(1, 300), plan, 4) == 300 - 3 * 20
+
+
+def test_measuring_the_planned_level_changes_nothing_whatever_the_file_says_of_past_inflow():
+    plan = version(LAKE)
+    assert opening_mwh(LAKE | measured(1, 480) | {"inflow_mw": 150}, plan, 4) == 420
+
+
+@pytest.mark.parametrize(("first", "hour"), [(2, 0), (4, 0), (1, 3)])
+def test_a_plan_that_was_stored_without_accounts_has_counted_its_measurement(first, hour):
+    plan = version(store := LAKE | measured(1, 300), version(LAKE), first=2)
+    stored = replace(plan, initial=plan.initial.model_copy(update={"accounts": {}}))
+    assert opening_mwh(store, stored, first, hour) == 300 - (hour + first - 1) * 20
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_energy_balances_over_a_chain_of_versions(seed):
+    """The right level is the latest measurement, and the powers that were in force since."""
+    rng, store = Random(seed), {"capacity_mwh": 9000, "initial_mwh": 4000, "final_mwh": 0}
+    plan, hour, now, latest, net_mwh = None, 0, 0, (0, 4000), np.zeros(24)
+    while now < 16:
+        if plan and rng.random() < 0.4:
+            latest = rng.randint(max(latest[0], hour - PERIODS), now), rng.randint(1000, 8000)
+            given = inputs(store | measured(*latest), plan, now - hour, hour)
+        else:
+            area = {"storage": {}} if plan and rng.random() < 0.2 else {}
+            stated = rng.choice([{}, measured(*latest)])
+            given = inputs(store | stated, plan, now - hour, hour, **area)
+        prices = np.array([rng.uniform(-50, 50) for _ in range(now, hour + PERIODS)])
+        plan, net_mwh[now:] = planned(given, prices=prices), 0
+        if given.file.storage:
+            done, end = plan.storage["s"], hour + PERIODS
+            net_mwh[now:end] = -done.output_mw[now - hour :]
+            right_mwh = latest[1] + net_mwh[latest[0] : end].cumsum()
+            assert done.level_mwh[now - hour :] == pytest.approx(right_mwh[now - end :])
+        now += rng.randint(0, min(3, hour + PERIODS - now))
+        if now == hour + PERIODS or rng.random() < 0.5:
+            hour = rng.randint(max(hour, now - PERIODS + 1), now)
