@@ -82,10 +82,11 @@ def test_the_energy_balances_over_a_chain_of_versions(seed):
         if plan and rng.random() < 0.4:
             latest = rng.randint(max(latest[0], hour - PERIODS), now), rng.randint(1000, 8000)
             given = inputs(store | measured(*latest), plan, now - hour, hour)
+        elif plan and rng.random() < 0.2:
+            given = inputs(None, plan, now - hour, hour, storage={})
         else:
-            area = {"storage": {}} if plan and rng.random() < 0.2 else {}
-            stated = rng.choice([{}, measured(*latest)])
-            given = inputs(store | stated, plan, now - hour, hour, **area)
+            stated = store | measured(*latest) if rng.random() < 0.5 else store
+            given = inputs(stated, plan, now - hour, hour)
         prices = np.array([rng.uniform(-50, 50) for _ in range(now, hour + PERIODS)])
         plan, net_mwh[now:] = planned(given, prices=prices), 0
         if given.file.storage:
