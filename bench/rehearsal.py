@@ -60,6 +60,7 @@ class Rehearsal:
     solves: dict[str, int]
     history: list[Round]
     prices: dict[str, list[float]] | None = None  # by tie, the middle for a MW in each open period
+    wide_gap: bool = False
 
 
 @dataclass(frozen=True)
@@ -164,6 +165,7 @@ class _Stage:
             rounds=standing["Progress"].get("round", 0),
             solves=standing["Progress"].get("solves", {}),
             history=history,
+            wide_gap=agreement.get("WideGap", False),
             prices={
                 tie: [
                     (float(a) + float(b)) / 2 for a, b in zip(own["From"], own["To"], strict=True)

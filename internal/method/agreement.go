@@ -1,7 +1,6 @@
 package method
 
 import (
-	"math"
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -45,7 +44,7 @@ func (r *Run) consider(b *branch, m *market) bool {
 	}
 	if holding(b) {
 		// The base's flows yield only for a saving that is worth it, whatever the rounding of the residuals.
-		found.Score = min(found.GapBound/roundingFactor, found.GapBound-r.worthwhileSaving()/2)
+		found.Score = found.GapBound - max(m.sum(func(a *area) float64 { return lastDigit(a.Residual) }), r.worthwhileSaving()/2)
 		if !is[*keeping](b.Stage) { // New plans that miss them must not beat ones that agree.
 			found.Score += mismatchCost
 		}
@@ -67,8 +66,8 @@ func (r *Run) consider(b *branch, m *market) bool {
 		beforeSettling = r.Equilibrium.Market.Areas
 	}
 	found.Areas = m.withCurvesOf(beforeSettling).Areas
-	if r.Best == nil || r.Best.Score-found.Score > min(r.Settings.Improve.WorthwhileGain*r.Best.Score, r.goodEnoughGap()) {
-		r.LastGainAt = r.Attempts
+	if r.Best == nil || r.Best.Score-found.Score > min(r.Settings.Improve.WorthwhileGain*max(r.Best.Score, r.standardGap()), r.goodEnoughGap()) {
+		r.noteGain(b)
 	}
 	if r.Best == nil || found.GapBound < r.LeastGap {
 		r.LeastGap = found.GapBound
@@ -95,21 +94,18 @@ func (m *market) keepRampsAndLimits(meansMW table.Table) bool {
 	})
 }
 
-// canPublish reports whether the run has an agreement, and prices that have passed the stopping test.
-func (r *Run) canPublish() bool {
+// hasAgreement reports whether the run has an agreement, and prices that have passed the stopping test.
+func (r *Run) hasAgreement() bool {
 	return r.Best != nil && r.Equilibrium != nil && r.Equilibrium.Converged
 }
 
 // hasAgreed also counts a run that has ended on the base version's flows, without any stopping test.
-func (r *Run) hasAgreed() bool { return r.canPublish() || r.Best != nil && r.Best.Appraised }
+func (r *Run) hasAgreed() bool { return r.hasAgreement() || r.Best != nil && r.Best.Appraised }
 
 // publishable extends the best agreement over the past, and adds what later runs and readers need.
 func (r *Run) publishable() *Agreement {
 	result := &Agreement{States: map[string]uint64{}, GapBound: r.Best.provenGap(), Prices: r.tiePrices(), WarmStart: r.warmStart()}
-	if result.NoGapBound = r.noGapBound(); math.IsInf(r.Best.Score, 1) { // See priceWithoutTwins.
-		result.NoGapBound = "the twins that found its flows are only approximate"
-	}
-	result.WideGap = r.gapIsWide() && result.NoGapBound == ""
+	result.NoGapBound, result.WideGap = r.noGapBound(), r.gapIsWide()
 	for i, name := range r.Names {
 		result.States[name] = r.Best.States[i]
 	}

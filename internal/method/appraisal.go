@@ -78,7 +78,7 @@ func (r *Run) appraise(main *branch) {
 	}
 	s := &appraising{Final: make([]bool, len(r.Names))}
 	for i, a := range main.Market.Areas {
-		a.State = r.Best.States[i]
+		a.State, a.Sketched = r.Best.States[i], false
 		s.Lowest = append(s.Lowest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(-1)))
 		s.Highest = append(s.Highest, everywhere(a.Ties, r.Coupling.Periods, math.Inf(1)))
 		if a.Ties == 0 || r.isHeld(i) || (r.Budget.slowToAppraise(i) || r.twinned(a)) && r.Best.hasPrices(i) {

@@ -1,13 +1,15 @@
 package method
 
-import "math"
-
 // An attempt is one passage through the fix, settle and confirm stages. This is what outlives each.
 type attempt struct {
 	// Number counts the run's earlier attempts.
 	Number int
 	// Called says that it has waited for some area's answer.
 	Called bool
+	// Improving says that it began with an agreement to better, and has not ended. Gained says that it has clearly done so.
+	Improving, Gained bool
+	// Consulting is set if the slow areas and engines decide their units again: see consult.go.
+	Consulting *consultation
 	// Holding says that this one only confirms the base version's flows: see keep.go.
 	Holding bool
 	// FromBase has the areas that are yet to confirm from the base version's unit commitments.
@@ -33,6 +35,14 @@ func (b *branch) begin(next attempt) {
 	b.Attempt.Undeliverable = make([]bool, b.run.Coupling.Periods)
 }
 
+// seed varies the attempt's random choices.
+func (t *attempt) seed() int {
+	if t.Consulting != nil {
+		return t.Consulting.Seed
+	}
+	return t.Number
+}
+
 // failedAttempts counts a few of the earlier ones, if none has agreed.
 func (b *branch) failedAttempts() int {
 	if b.run.Best != nil {
@@ -43,10 +53,12 @@ func (b *branch) failedAttempts() int {
 
 // startAttempt begins from the converged prices, with nothing fixed but the slow areas' plans.
 func startAttempt(b *branch) stage {
-	r := b.run
-	b.begin(attempt{Number: r.Attempts})
+	r, last := b.run, b.Attempt.Consulting
+	b.begin(attempt{Number: r.Attempts, Improving: r.Best != nil})
 	r.Attempts++
-	b.returnToEquilibrium()
+	if b.returnToEquilibrium(); b.consults() {
+		return startConsulting(b, last)
+	}
 	if pinPlans(b); nobodyFixes(b) {
 		b.Attempt.SettledAgain = true // There is nobody to fix or to settle.
 		return startConfirming(b)
@@ -91,50 +103,6 @@ func (r *Run) within(gap, share float64) bool {
 }
 
 func (r *Run) narrow(gap float64) bool { return r.within(gap, r.Settings.Improve.NarrowGap) }
-
-// A run whose gap is wide keeps its best agreement and goes on making attempts. The rest of this file says for how long.
-// journal/improving.md has the measurements.
-
-// goodEnoughGap is the gap at which the run has no reason to go on, in money.
-func (r *Run) goodEnoughGap() float64 {
-	s := r.Settings.Improve
-	return max(s.GoodEnoughMoney, s.WideGap*r.Equilibrium.ValueTraded)
-}
-
-func (r *Run) gapIsWide() bool { return r.Best.provenGap() > r.goodEnoughGap() }
-
-// goodEnough reports whether the run's cheapest agreement leaves little for an attempt to gain.
-func goodEnough(b *branch) bool {
-	r := b.run
-	return r.Best != nil && r.LeastGap-r.Best.Unavoidable-r.Equilibrium.SlowGap <= r.goodEnoughGap()
-}
-
-// worthAnotherAttempt is true until many attempts in a row have gained nothing. Much of a wide gap may be
-// the relaxation's own, so only that, or the time, can say when to stop. Without an agreement the run never
-// gives up, and a side branch goes on for as long as the main one does, unless its attempts call nobody.
-func worthAnotherAttempt(b *branch) bool {
-	r, s := b.run, b.run.Settings.Improve
-	if !b.isMain() {
-		return b.Attempt.Called
-	}
-	if r.Best == nil {
-		return true
-	}
-	if r.Best.Held && r.Attempts == 1 && !r.attemptsAreDear() && !r.Budget.late() {
-		return true // One unlucky attempt is too little evidence that flows with a wide gap should stay.
-	}
-	patience := min(s.Patience*r.Best.provenGap()/r.goodEnoughGap(), float64(s.MostFailures))
-	// Few areas have few schedules to try, and trading finds the good ones sooner than moves do.
-	areas := len(r.Names)
-	if patience = min(patience, float64(areas*areas*r.Settings.Offers.FailuresAnArea)); len(r.traders()) == areas {
-		patience = min(patience, float64(areas*r.Settings.Offers.FailuresAnArea))
-	}
-	// A move changes every area at once. Among very many, one area's luck is lost in the others' bad luck.
-	if crowd := float64(areas) / float64(r.Settings.Offers.MostAreas); crowd > 1 {
-		patience = math.Floor(patience / (crowd * crowd * crowd))
-	}
-	return float64(r.Attempts-r.LastGainAt) < patience && r.Budget.mayImprove()
-}
 
 func (r *Run) attemptsAreDear() bool {
 	return r.Budget.dear() || len(r.Names) > r.Settings.Offers.MostAreas

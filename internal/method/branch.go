@@ -66,6 +66,7 @@ func (b *branch) advance() {
 			b.follow(e)
 		}
 		b.answerForHeldAreas()
+		b.answerForSketches()
 	}
 	b.Attempt.Called = true
 }
@@ -76,7 +77,7 @@ const mostIdleSteps = 1000
 
 // endStandstill gives up a branch whose stages have stopped calling the areas. An agreement that the run has is still good.
 func (b *branch) endStandstill() {
-	if b.isMain() && !b.run.canPublish() {
+	if b.isMain() && !b.run.hasAgreement() {
 		b.run.Failure = &Failure{Refusal: pb.Run_REFUSAL_COORDINATOR_FAILED, Reason: "the coordinator met an internal error: it went on calculating without calling any area"}
 	}
 	b.stop()
@@ -88,6 +89,7 @@ func (b *branch) follow(e event) {
 	if b.endRound(); holding(b) {
 		clear(b.Calls) // A slow area's plan for the old flows is no longer wanted.
 	}
+	b.run.noteEnd(b, e)
 	b.Stage, b.StageRounds = next(b, e), 0
 }
 

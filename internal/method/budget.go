@@ -106,11 +106,16 @@ func (b *budget) improvingEnds() time.Duration {
 	if s.MostTime >= 0 {
 		return s.MostTime
 	}
-	if loops := b.settings.Kirchhoff; b.Meshed {
-		s.UsualTime = max(loops.ImprovingTime, time.Duration(loops.ImprovingFactor*float64(b.FirstAgreement)))
-	}
-	usual := max(min(s.UsualTime, b.part(s.UsualShare)), cmp.Or(b.FirstAgreement, b.elapsed())+time.Duration(s.UsualRounds)*b.roundTime())
+	usual := max(min(b.usualTime(), b.part(s.UsualShare)), cmp.Or(b.FirstAgreement, b.elapsed())+time.Duration(s.UsualRounds)*b.roundTime())
 	return min(usual, b.part(s.MostShare))
+}
+
+// usualTime is that of a run with quick rounds and a distant deadline.
+func (b *budget) usualTime() time.Duration {
+	if loops := b.settings.Kirchhoff; b.Meshed {
+		return max(loops.ImprovingTime, time.Duration(loops.ImprovingFactor*float64(b.FirstAgreement)))
+	}
+	return b.settings.Improve.UsualTime
 }
 
 // affordsRelief allows it the time of a few calls to the slowest area, and of the others' rounds between them.
@@ -140,11 +145,6 @@ func (b *budget) appraisalIsOverdue(area int, taken time.Duration, hasPrices boo
 		patience *= 10
 	}
 	return b.spare() < 0 || taken > patience+4*b.Paces[area].Last
-}
-
-// mayImprove reports whether it may start to look for a better one.
-func (b *budget) mayImprove() bool {
-	return !b.improvedLongEnough() && b.affords(b.settings.Time.LaterRounds)
 }
 
 func (b *budget) improvedLongEnough() bool { return b.elapsed() >= b.improvingEnds() }

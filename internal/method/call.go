@@ -134,7 +134,7 @@ func (r *Run) find(name CallName) (*branch, *area) {
 // retry asks for the same task again, in a round of its own.
 func (b *branch) retry(a *area, failed *call) {
 	if name := b.run.Names[a.Index]; failed.Failures+1 >= mostFailures {
-		if b.run.canPublish() { // The area's gateway has the plan that it confirmed.
+		if b.run.hasAgreement() { // The area's gateway has the plan that it confirmed.
 			endRun(b)
 			return
 		}
@@ -174,7 +174,7 @@ func (m *market) check(a *area, task *pb.Task, answer *pb.Answer) error {
 	if entries := len(answer.GetShortfall()); entries != 0 && entries != periods {
 		return fmt.Errorf("shortfall: has %d entries for %d periods", entries, periods)
 	}
-	if answer.GetResidual() < 0 {
+	if answer.GetResidual() < 0 && !answer.GetPlansOnly() {
 		return errors.New("residual: is negative")
 	}
 	knownPrices := slices.DeleteFunc(slices.Clone(answer.GetEndPrices()), math.IsNaN) // The area need not know them all.

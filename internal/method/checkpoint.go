@@ -17,7 +17,7 @@ import (
 
 // checkpointFormat begins every checkpoint. Change it when a field changes its meaning: gob would
 // otherwise read an old checkpoint as far as the names match.
-const checkpointFormat = "tieline method 8\n"
+const checkpointFormat = "tieline method 9\n"
 
 func init() {
 	for _, s := range []stage{&surveying{}, &quoting{}, &keeping{}, &pricing{}, &planning{}, &fixing{}, &trading{}, &settling{}, &confirming{}, &probing{}, &closing{}, &appraising{}} {
@@ -130,7 +130,7 @@ func (r *Run) essentials() *Run {
 		return run
 	}
 	main := r.Branches[0].interrupted()
-	if run.Branches = []*branch{main}; r.canPublish() {
+	if run.Branches = []*branch{main}; r.hasAgreement() {
 		run.Equilibrium.Market.continueFrom(r.Branches[0].Market)
 	} else if main.Stage == nil {
 		run.Repricing, run.SlowCalls = r.publicStage() != pb.Progress_STAGE_PRICE, slowCalls{}
@@ -246,14 +246,14 @@ func (r *Run) resume() {
 	switch {
 	case main.Stage != nil:
 		main.Attempt.Fixed = main.Market.copy().Areas
-	case r.Best != nil && r.Best.Appraised, r.canPublish() && !worthAnotherAttempt(main):
+	case r.Best != nil && r.Best.Appraised, r.hasAgreement() && !worthAnotherAttempt(main):
 		r.Branches, r.Best.Appraised = nil, false
 		r.appraise(main)
 		return
-	case r.canPublish():
+	case r.hasAgreement():
 		main.Stage = startMoreAttempts(main)
 	default:
-		r.Equilibrium, r.Best, r.Attempts = nil, nil, 0
+		r.Equilibrium, r.Best, r.Attempts, r.Search = nil, nil, 0, search{}
 		main.Market.forgetStates()
 		main.follow(started)
 	}

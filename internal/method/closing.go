@@ -43,7 +43,7 @@ type closing struct {
 
 // closesByWalls leaves loops and stand-ins to the pump, which an engine follows by redispatching too.
 func closesByWalls(b *branch) bool {
-	return b.run.usesTwins() && b.Market.every(called) && !b.run.Coupling.Meshed()
+	return b.run.usesTwins() && b.Attempt.Consulting == nil && b.Market.every(called) && !b.run.Coupling.Meshed()
 }
 
 func startClosing(b *branch) stage {
@@ -188,5 +188,8 @@ func (c *closing) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 		return
 	}
 	b.Market.recordPlan(a, answer)
+	if b.run.consulted(a) {
+		b.run.noteStops(a, a.Latest.ExportsMW, true)
+	}
 	c.Walls = c.Walls.with(a, task.GetConfirm(), answer.GetSource() != pb.Answer_SOURCE_REDISPATCH)
 }

@@ -47,9 +47,14 @@ func startConfirming(b *branch) stage {
 
 func (c *confirming) step(b *branch) event {
 	m := b.Market
+	if b.StageRounds == 0 && m.some(sketched) && b.Attempt.Consulting.breach(b) {
+		return stuck
+	}
 	if c.MismatchMW = m.totalMismatchMW(); b.StageRounds > 0 {
 		closed := m.every(confirmed) && m.mismatchMW() <= toleratedMW
 		switch {
+		case closed && m.some(sketched):
+			return c.consult(b)
 		case closed && needsRelief(b) && b.run.consider(b, m):
 			return strained
 		case closed && b.Stage != nil && b.run.consider(b, m) && closeEnough(b):
@@ -74,11 +79,14 @@ func (c *confirming) step(b *branch) event {
 		b.askMeanwhile(taskFor)
 	}
 	if !b.waiting() && !b.awaitLateCalls() {
+		if b.Attempt.Consulting != nil && !m.every(atTargets) {
+			return stuck
+		}
 		b.ask(taskFor)
 		c.PinnedRound = b.StageRounds
 	}
 	if len(b.Calls) == 0 { // Every plan is at its targets.
-		if b.run.consider(b, m) {
+		if !m.some(sketched) && b.run.consider(b, m) {
 			return b.agreed(m)
 		}
 		b.StageRounds++
@@ -98,6 +106,10 @@ func (c *confirming) nearlyClosedRoundSlowArea(b *branch) bool {
 
 func confirmed(a *area) bool { return a.Confirmed }
 
+func atTargets(a *area) bool {
+	return a.Confirmed && (a.within(exactMW/2) || (a.StandIn || a.Pinned) && a.within(toleratedMW/2))
+}
+
 // closeEnough reports whether a tolerable mismatch is not worth more rounds.
 func closeEnough(b *branch) bool {
 	m, s := b.Market, b.run.Settings.Confirm
@@ -107,7 +119,7 @@ func closeEnough(b *branch) bool {
 
 // task returns nil if the area's plan is already at its targets.
 func (c *confirming) task(b *branch, a *area) *pb.Task {
-	if a.Confirmed && (a.within(exactMW/2) || a.StandIn && a.within(toleratedMW/2)) {
+	if atTargets(a) {
 		return nil
 	}
 	s := b.run.Settings.Confirm
@@ -174,8 +186,13 @@ func (c *confirming) offer(b *branch, a *area) (multipliers, premiums table.Tabl
 }
 
 func (c *confirming) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
+	if b.Market.recordPlan(a, answer); b.run.consulted(a) && !a.Sketched {
+		if b.run.noteStops(a, a.Latest.ExportsMW, true); b.Attempt.Consulting != nil {
+			b.Attempt.Consulting.learn(b.run, a)
+		}
+	}
 	// A miss under a soft premium shows no wall.
-	if b.Market.recordPlan(a, answer); c.Pump.Walls != nil && (c.PinnedCalls[a.Index] > 1 || !a.Pinned && b.StageRounds+1 >= c.Pump.HeldUntil) {
+	if c.Pump.Walls != nil && (c.PinnedCalls[a.Index] > 1 || !a.Pinned && b.StageRounds+1 >= c.Pump.HeldUntil) {
 		c.Pump.Walls = c.Pump.Walls.with(a, task.GetConfirm(), true)
 	}
 }

@@ -10,6 +10,7 @@
 //	settings.go      every tuned number, with its reason
 //	market.go        the state that the stages work on, and the clearing
 //	budget.go        the time that is left, and how fast each area answers
+//	search.go        the one rule for when a run that has an agreement may stop
 //	gap.go           the proof of how much dearer an agreement can be than the optimum
 //
 // For ties with a reactance, marketflows.go has what differs, and delivery.go the physical checks.

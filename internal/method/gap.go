@@ -10,6 +10,11 @@ import (
 // roundingFactor is the most by which an area raises a residual when it rounds it up to two digits.
 const roundingFactor = 1.1
 
+// lastDigit is the most by which it has raised a given one.
+func lastDigit(residual float64) float64 {
+	return math.Pow(10, math.Ceil(math.Log10(math.Abs(residual)))-2)
+}
+
 // gap bounds how much more the areas' latest answers cost than the central optimum.
 //
 // Each area has proven a lower bound L on f + λ·x, for its cost f and some multipliers λ. Its residual
@@ -22,14 +27,24 @@ const roundingFactor = 1.1
 func (m *market) gap() float64 {
 	gap := m.sum(func(a *area) float64 { return a.Residual - a.BoundMultipliers.Dot(a.Latest.ExportsMW) })
 	multipliers := table.Each(m.Areas, func(a *area) table.Table { return a.BoundMultipliers })
-	return max(gap+m.coupling.Bound(multipliers, m.BoundLimitPrices), 0)
+	return m.floored(gap + m.coupling.Bound(multipliers, m.BoundLimitPrices))
+}
+
+// floored lets a gap be negative only if it is measured against some area's earlier plan. It then still ranks agreements.
+func (m *market) floored(gap float64) float64 {
+	if m.some(func(a *area) bool { return a.Unproven }) {
+		return gap
+	}
+	return max(gap, 0)
 }
 
 // noteResidual takes the residual from an answer. Where the relaxation is weak, its last digit can be worth more
 // than an attempt gains. So plans are ranked by adding up the changes from each to the next, unless that would
 // differ from the residual by more than its rounding can explain.
 func (a *area) noteResidual(task *pb.Task, answer *pb.Answer) {
-	a.Residual = answer.GetResidual()
+	if a.Residual = answer.GetResidual(); !a.Unproven {
+		a.Residual = max(a.Residual, 0)
+	}
 	a.Refinement = a.ConfirmedResidual + answer.GetResidualChange() - a.Residual
 	if answer.ResidualChange == nil || math.Abs(a.Refinement) > (roundingFactor-1)*a.Residual {
 		a.Refinement = 0
@@ -41,7 +56,7 @@ func (a *area) noteResidual(task *pb.Task, answer *pb.Answer) {
 
 // refinedGap ranks agreements more finely than the gap does, but proves nothing.
 func (m *market) refinedGap() float64 {
-	return max(m.gap()+m.sum(func(a *area) float64 { return a.Refinement }), 0)
+	return m.floored(m.gap() + m.sum(func(a *area) float64 { return a.Refinement }))
 }
 
 // Much of a wide gap may not be the schedule's fault. Some area needs a fraction of a large unit, and its bound pays for only
@@ -75,7 +90,7 @@ func (b *branch) tightensBounds(m *market) bool {
 
 // agreed ends a stage that has reached an agreement, unless its bounds are to be tightened first.
 func (b *branch) agreed(m *market) event {
-	if !goodEnough(b) && !b.run.Budget.improvedLongEnough() && (!holding(b) || b.run.Base.Narrowed && m.gap() <= b.run.allowedGap()) && b.tightensBounds(m) {
+	if !goodEnough(b) && (!b.run.Budget.improvedLongEnough() || b.run.hasAgreement() && !b.run.converged()) && (!holding(b) || b.run.Base.Narrowed && m.gap() <= b.run.allowedGap()) && b.tightensBounds(m) {
 		return pending
 	}
 	return finished

@@ -48,7 +48,7 @@ var engineSets = [][]string{{"east"}, {"hub"}, {"east", "west"}, {"hub", "east"}
 func TestFromOneAreaToAllMayBeIntegerOnly(t *testing.T) {
 	for _, names := range engineSets {
 		for _, call := range []time.Duration{0, slowCall} {
-			m := engineTrial(t, call, names...)
+			m := engineTrial(t, call, names...).withoutImproving()
 			// So little is traded here that dear calls end at the tolerance for whole units.
 			m.agree(200, 100, nearMW*(1+float64(call/slowCall)))
 			agreement, calls := m.version(), m.run.Progress().Solves[names[0]]
@@ -64,14 +64,14 @@ func TestFromOneAreaToAllMayBeIntegerOnly(t *testing.T) {
 	}
 }
 
-func TestAnEngineThatProvesBoundsIsAskedForOneAndAWideOneDelaysNothing(t *testing.T) {
+func TestAnEngineThatProvesBoundsIsAskedForOnlyOne(t *testing.T) {
 	for _, names := range engineSets {
 		m := engineTrial(t, slowCall, names...)
 		for _, name := range names {
 			m.traders[name].provesBounds, m.traders[name].planLoss = true, 1e6
 		}
 		agreement, area := m.version(), m.traders[names[0]]
-		if agreement.NoGapBound != "" || agreement.GapBound < 1e6 || area.calls("bound") != 1 || m.run.Attempts != 1 {
+		if agreement.NoGapBound != "" || agreement.GapBound < 1e6 || area.calls("bound") != 1 {
 			t.Errorf("%v: gap %g %s, after %d bounds and %d attempts", names, agreement.GapBound, agreement.NoGapBound, area.calls("bound"), m.run.Attempts)
 		}
 	}
@@ -126,7 +126,7 @@ func TestAnEngineClosesTheLastMWOfALargeSystemInItsSecondCall(t *testing.T) {
 	hub, east := m.traders["hub"], m.traders["east"]
 	hub.relaxedMW, hub.committedMW, east.committedMW = -190, -190, 189.5
 	east.finds = func(task *pb.ConfirmTask) bool { return slices.Max(task.GetPremiums()) > 1000*east.price }
-	if m.inLargeSystem().version(); !east.recommitted || east.calls("confirm") > 2 {
+	if m.inLargeSystem().withoutImproving().version(); !east.recommitted || east.calls("confirm") > 2 {
 		t.Errorf("it confirmed %d times, and recommitted: %v", east.calls("confirm"), east.recommitted)
 	}
 }
@@ -169,7 +169,7 @@ func TestTheFlowsLeaveASlowAreasPlanThatAQuickEngineCannotMeet(t *testing.T) {
 			east.committedMW = 180
 		}
 	}
-	if m.agree(180, 100, nearMW); east.calls("confirm") > 20 {
+	if m.withoutImproving().agree(180, 100, nearMW); east.calls("confirm") > 20 {
 		t.Errorf("east was asked to confirm %d times", east.calls("confirm"))
 	}
 }

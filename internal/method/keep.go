@@ -21,10 +21,15 @@ type keeping struct {
 
 // allowedGap is the one rule for keeping the base version's flows: their gap may exceed the one that the
 // last search reached by a saving that is not worth a move. That search covered more periods, so only about
-// the remaining ones' share of its gap counts. Otherwise it would hide any saving late in the day.
+// the remaining ones' share of its gap counts. Otherwise it would hide any saving late in the day. A search that was
+// cut short sets no standard, so its gap counts only as far as it is narrow.
 func (r *Run) allowedGap() float64 {
 	share := r.Settings.Warm.UnevenGap * float64(r.Coupling.Periods) / float64(max(r.Base.AttainedPeriods, 1))
-	return min(share, roundingFactor)*r.Base.AttainedGap + r.worthwhileSaving()
+	attained := r.Base.AttainedGap
+	if !r.Base.Searched {
+		attained = min(attained, r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded)
+	}
+	return min(share, roundingFactor)*attained + r.worthwhileSaving()
 }
 
 // worthwhileSaving is larger where a move takes another call to a slow area. No search would spend one on less.
@@ -39,7 +44,14 @@ func (r *Run) worthwhileSaving() float64 {
 // prices, the data have changed. A wide gap then calls for a search, as it does in any other run.
 func keptCheaply(b *branch) bool {
 	r, unchanged := b.run, is[*keeping](b.Stage) && !pricesHaveConverged(b)
-	return holding(b) && r.Best != nil && r.Best.GapBound <= r.allowedGap() && (unchanged || goodEnough(b) || r.Budget.anySlow() || r.attemptsAreDear() && r.Base.AttainedGap > r.goodEnoughGap())
+	if !holding(b) || r.Best == nil || r.Best.GapBound > r.allowedGap() {
+		return false
+	}
+	if !r.hasBound() { // An estimate can show only that the plans of a full search have become no worse.
+		return is[*keeping](b.Stage) && r.Base.Searched
+	}
+	searchIsDear := r.Budget.anySlow() || r.attemptsAreDear() && r.Base.AttainedGap > r.goodEnoughGap()
+	return unchanged || r.goodEnough() || searchIsDear && !r.doubtful()
 }
 
 // worthHolding reports whether new plans at the base version's flows may yet end the run, by an estimate of

@@ -27,7 +27,9 @@ type market struct {
 	// LackedMW is what was lacking before the last.
 	Streaks  []float64
 	LackedMW []float64
-	Areas    []*area
+	// PeakTradeMW is the most that the areas have offered to trade before any slow call, over all periods.
+	PeakTradeMW float64
+	Areas       []*area
 }
 
 // An area is all that a market knows of one. Its tables are signed as its exports.
@@ -81,6 +83,8 @@ type area struct {
 	// IntegerOnly says that it has no relaxation. ByRounds says that its plans are rounds of ADMM, and
 	// Unproven that its residual is measured against an earlier plan, for want of a bound.
 	IntegerOnly, ByRounds, Unproven bool
+	// Sketched says that a sketch answers the rounds for it: see consult.go.
+	Sketched bool
 }
 
 // A point pairs an area's exports with the multipliers that call for them.

@@ -1,6 +1,7 @@
 package method
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -29,11 +30,14 @@ func (r *Run) canMove() bool {
 // best agreement's outside.
 func startMove(b *branch) {
 	r, s := b.run, b.run.Settings.Improve
-	random := rand.New(rand.NewPCG(uint64(b.Attempt.Number), 0))
+	random := rand.New(rand.NewPCG(uint64(b.Attempt.seed()), 0))
 	b.Market = b.Market.with(r.Best.Areas)
 	from, until := r.drawWindow(random, max(1, s.ShortestWindow*float64(r.Coupling.Periods)))
 	if b.Attempt.Move = (&move{Reverser: -1}); random.Float64() < s.ReverseShare {
 		b.Attempt.Move.Reverser = random.IntN(len(r.Names))
+	}
+	if r.gapIsGross() && (b.Attempt.seed()-r.Search.LastGainAt)%4 == 0 { // One area's loss is then most of it.
+		b.Attempt.Move.Reverser = slices.MaxFunc(r.Best.Areas, func(a, o *area) int { return cmp.Compare(a.Residual, o.Residual) }).Index
 	}
 	inside := func(t int) bool { return from <= t && t < until }
 	for t := range r.Coupling.Periods {
@@ -48,7 +52,7 @@ func startMove(b *branch) {
 			splice(inside, relaxed.Curve.ExportsMW, a.Latest.ExportsMW),
 			splice(inside, relaxed.Curve.Multipliers, a.Curve.Multipliers),
 		}
-		a.Penalty, a.Firmness = relaxed.Penalty, relaxed.Firmness
+		a.Penalty, a.Firmness, a.Pinned = relaxed.Penalty, relaxed.Firmness, a.Pinned && a.StandIn
 		b.Market.rescale(a, func(t int) float64 {
 			if inside(t) {
 				return 1
@@ -89,5 +93,13 @@ func splice(inside func(t int) bool, within, without table.Table) table.Table {
 // outdone reports whether the gap of a move, or of a first attempt that others have overtaken, is already wider
 // than the best agreement's. To fix more units and to close the mismatch will hardly make it narrower.
 func outdone(b *branch) bool {
-	return (b.Attempt.Move != nil || b.Attempt.Number == 0 && b.run.Best != nil && !b.run.Best.Held) && b.Market.gap() > b.run.Settings.Improve.Cutoff*b.run.Best.Score
+	if b.Market.some(func(a *area) bool { return a.Sketched && a.Unproven }) { // Nothing limits what that area may gain.
+		return false
+	}
+	return (b.Attempt.Move != nil || b.Attempt.Number == 0 && b.run.Best != nil && !b.run.Best.Held) && b.Market.gap() > b.run.cutoff()
+}
+
+// cutoff is a little above the best agreement's score, which may be negative if the gap has no bound.
+func (r *Run) cutoff() float64 {
+	return r.Best.Score + (r.Settings.Improve.Cutoff-1)*math.Abs(r.Best.Score)
 }

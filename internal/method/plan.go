@@ -48,6 +48,7 @@ func startPlanning(b *branch) stage {
 	calls, distance := &b.run.SlowCalls, b.Market.estimatedGap(standIn)
 	calls.Setback, calls.Distance = calls.Count > 1 && distance >= calls.Distance && !plansAreNear(b), distance
 	b.Market.noteStreaks()
+	b.Market.notePeakTrade()
 	calls.Count++
 	return &planning{Blind: b.Market.every(func(a *area) bool { return !a.Known || len(a.Ends) == 0 })}
 }
@@ -90,6 +91,7 @@ func (m *market) planTask(a *area) *pb.Task {
 func (*planning) learn(b *branch, a *area, task *pb.Task, answer *pb.Answer) {
 	m, earlier := b.Market, a.Latest
 	m.record(a, answer)
+	b.run.noteStops(a, a.Latest.ExportsMW, false)
 	p := &plan{
 		ExportsMW: a.Latest.ExportsMW, Shortfall: a.Shortfall, Residual: a.Residual, State: a.State, BoundState: a.State,
 		Confirmed: answer.GetStatus() == pb.Answer_STATUS_SOLVED, Bounded: answer.GetBounded() && !a.meshed() && !a.IntegerOnly,
@@ -265,11 +267,14 @@ func (m *market) learnByRounds(a *area, earlier, asked point, calls int) {
 // replans reports whether an engine plans in each round of an attempt's fix stage, because the same targets would only lead it
 // to the same plan. Dear calls are spent on that only if no area is quick.
 func (b *branch) replans(a *area) bool {
-	return b.Attempt.Number > 0 && a.IntegerOnly && (!b.run.Budget.dearToCall(a.Index) || b.run.Budget.lastRound() == 0)
+	return b.Attempt.Number > 0 && a.IntegerOnly && !a.Sketched && (!b.run.Budget.dearToCall(a.Index) || b.run.Budget.lastRound() == 0)
 }
 
 // noGapBound says why the best agreement's gap is only an estimate, or returns "" if it is proven.
 func (r *Run) noGapBound() string {
+	if math.IsInf(r.Best.Score, 1) { // See priceWithoutTwins.
+		return "the twins that found its flows are only approximate"
+	}
 	names := r.namesOf(func(i int) bool { return r.Equilibrium.Market.Areas[i].Unproven })
 	if len(names) == 0 {
 		return ""

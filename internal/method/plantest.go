@@ -22,14 +22,21 @@ func plansAreNear(b *branch) bool {
 	if most := r.Settings.Price.MostLeniency; leniency > most || r.Budget.hurried() && m.some(integerOnly) {
 		leniency = most
 	}
-	return m.estimatedGap(standIn) <= leniency*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance &&
-		m.lastingLack(r.SlowCalls.Count, leniency) <= leniency*s.BalanceTolerance*m.valueTraded()
+	near := m.estimatedGap(standIn) <= leniency*r.toleratedLoss(m) && m.relativeDualResidual() <= leniency*s.DualTolerance
+	return (near || r.plansKeepSwinging(m)) && m.lastingLack(r.SlowCalls.Count, leniency) <= leniency*s.BalanceTolerance*m.pricingScale()
+}
+
+// plansKeepSwinging reports whether engines have had so many calls that no price balances their whole units. Pricing has then done all
+// that it can once no lack lasts, and the quick areas must fit their own units to one of those plans. That takes a search: see converged.
+func (r *Run) plansKeepSwinging(m *market) bool {
+	return r.SlowCalls.Count >= r.Settings.IntegerOnly.SwingingCalls && m.some(integerOnly) &&
+		m.some(func(a *area) bool { return called(a) && a.Ties > 0 && !r.isHeld(a.Index) })
 }
 
 // toleratedLoss is a share of the value traded, with scarce hours at their own prices. But whole units leave a loss at any prices, however little is
 // traded, and most in scarce hours.
 func (r *Run) toleratedLoss(m *market) float64 {
-	share, lumps, traded := 1.0, 0.0, m.valueTraded()
+	share, lumps, traded := 1.0, 0.0, m.pricingScale()
 	if m.some(func(a *area) bool { return a.ByRounds }) {
 		share = admmStep // They move only that much of the way in a call.
 	}

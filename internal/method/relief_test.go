@@ -9,7 +9,7 @@ func TestWithNoTimeForImprovingOnlyReliefDelaysTheFirstAgreement(t *testing.T) {
 			settings.Improve.MostTime = 0
 			grid, fleets := day.study(seed)
 			m, late := day.trial(t, Problem{Grid: grid, Settings: settings}, fleets), false
-			m.watch = func() { late = late || m.run.canPublish() && !m.in(is[*appraising]) && !m.run.relieving() }
+			m.watch = func() { late = late || m.run.hasAgreement() && !m.in(is[*appraising]) && !m.run.relieving() }
 			if m.playUntilDeadline(); late {
 				t.Errorf("with seed %d the run called an area although it had an agreement", seed)
 			}
@@ -21,7 +21,7 @@ func TestWithNoTimeForImprovingOnlyReliefDelaysTheFirstAgreement(t *testing.T) {
 func TestAReliefThatIsNotAnsweredEndsInItsOwnTime(t *testing.T) {
 	for seed := range uint64(600) {
 		grid, fleets := slowScarceDay.study(seed)
-		m, relieving := slowScarceDay.trial(t, Problem{Grid: grid}, fleets), false
+		m, relieving := slowScarceDay.trial(t, Problem{Grid: grid}, fleets).withoutImproving(), false
 		m.answers = func(Call) bool {
 			relieving = relieving || m.main().Attempt.Relieved && m.run.Best != nil
 			return !relieving

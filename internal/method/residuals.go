@@ -17,19 +17,29 @@ func (m *market) valuation(multiplier float64) float64 {
 	return table.Clamp(math.Abs(multiplier), 1/factor*m.TypicalPrice, factor*m.TypicalPrice)
 }
 
-// valueTraded is the value of the exports, and a tenth of that of any price spikes. It takes areas that hardly trade to use
-// a share of their ties.
+// valueTraded is the value of the exports, and a tenth of that of any price spikes. It takes areas that hardly trade to
+// exchange a few MW, however large their ties are.
 func (m *market) valueTraded() float64 {
-	const shareUnderLimits = 0.2 // Shared limits shrink the trade, but not the costs that it stands for.
-	capacityMW, share, value := 1.0, m.settings.Price.LeastTradedShare, m.valueOfExports()
-	capacityMW += m.sum(func(a *area) float64 { return a.CapacityMW })
-	if len(m.coupling.Limits) > 0 {
-		share = shareUnderLimits
-	}
+	value := m.valueOfExports()
 	if !m.short() {
 		value += m.valueOfSpikes() / m.settings.Price.ValuationRange
 	}
-	return max(value, share*capacityMW*float64(m.coupling.Periods)*m.TypicalPrice/2)
+	return max(value, m.sum(m.leastTradeMW)*float64(m.coupling.Periods)*m.TypicalPrice/2)
+}
+
+// pricingScale is what pricing's tolerances are shares of. Whole plans jump by a unit's size however little is traded in the
+// end, so beside them it is at least a share of the trade that those jumps have shown.
+func (m *market) pricingScale() float64 {
+	return max(m.valueTraded(), m.settings.SlowAreas.PeakShare*m.PeakTradeMW*m.TypicalPrice)
+}
+
+func (m *market) notePeakTrade() {
+	offeredMW := m.sumOverPeriods(func(a *area, t int) float64 { return math.Abs(a.Latest.ExportsMW[:a.Ties].Net(t)) / 2 })
+	m.PeakTradeMW = max(m.PeakTradeMW, offeredMW)
+}
+
+func (m *market) leastTradeMW(a *area) float64 {
+	return min(m.settings.Price.LeastTradeMW, m.settings.Price.LeastTradedShare*max(a.CapacityMW, 1))
 }
 
 // valueOfExports prices the areas' net exports, so flows round a loop do not count.

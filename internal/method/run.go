@@ -32,8 +32,10 @@ type Run struct {
 	Equilibrium *equilibrium
 	SlowCalls   slowCalls
 	// Attempts counts the times that the fix stage has been entered.
-	// LastGainAt is that count when an agreement was last clearly the best so far.
-	Attempts, LastGainAt int
+	Attempts int
+	Search   search
+	// Stops are by area: see consult.go.
+	Stops []stops
 	// NoOffer marks the areas that have declined to make an offer.
 	NoOffer  []bool
 	Surveyed bool
@@ -62,7 +64,8 @@ func New(problem Problem) *Run {
 		Settings: settings, Names: grid.GetAreas(), Coupling: coupling.New(grid, problem.FromPeriod, problem.Base...),
 		FromPeriod: problem.FromPeriod, PastMW: table.Zeros(len(grid.GetTies()), problem.FromPeriod),
 		Budget: &budget{Paces: make([]pace, len(grid.GetAreas()))}, Solves: make([]uint32, len(grid.GetAreas())),
-		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())), Rises: make([]float64, len(grid.GetAreas())),
+		NoOffer: make([]bool, len(grid.GetAreas())), Twins: make([]twin, len(grid.GetAreas())), Stops: make([]stops, len(grid.GetAreas())),
+		Rises: make([]float64, len(grid.GetAreas())),
 	}
 	for k, tie := range r.Coupling.RealTies() {
 		copy(r.PastMW[k], tie.FlowIn(problem.Base))
@@ -122,10 +125,10 @@ func (r *Run) advance() {
 }
 
 // mustEnd reports whether the run has failed, or must make do with the agreement that it has. The base
-// version's flows do not count as one that it has found.
+// version's flows do not count as one that it has found, nor does the twins' unless the user's time is over.
 func (r *Run) mustEnd(b *branch) bool {
-	return r.Failure != nil || b.Stage != nil && !is[*appraising](b.Stage) && r.canPublish() && !r.relieving() &&
-		(r.Budget.mustPublish() || !r.Best.Held && r.Budget.improvedLongEnough() && (!r.Best.ByTwins || r.Budget.userTimeEndsIn(0)))
+	return r.Failure != nil || b.Stage != nil && !is[*appraising](b.Stage) && r.timeIsUp() && !r.relieving() &&
+		(r.Budget.mustPublish() || !r.Best.Held && (!r.Best.ByTwins || r.Budget.userTimeEndsIn(0)))
 }
 
 // StatesInUse names the states of an area that the run may come back to, however old they are.
@@ -179,6 +182,7 @@ func (r *Run) startOver() {
 	m.forgetStates()
 	main := &branch{Market: m, Round: r.Round}
 	r.Branches, r.Equilibrium, r.Best, r.Attempts, r.SlowCalls, r.Repricing = []*branch{main}, nil, nil, 0, slowCalls{}, false
+	r.Search = search{}
 	r.link()
 	main.follow(started)
 }

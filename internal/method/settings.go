@@ -38,7 +38,8 @@ type Settings struct {
 		Softening         float64   `is:"0.5"`      // of the weights after a failed test, since the flows agree on wrong prices
 		TestPause         int       `is:"3"`        // rounds before the next test, and one more for each that has failed
 		ValuationRange    float64   `is:"10"`       // about the typical price, so that neither a scarce period nor a free one decides a test
-		LeastTradedShare  float64   `is:"0.05"`     // of their ties that idle areas are taken to use, or no test could pass
+		LeastTradeMW      float64   `is:"5"`        // that an idle area is taken to trade, or no test could pass
+		LeastTradedShare  float64   `is:"0.05"`     // of its ties, if that is less
 		MostLeniency      float64   `is:"4"`        // by which any tolerance widens when calls are dear or time is short
 		SamePrice         float64   `is:"1e-6"`     // the share by which an area's equal prices may differ
 		ZoneSpreads       []float64 `is:"[0.01,0]"` // within which ties that meet get one price for a bound; each failed test tries the next
@@ -88,23 +89,46 @@ type Settings struct {
 		WideGap   float64 `is:"5e-3"` // is good enough
 		// So is this amount. It is off, since no default would suit every currency, and its gain was not measured. Give it with
 		// --good-enough-gap to end a search that is not worth its time where little is traded: see journal/unusual-days.md.
-		GoodEnoughMoney float64       `is:"0"`
-		SideAttempts    int           `is:"5"`    // beside the main one, on spare workers
-		Patience        float64       `is:"12"`   // fruitless attempts for each multiple of the good-enough gap
-		MostFailures    int           `is:"400"`  // and in all
-		WorthwhileGain  float64       `is:"0.01"` // of the best gap, below which an attempt is fruitless
-		MostTime        time.Duration `is:"-1ns"` // after which a run publishes the agreement that it has; if negative, the next four decide
-		UsualTime       time.Duration `is:"2m"`
-		UsualShare      float64       `is:"0.25"` // of the run's time, if that is less
-		UsualRounds     int           `is:"85"`   // after the first agreement, if those take longer
-		MostShare       float64       `is:"0.57"` // of the run's time
-		ShortestWindow  float64       `is:"0.15"` // horizons that a move decides afresh
-		LongestWindow   float64       `is:"2.5"`
-		ReverseShare    float64       `is:"0.6"`  // of the moves, in which an area reverses a decision
-		KeptStiffness   float64       `is:"10"`   // of the weights outside the window, where no unit can respond
-		MostRepricing   int           `is:"10"`   // rounds after a move's rung
-		Cutoff          float64       `is:"1.05"` // best gaps, at which it is given up
-		MismatchPrices  float64       `is:"100"`  // typical prices that a MW of mismatch counts for between agreements
+		GoodEnoughMoney  float64       `is:"0"`
+		StandardGap      float64       `is:"5e-3"` // is WideGap for what later runs inherit, whatever this one's user has set
+		GrossGap         float64       `is:"0.1"`  // has not converged until an attempt has tried to better it
+		DoubtfulAttempts int           `is:"24"`   // in a row must gain nothing before such a gap, or a price spike, is believed
+		SideAttempts     int           `is:"5"`    // beside the main one, on spare workers
+		Patience         float64       `is:"12"`   // fruitless attempts for each multiple of the good-enough gap
+		MostFailures     int           `is:"400"`  // and in all
+		WorthwhileGain   float64       `is:"0.01"` // of the best gap, below which an attempt is fruitless
+		MostTime         time.Duration `is:"-1ns"` // after which a run publishes the agreement that it has; if negative, the next four decide
+		UsualTime        time.Duration `is:"2m"`
+		UsualShare       float64       `is:"0.25"` // of the run's time, if that is less
+		UsualRounds      int           `is:"85"`   // after the first agreement, if those take longer
+		MostShare        float64       `is:"0.57"` // of the run's time
+		ShortestWindow   float64       `is:"0.15"` // horizons that a move decides afresh
+		LongestWindow    float64       `is:"2.5"`
+		ReverseShare     float64       `is:"0.6"`  // of the moves, in which an area reverses a decision
+		KeptStiffness    float64       `is:"10"`   // of the weights outside the window, where no unit can respond
+		MostRepricing    int           `is:"10"`   // rounds after a move's rung
+		Cutoff           float64       `is:"1.05"` // best gaps, at which it is given up
+		MismatchPrices   float64       `is:"100"`  // typical prices that a MW of mismatch counts for between agreements
+	}
+
+	// Consult is for the attempts in which slow areas and engines decide again. Sizes are multiples of the largest net export. See journal/when-to-stop.md.
+	Consult struct {
+		MostTries      int     `is:"3"`   // at one move
+		Premium        float64 `is:"5"`   // usual prices, for a MW off target
+		ForcingPremium float64 `is:"100"` // on the wrong side of it, of an area that is to reverse a decision
+		MostBreaching  float64 `is:"0.8"` // the chance that a wall is turned round, where the others press hard on it
+		PricedShare    float64 `is:"0.5"` // of the sketches, which pass through the answer to the converged prices
+		WalledShare    float64 `is:"0.8"` // of them, which begin with the walls that the run has met
+		Stiffness      float64 `is:"1"`   // typical prices over that export, which every weight is at least
+		MostRepricing  int     `is:"3"`   // rounds after a rung
+		LeastReach     float64 `is:"0.5"` // over which a sketch's price doubles
+		MostReach      float64 `is:"20"`
+		ReverseShare   float64 `is:"0.4"`  // of the moves, in which such an area is to reverse a decision
+		LeastJump      float64 `is:"0.15"` // away from its plan, for that
+		MostJump       float64 `is:"1.5"`
+		LeastBreach    float64 `is:"0.02"` // beyond a wall that is turned round
+		MostBreach     float64 `is:"0.5"`
+		RetryShare     float64 `is:"0.3"` // of the attempts, which may turn a wall that has withstood that before
 	}
 
 	// Offers is for trading in turns. See journal/offers.md.
@@ -154,6 +178,7 @@ type Settings struct {
 		RestShare      float64       `is:"0.2"`  // of the stand-ins' estimated gap, within which the others are at rest
 		MostStaleness  int           `is:"20"`   // rounds between two calls
 		MostDistance   float64       `is:"2e-3"` // the stopping test on that gap
+		PeakShare      float64       `is:"0.25"` // of the largest trade that the areas have offered, which pricing's tests count at least
 		StrainShare    float64       `is:"0.01"` // that an area must lose by closing a mismatch, to be relieved
 		FirstSoftening float64       `is:"0.5"`  // of the first terms, since the area may have far to go
 		SteepestShare  float64       `is:"0.02"` // of tie capacity, within which no stand-in's price doubles
@@ -175,6 +200,7 @@ type Settings struct {
 		MostLumps        float64 `is:"0.01"` // that the stopping test allows for whole units
 		DualTolerance    float64 `is:"0.04"` // of the usual price: the test on the mean dual residual
 		BalanceTolerance float64 `is:"5e-4"` // the test on the primal residual of a period whose lack lasts
+		SwingingCalls    int     `is:"40"`   // after which plans that only swing about their targets will never settle
 		StrictCalls      float64 `is:"5"`    // before those tolerances widen
 	}
 

@@ -23,7 +23,7 @@ func startSettling(b *branch) stage {
 func worthSettlingAgain(b *branch) bool {
 	r := b.run
 	// Offers know nothing of an area's network, so their flows are settled too, if they come near to being the best.
-	if b.Attempt.Traded && b.Market.refinedGap() > r.Settings.Improve.Cutoff*r.Best.Score+r.goodEnoughGap() {
+	if b.Attempt.Traded && b.Market.refinedGap() > r.cutoff()+r.goodEnoughGap() {
 		return false
 	}
 	lost := b.Market.gap() > (1+r.Settings.Improve.WorthwhileGain)*b.Market.with(b.Attempt.Fixed).optimalityResidual()

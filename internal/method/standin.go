@@ -160,7 +160,7 @@ func pinned(a *area) bool { return a.Pinned && (a.Confirmed || a.Plan == nil && 
 // turnedSlow reports whether an area that is called in every round has been slow twice running, and should rather be
 // asked for a plan. That throws an attempt away, so it is done once in a run.
 func turnedSlow(b *branch) bool {
-	return !b.run.SlowCalls.Interrupted && b.Market.some(func(a *area) bool { return called(a) && b.run.Budget.slow(a.Index) })
+	return !b.run.SlowCalls.Interrupted && b.Market.some(func(a *area) bool { return called(a) && !a.Sketched && b.run.Budget.slow(a.Index) })
 }
 
 func interruptAttempt(b *branch) stage {

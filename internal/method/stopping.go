@@ -32,21 +32,21 @@ func (t *stoppingTest) equilibrium(m *market) *equilibrium {
 // flowsMeet is the first half.
 func (p *pricing) flowsMeet(b *branch) bool {
 	m := b.Market
-	return m.primalResidual() <= m.settings.Price.MismatchTolerance*p.leniency(b)*m.valueTraded()
+	return m.primalResidual() <= m.settings.Price.MismatchTolerance*p.leniency(b)*m.pricingScale()
 }
 
 // converged is the second half, once the areas have proven their bounds. A slow area's residual is that
 // of its integral plan, which says nothing of the prices. It counts by its distance instead.
 func (p *pricing) converged(b *branch) bool {
 	m, leniency := b.Market, p.leniency(b)
-	residual := m.distance() / 2
+	residual := m.distance()/2 + m.limitsResidual()
 	for _, a := range m.chosen(called) {
 		residual += max(a.Residual-a.forgoneRent(), 0)
 	}
 	if m.some(standIn) { // To fail may cost a slow call.
 		leniency = m.settings.Price.MostLeniency
 	}
-	return residual <= m.settings.Price.ResidualTolerance*leniency*m.valueTraded()
+	return residual <= m.settings.Price.ResidualTolerance*leniency*m.pricingScale()
 }
 
 // onlyTheBoundIsLoose is the classical test on both residuals (Boyd et al. 2011, section 3.3), for a run whose areas
@@ -59,10 +59,22 @@ func (p *pricing) onlyTheBoundIsLoose(b *branch) bool {
 		if a.StandIn || i >= a.Ties && !m.steers(a) {
 			return 0
 		}
-		return math.Abs(a.offPrice(i, t)) * max(math.Abs(a.Terms.ExportsMW[i][t]), s.LeastTradedShare*a.CapacityMW/float64(a.Ties))
+		return math.Abs(a.offPrice(i, t)) * max(math.Abs(a.Terms.ExportsMW[i][t]), m.leastTradeMW(a)/float64(a.Ties))
 	})
-	tolerance := s.ResidualTolerance * leniency * m.valueTraded()
-	return p.FailedTests >= s.TestsForABound && offPrices+m.distance()/2 <= tolerance
+	tolerance := s.ResidualTolerance * leniency * m.pricingScale()
+	return p.FailedTests >= s.TestsForABound && offPrices+m.distance()/2+m.limitsResidual() <= tolerance
+}
+
+// limitsResidual is the shared limits' part of the gap: the value of the room that the flows leave under those that have a price, and
+// of any excess. Where ramps bind, a clearing takes only a step toward those prices, and no area's residual shows what is left.
+func (m *market) limitsResidual() (value float64) {
+	prices := m.coupling.LimitPrices(m.RampRents)
+	for l, excessesMW := range m.coupling.ExcessesMW(m.FlowsMW) {
+		for t, mw := range excessesMW {
+			value += max(-mw*prices[l][t], mw*m.valuation(prices[l][t]))
+		}
+	}
+	return value
 }
 
 // forgoneRent is the part of an area's residual that says nothing of the prices. Its bound is proven at
@@ -83,7 +95,7 @@ func (p *pricing) worthTesting(b *branch) bool {
 }
 
 func (p *pricing) looksConverged(b *branch) bool {
-	return b.Market.estimatedGap(called) <= b.run.Settings.Price.EstimateTolerance*math.Pow(p.leniency(b), 2)*b.Market.valueTraded()
+	return b.Market.estimatedGap(called) <= b.run.Settings.Price.EstimateTolerance*math.Pow(p.leniency(b), 2)*b.Market.pricingScale()
 }
 
 // leniency widens the tolerances when calls are dear, and more when time is short or ties are many. It also grows with the
@@ -152,15 +164,17 @@ func pricesHaveConverged(b *branch) bool {
 	return b.run.Equilibrium != nil && b.run.Equilibrium.Converged
 }
 
-// tempered returns an area's latest multipliers, kept within a few times their usual size.
-func (b *branch) tempered(a *area) table.Table {
+func (b *branch) tempered(a *area) table.Table { return b.temper(a, a.Latest.Multipliers) }
+
+// temper keeps an area's multipliers within a few times their usual size.
+func (b *branch) temper(a *area, multipliers table.Table) table.Table {
 	e, most := b.run.Equilibrium, b.run.Settings.Fix.TemperedPrices
 	if b.Market.steers(a) {
 		most = b.run.Settings.Kirchhoff.TemperedPrices
 	}
-	return a.Latest.Multipliers.Map(func(i, t int) float64 {
+	return multipliers.Map(func(i, t int) float64 {
 		limit := most * (e.Market.TypicalPrice + math.Abs(e.Prices[a.Ends[i].Tie][t]))
-		return table.Clamp(a.Latest.Multipliers[i][t], -limit, limit)
+		return table.Clamp(multipliers[i][t], -limit, limit)
 	})
 }
 

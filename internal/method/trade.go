@@ -36,7 +36,7 @@ func startTrading(b *branch) stage {
 	random := rand.New(rand.NewPCG(uint64(b.Attempt.Number), 1))
 	next := &trading{OfferedMW: make([]table.Table, len(best.Areas))}
 	from, until := 0, r.Coupling.Periods
-	switch failures := b.Attempt.Number - r.LastGainAt; {
+	switch failures := b.Attempt.Number - r.Search.LastGainAt; {
 	case failures < len(traders):
 		// Even if nothing changes in the first of these, the offers may clear at cheaper flows.
 		next.Order, next.Futile = []int{traders[failures].Index}, failures > 0

@@ -26,8 +26,8 @@ func tradingTrial(t *testing.T) *trial {
 func TestTheSearchEndsSoonOnceEveryAreaHasTradedInVain(t *testing.T) {
 	m := tradingTrial(t)
 	m.run.Settings.Offers.FailuresAnArea = DefaultSettings().Offers.FailuresAnArea
-	if m.version(); m.run.Attempts-m.run.LastGainAt > 100 || !m.run.gapIsWide() {
-		t.Errorf("it made %d attempts, and the last gain came in attempt %d", m.run.Attempts, m.run.LastGainAt)
+	if m.version(); m.run.Attempts-m.run.Search.LastGainAt > 100 || !m.run.gapIsWide() {
+		t.Errorf("it made %d attempts, and the last gain came in attempt %d", m.run.Attempts, m.run.Search.LastGainAt)
 	}
 }
 
@@ -42,8 +42,8 @@ func TestEveryAreaTakesATurnAloneAfterTheLastGain(t *testing.T) {
 	}
 	m.version()
 	for i, name := range m.run.Names {
-		if alone[i] < m.run.LastGainAt {
-			t.Errorf("%s was last alone in attempt %d, before the gain in %d", name, alone[i], m.run.LastGainAt)
+		if alone[i] < m.run.Search.LastGainAt {
+			t.Errorf("%s was last alone in attempt %d, before the gain in %d", name, alone[i], m.run.Search.LastGainAt)
 		}
 	}
 }

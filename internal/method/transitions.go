@@ -83,7 +83,6 @@ var transitions = []transition{
 	{confirms, finished, keptCheaply, endRun},
 	{confirms, finished, holding, negotiate},
 	{confirms, finished, firmTargetsWereDear, priceWithoutTwins},
-	{confirms, finished, onlyTwins, endRun},
 	{confirms, finished, worthSettlingAgain, startSettlingAgain},
 	{confirms, finished, goodEnough, endRun},
 	{confirms, finished, worthAnotherAttempt, startMoreAttempts},

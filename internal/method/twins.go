@@ -28,9 +28,8 @@ type twin struct {
 }
 
 const (
-	// As shares of the value traded: the regret at which an approximate twin is doubted, and the proven gap at which firm
-	// targets may have been dear. Whole units alone cause a regret of over 1% on a scarce day.
-	mostRegret, mostFirmGap = 0.02, 0.04
+	// The share of the value traded at which an approximate twin is doubted. Whole units alone cause a regret of over 1% on a scarce day.
+	mostRegret = 0.02
 	// A run without twins takes about so many calls.
 	callsWithoutTwins = 12
 )
@@ -119,19 +118,19 @@ func (r *Run) forgetTwins() {
 	r.dropTwins()
 }
 
-// firmTargetsWereDear reports whether the engines may find a much cheaper agreement by themselves, as in small areas.
+// firmTargetsWereDear reports whether the engines may find a much cheaper agreement without their approximate twins, as in small
+// areas. A relaxation's prices are right, so beside those the engines are only consulted: see consult.go.
 func firmTargetsWereDear(b *branch) bool {
-	r, most, doubted := b.run, mostFirmGap, slices.ContainsFunc(b.run.Twins, twin.approximate)
+	r, most := b.run, mostRegret
 	needed := callsWithoutTwins * slices.MaxFunc(r.Twins, func(s, t twin) int { return cmp.Compare(s.Call, t.Call) }).Call
 	if needed < r.Settings.SlowAreas.LongCall {
 		most = 0
-	} else if doubted {
-		most = mostRegret
 	}
-	return b.isMain() && r.usesTwins() && !goodEnough(b) && !r.within(r.Best.GapBound, most) && !r.Budget.userTimeEndsIn(needed) && needed < r.Budget.spare()
+	dear := r.openGap() > r.goodEnoughGap() && !r.within(r.Best.GapBound, most)
+	return b.isMain() && slices.ContainsFunc(r.Twins, twin.approximate) && dear && !r.Budget.userTimeEndsIn(needed) && needed < r.Budget.spare()
 }
 
-// onlyTwins reports whether no area has units to fix, so that every attempt would be the same.
+// onlyTwins reports whether no area has units to fix until it confirms.
 func onlyTwins(b *branch) bool {
 	return b.run.usesTwins() && b.Market.every(func(a *area) bool { return b.run.twinned(a) || b.run.isHeld(a.Index) })
 }

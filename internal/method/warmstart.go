@@ -23,6 +23,8 @@ type warmStart struct {
 	Areas               []warmArea
 	// Narrowed says that tighter bounds made its gap good enough.
 	Narrowed bool
+	// Searched says that AttainedGap is from a full search. An earlier release did not record that.
+	Searched bool
 	// ForcedMW is empty in a version of an earlier release. See forcedMW.
 	ForcedMW []float64
 }
@@ -50,12 +52,12 @@ type inheritance struct {
 	Warm bool
 	// Prices are the multipliers at which the base proved its bound, if the run is warm.
 	Prices table.Table
-	// AttainedGap is the base's gap bound over so many periods, or zero if it could not look for a better one.
+	// AttainedGap is the base's gap bound over so many periods, or zero if that says nothing of its flows.
 	AttainedGap     float64
 	AttainedPeriods int
-	// Narrowed and ForcedMW are as in the warm start, the latter over the open periods.
-	Narrowed bool
-	ForcedMW []float64
+	// Searched, Narrowed and ForcedMW are as in the warm start, the last over the open periods.
+	Searched, Narrowed bool
+	ForcedMW           []float64
 	// FlowsMW are the base's flows, or nil if they break today's limits or have loops that can now go.
 	FlowsMW table.Table
 	// Tried says that its plans have been checked, and Fell that one no longer stands. Held says that the areas have since tried new plans
@@ -67,6 +69,7 @@ func (r *Run) warmStart() []byte {
 	e := r.Equilibrium
 	warm := warmStart{FromPeriod: r.FromPeriod, Periods: r.Coupling.Periods, TypicalPrice: e.Market.TypicalPrice}
 	warm.AttainedGap, warm.AttainedPeriods = r.attainedGap()
+	warm.Searched = r.Attempts == 0 && r.Base.Searched || r.Attempts > 0 && r.searchedFully()
 	// Ramps from a past that this run has only kept force nothing on a run that opens those periods again.
 	warm.ForcedMW, warm.Narrowed = r.forcedMW(r.FromPeriod == 0), r.Best != nil && r.Best.Unavoidable > 0 && !r.gapIsWide()
 	if len(r.HeldAreas) > 0 { // Frozen flows are not forced ones, which the area's return would give up.
@@ -99,7 +102,7 @@ func (r *Run) attainedGap() (gap float64, periods int) {
 		return 0, r.Coupling.Periods
 	case r.Equilibrium.Market.some(integerOnly): // Their plans may be that far from their best unseen.
 		return min(r.LeastGap, r.Equilibrium.SlowGap+r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded) + r.toleratedLoss(r.Equilibrium.Market), r.Coupling.Periods
-	case r.Budget.late() || r.Equilibrium.Market.some(standIn):
+	case r.Equilibrium.Market.some(standIn):
 		return min(r.LeastGap, r.Settings.Improve.NarrowGap*r.Equilibrium.ValueTraded), r.Coupling.Periods
 	default:
 		return r.LeastGap, r.Coupling.Periods
@@ -154,7 +157,7 @@ func (r *Run) inherit(problem Problem, m *market) {
 		return
 	}
 	r.Base.Warm, r.Base.Prices, r.Base.Narrowed, m.TypicalPrice = true, prices, warm.Narrowed, warm.TypicalPrice
-	r.Base.AttainedGap, r.Base.AttainedPeriods = warm.AttainedGap, cmp.Or(warm.AttainedPeriods, warm.Periods)
+	r.Base.AttainedGap, r.Base.AttainedPeriods, r.Base.Searched = warm.AttainedGap, cmp.Or(warm.AttainedPeriods, warm.Periods), warm.Searched
 	for i, a := range m.Areas {
 		low, high := m.openingWeight(a)/r.Settings.Warm.WeightRange, m.openingWeight(a)*r.Settings.Warm.WeightRange
 		a.Curve, a.Latest, a.Known = curves[i], curves[i], true

@@ -6,6 +6,7 @@ import shutil
 import sys
 import traceback
 from collections import Counter
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -14,18 +15,22 @@ from tieline.area.engines.solver_choice import load_solver
 
 from bench.main_job import add_checker_option
 from bench.rehearsal import build_negotiator
-from tests.differential.trial import FAULTS, trial
+from tests.differential.costs import cost_trial, linear_trial
+from tests.differential.trial import Finding, trial
+from tests.differential.verdict import HARMLESS, faults_among
+
+Trial = Callable[[int, Path, Path], Iterator[Finding]]
 
 
-def play(folder: Path, negotiator: Path, checker: str | None, seed: int) -> Counter[str]:
+def play(folder: Path, negotiator: Path, trials: list[Trial], seed: int) -> Counter[str]:
     folder /= f"seed-{seed}"
     try:
-        findings = dict(found := list(trial(seed, folder, negotiator, checker)))
+        found = [finding for one in trials for finding in one(seed, folder, negotiator)]
     except Exception:
-        findings = dict(found := [("failure", traceback.format_exc())])
-    notable = findings.keys() - {"published", "proved"}
-    for kind in notable:
-        print(f"seed {seed}: {kind}: {findings[kind]}", flush=True)
+        found = [("failure", traceback.format_exc())]
+    notable = [(kind, text) for kind, text in found if kind not in HARMLESS]
+    for kind, text in notable:
+        print(f"seed {seed}: {kind}: {text}", flush=True)
     if not notable:
         shutil.rmtree(folder)
     return Counter(["studies", *(kind for kind, _ in found)])
@@ -36,17 +41,26 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="where each study with a finding is kept")
     parser.add_argument("--seeds", default="0:1000", help="FIRST:END, or a list with commas")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    kinds = "features", "costs", "linear"
+    parser.add_argument("--trials", nargs="+", choices=kinds, default=kinds)
     add_checker_option(parser)
     options = parser.parse_args()
     first, _, end = options.seeds.partition(":")
     seeds = range(int(first), int(end)) if end else [int(seed) for seed in first.split(",")]
     (folder := options.folder.absolute()).mkdir(parents=True, exist_ok=True)
-    one = partial(play, folder, build_negotiator(folder), options.checker)
+    trials: dict[str, Trial] = {
+        "features": partial(trial, checker=options.checker),
+        "costs": cost_trial,
+        "linear": linear_trial,
+    }
+    one = partial(play, folder, build_negotiator(folder), [trials[name] for name in options.trials])
     load_solver("default")  # once, for all the processes that are forked from this one
     with ProcessPoolExecutor(options.jobs) as pool:
         total = sum(pool.map(one, seeds), Counter[str]())
     print(", ".join(f"{name}: {count}" for name, count in sorted(total.items())))
-    return int(not FAULTS.isdisjoint(total))
+    if faults := faults_among(total):
+        print(f"failed for: {', '.join(sorted(faults))}")
+    return int(bool(faults))
 
 
 sys.exit(main())

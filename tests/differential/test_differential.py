@@ -1,4 +1,5 @@
 import json
+from collections import Counter
 
 import pytest
 from tieline.study import Result, load_study
@@ -8,7 +9,8 @@ from tieline.study.grid_file import parse_grid
 from bench.rehearsal import Setting, build_negotiator, rehearse
 from tests.differential.shadow_prices import wrong_shadow_prices
 from tests.differential.studies import Draw
-from tests.differential.trial import FAULTS, trial
+from tests.differential.trial import trial
+from tests.differential.verdict import FAULTS, faults_among
 
 
 @pytest.fixture(scope="module")
@@ -22,6 +24,21 @@ def test_a_tiny_study_with_every_feature_agrees_with_a_central_solve(seed, tmp_p
     findings = dict(trial(seed, tmp_path, negotiator))
     assert findings
     assert FAULTS.isdisjoint(findings), findings
+    assert "unfinished" not in findings, findings
+
+
+@pytest.mark.parametrize(
+    ("kind", "count", "fails"),
+    [
+        ("unfinished", 1, False),
+        ("unfinished", 2, True),
+        ("dear", 10, False),
+        ("dear", 11, True),
+        ("needless shedding", 1, True),
+    ],
+)
+def test_the_check_fails_above_each_rate(kind, count, fails):
+    assert bool(faults_among(Counter({"published": 998, "costed": 998, kind: count}))) == fails
 
 
 @pytest.mark.parametrize(

@@ -21,9 +21,6 @@ from bench.rehearsal import Rehearsal, Setting, rehearse
 from tests.differential.shadow_prices import wrong_shadow_prices
 from tests.differential.studies import Draw
 
-# Agreement is not promised where units are whole, so "unfinished" and "unproved" are no faults.
-FAULTS = {"invalid result", "wrong price", "false bound", "false proof", "failure"}
-
 Finding = tuple[str, str]  # its kind, and what was seen
 
 
@@ -52,7 +49,7 @@ def trial(
 
 def _judge(study: Study, setting: Setting, run: Rehearsal) -> Iterator[Finding]:
     first, base = setting.from_period, setting.base.result if setting.base else None
-    least = _central_cost(study, first, base)
+    least = central_cost(study, first, base)
     if not run.result:
         reason = run.reason or ""
         if "no agreement exists" in reason or "no schedule" in reason:
@@ -74,7 +71,7 @@ def _judge(study: Study, setting: Setting, run: Rehearsal) -> Iterator[Finding]:
             yield "false bound", f"{run.gap_bound:.6g}, but {least:.8g} is {excess:.6g} cheaper"
 
 
-def _central_cost(study: Study, first: int, base: Result | None) -> float | None:
+def central_cost(study: Study, first: int = 0, base: Result | None = None) -> float | None:
     """The least cost of the open periods, or None if there is no schedule."""
 
     def inputs(area: str) -> AreaInputs:

@@ -58,7 +58,7 @@ def spoil(folder, change):
 def test_relaxations_need_one_call_and_prove_the_gap(negotiator, folder, options):
     least = least_cost(negotiator, folder)
     add_twins(folder, "relaxation", seed=1)
-    run, cost = play(negotiator, load_study(folder), **options)
+    run, cost = play(negotiator, load_study(folder), improve_for_s=0, **options)
     assert run.seconds < 2 * CALL_S
     assert cost - run.gap_bound <= least
     assert cost < 1.002 * least
@@ -69,9 +69,10 @@ def test_relaxations_need_one_call_and_prove_the_gap(negotiator, folder, options
     assert later.seconds < 3 * CALL_S
     assert later.gap_bound is not None
 
-    same, _ = play(negotiator, load_study(folder), base=run, **options)
+    searched, _ = play(negotiator, load_study(folder), base=run, **options)
+    same, _ = play(negotiator, load_study(folder), base=searched, **options)
     assert same.seconds < CALL_S
-    assert same.result.flows_mw == run.result.flows_mw
+    assert same.result.flows_mw == searched.result.flows_mw
 
 
 @pytest.mark.parametrize("slow", [1, 2])

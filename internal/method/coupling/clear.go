@@ -47,6 +47,7 @@ func (c *Coupling) Clear(curves []Curve, startMW, startRents table.Table) (flows
 		h.startRamps(startMW, startRents)
 		h.followRamps()
 		h.pin(1, c.LimitPrices(h.rents()))
+		h.enforceLimits()
 	}
 	return h.flowsMW(), h.rents()
 }

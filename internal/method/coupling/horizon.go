@@ -136,6 +136,24 @@ func (h *horizon) followRamps() {
 	}
 }
 
+// enforceLimits takes the steps again under ever stiffer weights, while the flows are far beyond a limit. A limit's price moves
+// by the weight times the excess, so under the soft weights of flat costs it would take thousands of clearings to arrive.
+func (h *horizon) enforceLimits() {
+	const farShare, growth, mostTries = 0.01, 10, 6
+	for range mostTries {
+		if flowsMW := h.flowsMW(); !h.passesLimits(flowsMW, max(farShare*flowsMW.Largest(), keptMW)) {
+			return
+		}
+		for _, tie := range h.ramped {
+			floats.Scale(growth, tie.weights)
+			floats.Scale(1.0/growth, tie.pullsMW)
+		}
+		h.draw()
+		h.followRamps()
+		h.pin(1, h.LimitPrices(h.rents()))
+	}
+}
+
 // follow is a tie's half of a step, and returns its size.
 func (h *horizon) follow(tie rampedTie) (sizeMW float64) {
 	wantedMW := tie.pullsMW

@@ -36,11 +36,18 @@ func (l *Leader) settingsFor(r *run) *method.Settings {
 	return settings
 }
 
+// withheld is for the reason of a run that misses its deadline although it has an agreement.
+func withheld(negotiation Negotiation) string {
+	if n, can := negotiation.(interface{ Withholds() bool }); can && n.Withholds() {
+		return ", while trying to better a schedule that may be far too dear (--improve-for 0s would have published it)"
+	}
+	return ""
+}
+
 // stateGap has a proposal say what is known of its agreement's distance from the central optimum.
 func stateGap(proposal *records.Proposal, agreement *method.Agreement) {
+	proposal.GapBound, proposal.WideGap = agreement.GapBound, agreement.WideGap
 	if proposal.NoGapBound = agreement.NoGapBound; proposal.NoGapBound != "" {
-		proposal.GapBound, proposal.WideGap = math.Inf(1), false
-	} else {
-		proposal.GapBound, proposal.WideGap = agreement.GapBound, agreement.WideGap
+		proposal.GapBound = math.Inf(1)
 	}
 }

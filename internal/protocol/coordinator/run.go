@@ -286,7 +286,7 @@ func (l *Leader) advance(r *run) {
 		l.refuseForMismatch(r)
 	}
 	if r.phase != refusing && !l.timeOfDay().Before(r.Deadline.AsTime()) {
-		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress, r.stuck))
+		r.refuse(pb.Run_REFUSAL_DEADLINE, missedDeadline(r.progress, withheld(r.negotiation), r.stuck))
 	}
 	switch r.phase {
 	case refusing:
@@ -349,7 +349,7 @@ func (r *run) total(current *pb.Progress) *pb.Progress {
 // cut off before an area's operator sees the reason.
 const WaitingForClause = ", waiting for "
 
-func missedDeadline(progress *pb.Progress, stuck string) string {
+func missedDeadline(progress *pb.Progress, withheld, stuck string) string {
 	if progress.GetStage() == pb.Progress_STAGE_QUEUED {
 		return "the deadline passed while the run was queued"
 	}
@@ -358,6 +358,7 @@ func missedDeadline(progress *pb.Progress, stuck string) string {
 	if progress.GetRound() > 1 || progress.GetMismatchMw() > 0 { // It is not known until the first round has ended.
 		reason += fmt.Sprintf(", with a mismatch of %.2f MW", progress.GetMismatchMw())
 	}
+	reason += withheld
 	if waiting := progress.GetWaitingFor(); len(waiting) > 0 {
 		reason += WaitingForClause + strings.Join(waiting, ", ")
 		if stuck != "" {

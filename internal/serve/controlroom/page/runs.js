@@ -65,7 +65,7 @@ function runView(run) {
     ${run.absent ? html`<p class="caution">Absent, at the flows of their standing votes: ${run.absent.join(", ")}.</p>` : nothing}
     ${Number.isFinite(run.frozenGapBound) ? html`<p class="muted">With those flows as they are, the gap is at most ${whole(Math.ceil(run.frozenGapBound))}.</p>` : nothing}
     ${run.noGapBound ? html`<p class="caution">There is no gap bound, because ${run.noGapBound}.</p>` : nothing}
-    ${run.wideGap ? html`<p class="caution">The gap bound is wider than the good-enough gap, so a cheaper schedule may exist.</p>` : nothing}
+    ${run.wideGap && !run.noGapBound ? html`<p class="caution">The gap bound is wider than the good-enough gap, so a cheaper schedule may exist.</p>` : nothing}
     ${history.length > 1 ? html`<line-chart .chart=${convergence(history)}></line-chart>` : nothing}
     ${run.outcome ? nothing : waitingFor(run)}
     ${(run.refusal ? [] : run.warnings)?.map((warning) => html`<p class="caution">${sentence(warning)}.</p>`)}

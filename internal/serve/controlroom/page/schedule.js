@@ -87,7 +87,7 @@ function heading(scene) {
     <span class="tag ${standing === "in force" ? "" : "aside"}">${standing}</span>
     ${run.version && run.request?.scenario ? html`<span class="tag">scenario ${run.request.scenario}</span>` : nothing}
     ${frozenAreas(run, 1).map((text) => html`<span class="tag caution">${text}</span>`)}
-    ${run.wideGap ? html`<span class="tag caution">wide gap</span>` : nothing}
+    ${run.wideGap && !run.noGapBound ? html`<span class="tag caution">wide gap</span>` : nothing}
     ${run.noGapBound ? html`<span class="tag caution">no gap bound</span>` : nothing}
     <span class="muted summary">${summary(scene)}</span>
     ${state.shown || state.compared ? backButton() : nothing}`;

@@ -198,7 +198,7 @@ class BuiltinEngine:
             node = relieve(
                 diver, self._diver(lenient, task.seed, search_s), node, task.margin_periods
             )
-        if (missed := _worth_a_search(diver, node, task)).any():
+        if (missed := _worth_a_search(diver, node, task) | task.afresh).any():
             search = _search_large_network if diver.has_large_network else _search
             node = search(diver, node, missed, task)
         return replace(self._optimum(terms, node.solution), timed_out=not diver.left_s)

@@ -77,6 +77,9 @@ class State:
         """How far the latest answer is from the area's best one at the bound's multipliers."""
         return self.value() - self.bound
 
+    def guesses_bound(self) -> bool:
+        return False
+
 
 def _read_npy(buffer: io.BytesIO) -> Any:
     """Like np.load, which spends nearly all its time on headers that are the same in every call."""

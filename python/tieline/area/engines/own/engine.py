@@ -151,7 +151,7 @@ class OwnEngine:
             on = self._decide(terms, self._model.nothing_fixed()) > 0
             answer = self._solve(terms, on.astype(np.int8))
         off_mw, ties = np.abs(answer.exports_mw - terms.targets_mw), len(self._model.ties)
-        missed = off_mw[:ties].sum(axis=0) > NOISE_MW
+        missed = (off_mw[:ties].sum(axis=0) > NOISE_MW) | task.afresh
         missed |= (off_mw[ties:] > DEFAULT_SETTINGS.market_flow_miss_mw).any(axis=0)
         if self.decisions and missed.any():
             fixings = fixed_except(on, to_release(missed, task.margin_periods))

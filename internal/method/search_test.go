@@ -1,0 +1,86 @@
+package method
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func (m *trial) withoutImproving() *trial {
+	m.run.Settings.Improve.MostTime = 0
+	return m
+}
+
+// silentOnceAgreed has the areas answer nothing after the first agreement, so that no attempt can end.
+func (m *trial) silentOnceAgreed() *trial {
+	m.answers = func(Call) bool { return m.run.Best == nil }
+	return m
+}
+
+// In a wasteful trial 30,000 are traded, so a loss of 10,000 is gross, and one of 1,000 only wide.
+func TestAGrossGapIsNotPublishedUntilAnAttemptToBetterItHasEnded(t *testing.T) {
+	for name, c := range map[string]struct {
+		loss      float64
+		usersTime time.Duration
+		published bool
+	}{
+		"gross":                            {1e4, -1, false},
+		"only wide":                        {1e3, -1, true},
+		"the user has allowed no time":     {1e4, 0, true},
+		"the user has allowed a minute":    {1e4, time.Minute, true},
+		"the deadline precedes their time": {1e4, time.Hour, false},
+	} {
+		m := wasteful(t, 3).silentOnceAgreed()
+		m.traders["east"].lumpLoss, m.run.Settings.Improve.MostTime = c.loss, c.usersTime
+		if agreement, _ := m.playUntilDeadline(); (agreement != nil) != c.published || m.run.Withholds() == c.published {
+			t.Errorf("%s: published is %v", name, agreement != nil)
+		}
+	}
+}
+
+func TestAGrossGapThatNoAttemptBettersIsPublishedAsSoonAsNothingIsLeftToTry(t *testing.T) {
+	m := wasteful(t, math.MaxUint32)
+	if agreement := m.version(); !agreement.WideGap || m.now >= m.run.Settings.Improve.UsualTime {
+		t.Errorf("wide is %v after %v", agreement.WideGap, m.now)
+	}
+}
+
+func TestARunThatHasTimeForFewRoundsStillBettersAGrossGap(t *testing.T) {
+	m := wasteful(t, 3)
+	for _, area := range m.traders {
+		area.takes = each(trialDeadline / 50)
+	}
+	if gap := m.version().GapBound; gap > 1000 {
+		t.Errorf("the gap is %g", gap)
+	}
+}
+
+func TestASearchThatWasCutShortSetsNoStandardForLaterRuns(t *testing.T) {
+	for name, hurry := range map[string]func(*Settings){
+		"no time":       func(s *Settings) { s.Improve.MostTime = 0 },
+		"a lenient gap": func(s *Settings) { s.Improve.WideGap = 1 },
+	} {
+		first := wasteful(t, 3)
+		hurry(first.run.Settings)
+		m := wasteful(t, 3).withStandingPlans().follow(first.version())
+		m.traders["east"].planLoss = 1e4
+		if m.version(); m.traders["east"].calls("price") == 0 {
+			t.Errorf("after a run with %s, the next keeps a gap of %g without a search", name, m.run.Best.GapBound)
+		}
+	}
+}
+
+func TestAFullSearchIsNotRepeatedOnUnchangedData(t *testing.T) {
+	m := wasteful(t, math.MaxUint32).withStandingPlans().follow(wasteful(t, math.MaxUint32).version())
+	m.traders["east"].planLoss = 1e4
+	if m.version(); m.traders["east"].calls("price") > 0 {
+		t.Error("it looked for other flows")
+	}
+}
+
+func TestAGapWithoutABoundIsNeverTakenForNarrow(t *testing.T) {
+	m := engineTrial(t, 0, "east")
+	if agreement := m.version(); !agreement.WideGap || m.run.Attempts < 2 {
+		t.Errorf("wide is %v after %d attempts", agreement.WideGap, m.run.Attempts)
+	}
+}

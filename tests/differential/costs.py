@@ -1,0 +1,125 @@
+"""Runs with default options, whose costs are judged against a central solve."""
+
+import json
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+from tieline.area.validator.findings import TOLERANCE_MW
+from tieline.reference.audit import audit
+from tieline.study import Study, load_study
+
+from bench.rehearsal import Rehearsal, Setting, rehearse
+from tests.differential.lumpy import LumpyDraw
+from tests.differential.trial import Finding, central_cost
+
+KINDS = "quick", "slow", "engine", "twin"
+QUICK_CALL_S = 0.25
+CALLS_S = {"quick": [QUICK_CALL_S], "slow": [4.0, 40.0]}
+DEAR_SHARE = 0.05  # of the optimum
+SHED_MW = 0.5  # by so much the ends of a tie may differ
+# Of the value traded, as the manual has them.
+KEPT_SHARE, GOOD_ENOUGH_SHARE = 0.002, 0.005
+
+
+def cost_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]:
+    """A quarter of the seeds have each kind of area, and a third of those are scarce."""
+    draw = LumpyDraw(seed, scarce=_is_scarce(seed))
+    setting, study = _setting(seed, draw, negotiator), _written(draw, folder / "lumpy")
+    run, least = rehearse(study, setting), central_cost(study)
+    if least is None:
+        return
+    if (cost := _cost(study, run)) is None:
+        yield "invalid result" if run.result else "unfinished", f"{run.reason}, lumpy"
+        return
+    yield "published", ""
+    yield "costed", ""
+    seen = f"{KINDS[seed % len(KINDS)]}, {cost / least - 1:.1%} too dear after {run.seconds:.0f} s"
+    if cost > (1 + DEAR_SHARE) * least:
+        yield "dear" if run.wide_gap else "dear without a flag", seen
+    if run.gap_bound is not None and cost - least > run.gap_bound + 1e-6 * least + 0.01:
+        yield "false bound", seen
+    if _shed_mw(run) > SHED_MW:
+        for area in draw.areas.values():
+            del area["shedding_price"]
+        served = central_cost(_written(draw, folder / "served"))
+        if served is not None and served <= (1 + 1e-6) * least:
+            yield "needless shedding", f"{_shed_mw(run):.1f} MW, {seen}"
+
+
+def linear_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]:
+    """Neither an earlier version nor a limit that never binds may make a run much dearer."""
+    draw = LumpyDraw(seed, scarce=_is_scarce(seed), linear=True)
+    setting = _setting(seed, draw, negotiator)
+    loose = draw.grid["ties"][draw.pick(*draw.grid["ties"])]
+    loose["limit_mw"] = sum(max(area["demand"]) for area in draw.areas.values()) * 1.5
+    base = rehearse(_written(draw, folder / "base"), setting)
+    draw.revise(0)
+    study = _written(draw, folder / "revised")
+    cold, warm = (rehearse(study, replace(setting, base=earlier)) for earlier in (None, base))
+    loose["limit_mw"] *= 100
+    widened = _written(draw, folder / "widened")
+    wide = rehearse(widened, setting)
+    for run in base, cold, warm, wide:
+        yield "published" if run.result else "unfinished", f"{run.reason}, linear"
+    if (reference := _cost(study, cold)) is None:
+        return
+    kept_share = KEPT_SHARE if KINDS[seed % len(KINDS)] != "slow" else GOOD_ENOUGH_SHARE
+    for kind, cost, share in [
+        ("dearer when warm", _cost(study, warm), kept_share),
+        ("dearer under a wider limit", _cost(widened, wide), GOOD_ENOUGH_SHARE),
+    ]:
+        traded, leeway = _value_traded(study, cold)
+        if cost is not None and cost - reference > share * traded + leeway:
+            yield kind, f"{KINDS[seed % len(KINDS)]}, by {cost - reference:.0f} of {traded:.0f}"
+
+
+def _is_scarce(seed: int) -> bool:
+    return seed // len(KINDS) % 3 == 0
+
+
+def _setting(seed: int, draw: LumpyDraw, negotiator: Path) -> Setting:
+    kind, chosen = KINDS[seed % len(KINDS)], draw.pick(*draw.areas)
+    call_s = draw.pick(*CALLS_S.get(kind, [0.5, 4, 40]))
+    return Setting(
+        negotiator,
+        floor=lambda area, _: call_s if area == chosen else QUICK_CALL_S,
+        floors_only=True,
+        bids_only=(chosen,) if kind in ("engine", "twin") else (),
+        twins=(chosen,) if kind == "twin" else (),
+    )
+
+
+def _written(draw: LumpyDraw, folder: Path) -> Study:
+    draw.write(folder)
+    return load_study(folder)
+
+
+def _cost(study: Study, run: Rehearsal) -> float | None:
+    """None unless the run has a valid result."""
+    verdict = audit(study, run.result, 0, None) if run.result else None
+    return verdict.cost if verdict and not verdict.violations else None
+
+
+def _shed_mw(run: Rehearsal) -> float:
+    assert run.result
+    plans = map(json.loads, run.result.plan_json.values())
+    return float(sum(sum(plan.get("shed_mw") or []) for plan in plans))
+
+
+def _value_traded(study: Study, run: Rehearsal) -> tuple[float, float]:
+    """The net exports at their border prices, and what a plan gains by leaning on its tolerance."""
+    assert run.result
+    assert run.prices
+    traded = 0.0
+    for area in study.areas:
+        ties = {
+            name: tie
+            for name, tie in study.grid.ties.items()
+            if area in (tie.from_area, tie.to_area)
+        }
+        flows_mw = {name: np.array(run.result.flows_mw[name]) for name in ties}
+        net_mw = sum(mw if ties[name].from_area == area else -mw for name, mw in flows_mw.items())
+        traded += np.nansum(np.abs(net_mw * np.mean([run.prices[name] for name in ties], 0))) / 2
+    return traded, float(TOLERANCE_MW * np.nansum(np.abs(list(run.prices.values()))))
