@@ -42,11 +42,9 @@ func ConsiderFolder(ctx context.Context, s store.Store, area string, load *folde
 	}
 	for _, name := range load.Scenarios(request.Scenarios, append(names, "")) {
 		path, source, current := PathOf(name), sources[name], newest(inForce, name)
-		part := folder.Part{Path: path, Source: folder.SumOf(source), InForce: folder.SumOf(current)}
-		if name == "" {
-			part.Edits = folder.EditsOf(current, source)
-		}
-		due, err := load.Consider(part)
+		due, err := load.Consider(folder.Part{
+			Path: path, Source: folder.SumOf(source), InForce: folder.SumOf(current), Documents: folder.DocumentsOf(source, current),
+		})
 		if err != nil {
 			return f, err
 		}

@@ -60,7 +60,7 @@ func (d Frontend) considerFolder(ctx context.Context, load *folder.Load, request
 		source, inForce := asLoaded(request.Grid), asLoaded(grid)
 		due, err := load.Consider(folder.Part{
 			Path: folder.Grid, Source: folder.SumOf(source), InForce: folder.SumOf(inForce), Alike: proto.Equal(gistOf(source), gistOf(inForce)),
-			Edits: folder.EditsOf(gistOf(inForce), gistOf(source)),
+			Documents: folder.DocumentsOf(source, inForce),
 		})
 		if err != nil {
 			return nil, err
@@ -77,7 +77,7 @@ func (d Frontend) considerFolder(ctx context.Context, load *folder.Load, request
 		if !load.Concerns(folder.Scenario(name)) {
 			continue
 		}
-		next, err := d.considerScenario(ctx, load, name, request.Scenarios[name], grid)
+		next, err := d.considerScenario(ctx, load, name, request, grid)
 		if err != nil {
 			return nil, err
 		}
@@ -87,16 +87,16 @@ func (d Frontend) considerFolder(ctx context.Context, load *folder.Load, request
 }
 
 func (d Frontend) considerScenario(
-	ctx context.Context, load *folder.Load, name string, files *pb.LoadFolderRequest_Scenario, grid *pb.Grid,
+	ctx context.Context, load *folder.Load, name string, request *pb.LoadFolderRequest, grid *pb.Grid,
 ) (*partChange, error) {
 	var source, inForce *pb.GridPatch
-	if files != nil {
+	if files := request.Scenarios[name]; files != nil {
 		source = cmp.Or(files.GridPatch, &pb.GridPatch{})
 	}
 	if err := store.Read(ctx, d.Ledger.Store, store.One(scenarioPrefix+name, &inForce)); err != nil {
 		return nil, err
 	}
-	part := folder.Part{Path: folder.Scenario(name), Source: folder.SumOf(source), InForce: folder.SumOf(inForce)}
+	part := folder.Part{Path: folder.Scenario(name), Source: folder.SumOf(source), InForce: folder.SumOf(inForce), Documents: folder.DocumentsOf(source, inForce)}
 	part.Alike = !bytes.Equal(part.Source, part.InForce) && sameEffect(grid, source, inForce)
 	due, err := load.Consider(part)
 	if err != nil || !due {
@@ -107,8 +107,18 @@ func (d Frontend) considerScenario(
 	}
 	if err = checkScenarioName(name); err == nil && grid != nil {
 		_, err = patched(grid, name, source)
+		err = cmp.Or(checkSameDay(name, source, request.Grid, grid), err)
 	}
 	return &partChange{part.Source, func(d Frontend) error { return d.LoadScenario(ctx, name, source) }}, err
+}
+
+// checkSameDay rejects a patch whose lists count from the start of its folder's grid, if the one in force has another.
+func checkSameDay(name string, patch *pb.GridPatch, inFolder, inForce *pb.Grid) error {
+	if inFolder == nil || patch.Start != nil || !hasLists(patch) || proto.Equal(inFolder.Start, inForce.Start) {
+		return nil
+	}
+	return machine.InputErrorf("scenarios/%s/grid.json: start: is %s in the folder's grid.json, but %s in the grid in force, "+
+		"so the patch is for another day: bring both files up to date", name, startText(inFolder.Start), startText(inForce.Start))
 }
 
 // sameEffect reports whether there are two patches, and they make the same of a grid.

@@ -38,23 +38,25 @@ func TestAPatchWithoutARecordGivesWayOnlyToOneOfTheSameEffect(t *testing.T) {
 
 func TestANewFolderDoesNotDropTheTieThatAnotherHasAdded(t *testing.T) {
 	d := Frontend{Ledger: publish.Ledger{Store: storetest.Memory{}}}
-	load := func(folder string, limits map[string]float64) error {
+	load := func(folder string, limits map[string]float64, lineage ...string) error {
 		grid := &pb.Grid{Periods: 1, PeriodMinutes: 60, Areas: []string{"a", "b"}}
 		for name, mw := range limits {
 			grid.Ties = append(grid.Ties, &pb.Tie{
 				Name: name, FromArea: "a", ToArea: "b", Kind: pb.Tie_KIND_AC, LimitMw: []float64{mw}, ReverseLimitMw: []float64{mw},
 			})
 		}
-		_, err := d.LoadFolder(t.Context(), &pb.LoadFolderRequest{Folder: folder, Loader: "party", Grid: grid, Parts: []string{"grid.json"}})
+		_, err := d.LoadFolder(t.Context(), &pb.LoadFolderRequest{
+			Folder: folder, Loader: "party", Grid: grid, Parts: []string{"grid.json"}, Lineage: lineage, Id: folder,
+		})
 		return err
 	}
-	if err := errors.Join(load("first", map[string]float64{"t": 1}), load("ann", map[string]float64{"t": 1, "u": 1})); err != nil {
+	if err := errors.Join(load("first", map[string]float64{"t": 1}), load("ann", map[string]float64{"t": 1, "u": 1}, "first")); err != nil {
 		t.Fatal(err)
 	}
-	if load("ben", map[string]float64{"t": 2}) == nil {
+	if load("ben", map[string]float64{"t": 2}, "first") == nil {
 		t.Error("a copy from before the tie was loaded")
 	}
-	if err := load("ben", map[string]float64{"t": 2, "u": 1}); err != nil {
+	if err := load("ben", map[string]float64{"t": 2, "u": 1}, "first", "ann"); err != nil {
 		t.Error(err)
 	}
 }

@@ -3,7 +3,7 @@ package folder
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -18,24 +18,20 @@ import (
 )
 
 const (
-	folderPrefix = "folder/"
-	latestKey    = "latest-loads"
-
-	// A folder that has been forgotten is judged like a fresh copy.
-	foldersKept = 200
-	sourcesKept = 100
 	// MostScenarios bounds the records, and a group's list of accepted ties.
 	MostScenarios = 1000
 
 	maxNameBytes = 5000
+	maxIDBytes   = 64
+	mostIDs      = 1000
+	fieldsNamed  = 10
 )
 
 // Load is one call's work on a group. It must be made within once.Do, which stops it if the group changes meanwhile.
 type Load struct {
 	request *pb.LoadFolderRequest
-	name    string
-	folders []string
-	own     *records.FolderLoads
+	who     person
+	lineage *lineage
 	latest  *records.LatestLoads
 	parts   map[string]Part
 }
@@ -47,14 +43,17 @@ func Begin(ctx context.Context, s store.Store, request *pb.LoadFolderRequest) (*
 		return nil, machine.InputErrorf("folder and loader: must both be named, in at most %d bytes", maxNameBytes)
 	case len(request.Scenarios) > MostScenarios:
 		return nil, machine.InputErrorf("scenarios: must be at most %d, not %d", MostScenarios, len(request.Scenarios))
+	case len(request.Lineage) > mostIDs, len(request.Id) > maxIDBytes,
+		slices.ContainsFunc(request.Lineage, func(id string) bool { return id == "" || len(id) > maxIDBytes }):
+		return nil, machine.InputErrorf("lineage and id: must name at most %d earlier loads, and each load in 1 to %d bytes", mostIDs, maxIDBytes)
 	}
-	l := &Load{
-		request: request, name: hex.EncodeToString(Sum([]byte(request.Folder))),
-		own: &records.FolderLoads{}, latest: &records.LatestLoads{}, parts: map[string]Part{},
+	l := &Load{request: request, who: personOf(ctx, request), latest: &records.LatestLoads{}, parts: map[string]Part{}}
+	err := store.Read(ctx, s, store.One(latestKey, &l.latest))
+	if err == nil {
+		l.lineage, err = trace(ctx, s, request, l.latest)
 	}
-	err := store.Read(ctx, s, store.Names(folderPrefix, &l.folders), store.One(folderPrefix+l.name, &l.own), store.One(latestKey, &l.latest))
-	if len(request.Parts) == 0 {
-		request.FirstLoad = !slices.Contains(l.folders, l.name)
+	if err == nil && (len(request.Parts) == 0 || l.lineage.base == nil) {
+		request.FirstLoad = l.lineage.base == nil
 	}
 	return l, err
 }
@@ -67,7 +66,7 @@ func (l *Load) Concerns(path string) bool {
 // Scenarios returns the sorted names of those in the folder, in its last load, and in `inForce`.
 func (l *Load) Scenarios(inFolder map[string]*pb.LoadFolderRequest_Scenario, inForce []string) []string {
 	names := slices.AppendSeq(slices.Clone(inForce), maps.Keys(inFolder))
-	for path := range l.own.Parts {
+	for path := range l.lineage.base.GetParts() {
 		if rest, found := strings.CutPrefix(path, Scenario("")); found {
 			name, _, _ := strings.Cut(rest, "/")
 			names = append(names, name)
@@ -85,14 +84,16 @@ func (l *Load) Consider(part Part) (bool, error) {
 	l.parts[part.Path] = part
 	verdict := l.verdict(part)
 	if verdict == conflict && len(l.request.Parts) > 0 {
-		return false, machine.InputErrorf("%s: has just been changed by another command, so nothing of it was loaded", part.Path)
+		return false, machine.InputErrorf("%s: has been changed by another command, so nothing of it was loaded: %s", part.Path, l.difference(part))
 	}
 	return changes(verdict), nil
 }
 
 func (l *Load) verdict(part Part) Verdict {
-	return judge(part, l.own.Parts[part.Path], l.latest.Parts[part.Path], l.request)
+	return judge(part, l.own(part), l.latest.Parts[part.Path], l.request, l.who)
 }
+
+func (l *Load) own(part Part) *records.FolderLoads_Load { return l.lineage.base.GetParts()[part.Path] }
 
 func changes(verdict Verdict) bool { return verdict == add || verdict == replace || verdict == remove }
 
@@ -100,21 +101,50 @@ func changes(verdict Verdict) bool { return verdict == add || verdict == replace
 func (l *Load) Report() *pb.LoadFolderResponse {
 	response := &pb.LoadFolderResponse{FirstLoad: l.request.FirstLoad}
 	for _, path := range slices.Sorted(maps.Keys(l.parts)) {
-		part, own, latest := l.parts[path], l.own.Parts[path], l.latest.Parts[path]
-		line := &pb.LoadFolderResponse_Part{Path: path, Verdict: l.verdict(part), Foreign: !bytes.Equal(part.InForce, own.GetResult())}
-		if bytes.Equal(part.InForce, latest.GetResult()) {
-			line.LoadedFrom = latest.GetFolder()
+		part, latest := l.parts[path], l.latest.Parts[path]
+		line := &pb.LoadFolderResponse_Part{Path: path, Verdict: l.verdict(part), Foreign: part.InForce != nil}
+		if latest != nil && bytes.Equal(part.InForce, latest.Result) {
+			line.LoadedFrom = latest.Folder
+			line.Foreign = !l.who.made(latest) || !bytes.Equal(part.InForce, l.own(part).GetResult())
+		}
+		if line.Verdict == conflict {
+			line.Difference = l.difference(part)
+		}
+		if path == l.request.Show {
+			_, line.InForceJson = part.Documents()
 		}
 		nextOwn, nextLatest := l.after(part, part.InForce)
-		line.Settled = !changes(line.Verdict) && proto.Equal(own, nextOwn) && proto.Equal(latest, nextLatest)
+		line.Settled = !changes(line.Verdict) && proto.Equal(l.own(part), nextOwn) && proto.Equal(latest, nextLatest) &&
+			(path != Grid || l.lineage.isRecorded()) // Every folder has a grid, so to load that records the folder.
 		response.Parts = append(response.Parts, line)
 	}
 	return response
 }
 
+// difference says what is at stake in a conflict.
+func (l *Load) difference(part Part) string {
+	switch {
+	case part.InForce == nil:
+		return "it has been deleted, and the folder would bring it back"
+	case part.Source == nil:
+		return "the folder would delete it"
+	}
+	fields, text := part.Documents.differingFields(), "the folder's differs in "
+	if goesBack(part, l.latest.Parts[part.Path], l.who) {
+		text = "the folder's is one that has since been replaced, and differs in "
+	}
+	if len(fields) == 0 {
+		return text + "how it is written"
+	}
+	if more := len(fields) - fieldsNamed; more > 0 {
+		fields = append(fields[:fieldsNamed], fmt.Sprintf("and %d more", more))
+	}
+	return text + strings.Join(fields, ", ")
+}
+
 // after returns a part's records once it has been dealt with, and the group holds `result`. Either may be nil.
 func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *records.LatestLoads_Load) {
-	own, latest, verdict := l.own.Parts[part.Path], l.latest.Parts[part.Path], l.verdict(part)
+	own, latest, verdict := l.own(part), l.latest.Parts[part.Path], l.verdict(part)
 	switch {
 	case verdict == keep && part.Source == nil:
 		return nil, latest
@@ -122,21 +152,15 @@ func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *reco
 		return &records.FolderLoads_Load{Source: part.Source, Result: latest.Result}, latest
 	case verdict == keep: // The folder's next edit must not pass for one of what is in force.
 		return &records.FolderLoads_Load{Source: part.Source, Result: part.Source}, latest
+	case verdict == remove:
+		return nil, extended(latest, part, nil, l.request.Folder, l.who)
 	case part.Source == nil:
-		return nil, nil
+		return nil, latest
 	case verdict == same && bytes.Equal(part.Source, own.GetSource()) && bytes.Equal(result, own.GetResult()):
 		return own, latest
 	}
 	if !isLatest(part, latest) || !bytes.Equal(result, latest.Result) {
-		earlier, values := latest.GetSources(), latest.GetValues()
-		if latest == nil && part.InForce != nil { // It may have had any number of contents.
-			earlier = []Digest{{}}
-		}
-		latest = &records.LatestLoads_Load{
-			Sources: append(slices.Clone(earlier[max(0, len(earlier)+1-sourcesKept):]), part.Source),
-			Result:  result, Folder: l.request.Folder, Loader: l.request.Loader,
-		}
-		noteEdits(latest, part.edits(), values)
+		latest = extended(latest, part, result, l.request.Folder, l.who)
 	}
 	return &records.FolderLoads_Load{Source: part.Source, Result: result}, latest
 }
@@ -145,7 +169,7 @@ func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *reco
 func (l *Load) Record(ctx context.Context, results map[string]Digest) (change store.Change) {
 	own := &records.FolderLoads{Parts: map[string]*records.FolderLoads_Load{}}
 	latest := &records.LatestLoads{Parts: map[string]*records.LatestLoads_Load{}}
-	maps.Copy(own.Parts, l.own.Parts)
+	maps.Copy(own.Parts, l.lineage.base.GetParts())
 	maps.Copy(latest.Parts, l.latest.Parts)
 	for _, path := range slices.Sorted(maps.Keys(l.parts)) {
 		result, changed := results[path]
@@ -158,9 +182,8 @@ func (l *Load) Record(ctx context.Context, results map[string]Digest) (change st
 	}
 	maps.DeleteFunc(own.Parts, func(_ string, load *records.FolderLoads_Load) bool { return load == nil })
 	maps.DeleteFunc(latest.Parts, func(_ string, load *records.LatestLoads_Load) bool { return load == nil })
-	if !proto.Equal(own, l.own) {
-		change.PutRecent(folderPrefix, l.folders, foldersKept, l.name, store.Record("", own).Value)
-	}
+	forgetOldDeletions(latest.Parts)
+	l.lineage.record(&change, own.Parts)
 	if !proto.Equal(latest, l.latest) {
 		change.Put = append(change.Put, store.Record(latestKey, latest))
 	}

@@ -1,8 +1,8 @@
-// Package folder decides what loading a study's folder does to a group, by one rule: a part is loaded if it has
-// changed in the folder since that folder was last loaded, and has not changed at the group.
+// Package folder decides what loading a study's folder does to a group, by one rule: a load replaces only what its
+// folder is known to descend from.
 //
-// The group keeps the record of each folder, in the same write as the change. So the record is right after an
-// interrupted load, a restore or a new store, and the folder may be read-only. See journal/loading-a-folder.md.
+// A folder names its earlier loads, and the group records what each of them had, in the same write as the change. So
+// the evidence is right after an interrupted load, a restore or a new store. See journal/what-a-folder-descends-from.md.
 package folder
 
 import (
@@ -60,19 +60,11 @@ type Part struct {
 	// Alike says that the two differ at most in how they are written, so that to load the source undoes
 	// nothing. That settles a part which no folder is recorded to have loaded.
 	Alike bool
-	// Edits lists the fields in which the source differs. It is nil for a scenario's parts, which are too many to remember in such detail.
-	Edits func() []Edit
+	Documents Documents
 }
 
-func (p Part) edits() []Edit {
-	if p.Edits == nil || p.InForce == nil {
-		return nil
-	}
-	return p.Edits()
-}
-
-// judge gives a part's verdict. `own` is this folder's last load of it, and `latest` that of any folder.
-func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads_Load, request *pb.LoadFolderRequest) Verdict {
+// judge gives a part's verdict. `own` is the last load of it that the folder descends from, and `latest` that of any folder.
+func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads_Load, request *pb.LoadFolderRequest, who person) Verdict {
 	load := replace
 	if part.InForce == nil {
 		load = add
@@ -90,7 +82,7 @@ func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads
 		return same
 	case bytes.Equal(part.Source, own.GetSource()), isLatest(part, latest):
 		return keep
-	case part.Alike && latest == nil, bytes.Equal(part.InForce, own.GetResult()), own == nil && succeeds(part, latest, request):
+	case part.Alike && latest == nil, descends(part, own, latest, request) && !goesBack(part, latest, who):
 		return load
 	case covers(request.Keep, part.Path):
 		return keep
@@ -98,24 +90,10 @@ func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads
 	return conflict
 }
 
-// isLatest reports whether some copy of the folder has loaded this very part, and none has loaded another since.
-func isLatest(part Part, latest *records.LatestLoads_Load) bool {
-	sources := latest.GetSources()
-	return len(sources) > 0 && bytes.Equal(part.Source, sources[len(sources)-1])
-}
-
-// succeeds reports whether a part that this folder has never loaded may take the place of another folder's.
-// Nothing says what it was copied from. It must be new, not take back the latest load, and either come from the same
-// loader, such as in a folder for each day, or be a file that every copy has and that has only ever had one content.
-func succeeds(part Part, latest *records.LatestLoads_Load, request *pb.LoadFolderRequest) bool {
-	if latest == nil || has(latest.Sources, part.Source) || !bytes.Equal(part.InForce, latest.Result) || takesBack(part.edits(), latest) {
-		return false
-	}
-	sameLoader := latest.Loader == request.Loader
-	if strings.HasPrefix(part.Path, Scenario("")) {
-		return sameLoader && request.FirstLoad
-	}
-	return sameLoader || len(latest.Sources) == 1
+// descends reports whether the folder is known to descend from what is in force. Every folder does if the group never
+// had the part, but one of unknown descent may be older than its deletion.
+func descends(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads_Load, request *pb.LoadFolderRequest) bool {
+	return bytes.Equal(part.InForce, own.GetResult()) && (own != nil || latest == nil || !request.FirstLoad)
 }
 
 func covers(paths []string, part string) bool {

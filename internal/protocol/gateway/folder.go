@@ -39,7 +39,7 @@ func LoadFolder(ctx context.Context, s store.Store, area string, request *pb.Loa
 				err = f.considerPatches(ctx, s, request.Scenarios)
 			}
 		}
-		return func() error { return f.write(ctx, s) }, err
+		return func() error { return f.write(ctx, s, request.AreaGzip) }, err
 	})
 }
 
@@ -68,8 +68,10 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 		return err
 	}
 	// A load keeps the recorded outages, so they are no change that it could undo.
+	source = withoutRecorded(source)
 	part := folder.Part{
-		Path: f.file, Source: digestOf(source), InForce: digestOf(held.file, recorded), Edits: folder.EditsOfJSON(held.file, source, recorded, stated),
+		Path: f.file, Source: digestOf(source), InForce: digestOf(held.file, recorded),
+		Documents: func() ([]byte, []byte) { return source, withoutRecorded(held.file) },
 	}
 	due, err := f.load.Consider(part)
 	if err != nil || !due {
@@ -104,7 +106,8 @@ func (f *folderChange) considerPatches(ctx context.Context, s store.Store, scena
 		if err != nil {
 			return err
 		}
-		part := folder.Part{Path: path, Source: digestOf(source), InForce: digestOf(current)}
+		source = withoutRecorded(source)
+		part := folder.Part{Path: path, Source: digestOf(source), InForce: digestOf(current), Documents: func() ([]byte, []byte) { return source, current }}
 		due, err := f.load.Consider(part)
 		switch {
 		case err != nil:
@@ -124,10 +127,13 @@ func (f *folderChange) considerPatches(ctx context.Context, s store.Store, scena
 	return nil
 }
 
-func (f *folderChange) write(ctx context.Context, s store.Store) error {
+func (f *folderChange) write(ctx context.Context, s store.Store, fileGzip []byte) error {
 	record := f.load.Record(ctx, f.results)
 	f.change.Put, f.change.Delete = append(f.change.Put, record.Put...), append(f.change.Delete, record.Delete...)
-	err := stagePatches(ctx, s, f.patches, &f.change)
+	start, err := f.otherStart(ctx, s, fileGzip)
+	if err == nil {
+		err = stagePatches(ctx, s, f.patches, start, &f.change)
+	}
 	switch {
 	case err != nil:
 	case len(f.notes) > 0:
@@ -136,6 +142,33 @@ func (f *folderChange) write(ctx context.Context, s store.Store) error {
 		_, err = once.Write(ctx, s, f.change)
 	}
 	return err
+}
+
+// otherStart returns the start of the folder's file, which its patches count from, if a file with another stays in force.
+func (f *folderChange) otherStart(ctx context.Context, s store.Store, fileGzip []byte) ([]byte, error) {
+	if _, isLoaded := f.results[f.file]; isLoaded || len(f.patches) == 0 {
+		return nil, nil
+	}
+	source, err := unzip(f.file, fileGzip)
+	if err != nil {
+		return nil, err
+	}
+	held, err := readHeld(ctx, s)
+	if start := startOf(source); !bytes.Equal(start, startOf(held.file)) {
+		return start, err
+	}
+	return nil, err
+}
+
+// withoutRecorded drops the recorded outages from a folder's file. They are a copy of the gateway's, and may have ended since.
+func withoutRecorded(file []byte) []byte {
+	var fields document
+	if json.Unmarshal(file, &fields) != nil || fields[recorded] == nil || !fields.takesOutages() {
+		return file
+	}
+	delete(fields, recorded)
+	file, _ = json.Marshal(fields) // It was JSON a moment ago.
+	return file
 }
 
 // unzip decompresses what a caller has sent, and returns nil for nothing.

@@ -15,6 +15,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/host/store/storetest"
 	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/folder"
 )
 
 // study is an operator's folder. `files` has the area's file under "", and its patches by scenario.
@@ -22,12 +23,13 @@ type study struct {
 	name, loader string
 	files        map[string]string
 	limitMW      float64
+	lineage      []string
 }
 
 func (f *study) request() *pb.LoadFolderRequest {
 	tie := &pb.Tie{Name: "t", FromArea: "north", ToArea: "south", LimitMw: []float64{f.limitMW}, ReverseLimitMw: []float64{f.limitMW}}
 	request := &pb.LoadFolderRequest{
-		Folder: f.name, Loader: f.loader, AreaGzip: compress([]byte(f.files[""])), Scenarios: map[string]*pb.LoadFolderRequest_Scenario{},
+		Folder: f.name, Loader: f.loader, Lineage: f.lineage, AreaGzip: compress([]byte(f.files[""])), Scenarios: map[string]*pb.LoadFolderRequest_Scenario{},
 		Grid: &pb.Grid{Periods: 1, PeriodMinutes: 60, Areas: []string{"north", "south"}, Ties: []*pb.Tie{tie}},
 	}
 	for name, patch := range f.files {
@@ -40,7 +42,14 @@ func (f *study) request() *pb.LoadFolderRequest {
 
 func (f *study) load(s store.Store) error {
 	request := f.request()
+	request.Id = fmt.Sprint(rand.Uint64())
+	f.lineage = append(slices.Clip(f.lineage), request.Id)
+	return loadAll(s, request)
+}
+
+func loadAll(s store.Store, request *pb.LoadFolderRequest) error {
 	report, err := LoadFolder(context.Background(), s, "north", request)
+	request.FirstLoad = report.GetFirstLoad()
 	for _, part := range report.GetParts() {
 		request.Parts = append(request.Parts, part.Path)
 	}
@@ -161,48 +170,56 @@ func TestAStoreWithoutRecordsGivesUpNothingUnasked(t *testing.T) {
 	}
 }
 
-func TestANewFolderSucceedsOnlyItsOwnLoadersLast(t *testing.T) {
-	s := storetest.Memory{}
-	for day, loader := range []string{"alice", "alice", "alice", "bob"} {
+func TestAFolderForEachDayMustBeACopyOfTheLast(t *testing.T) {
+	s, last := storetest.Memory{}, &study{}
+	for day, loader := range []string{"alice", "alice", "bob", "alice"} {
 		text := fmt.Sprintf(`{"demand":%d}`, day)
 		f := &study{name: text, loader: loader, files: map[string]string{"": text, "cold": text}, limitMW: float64(100 - day)}
-		if err := f.load(s); (err == nil) != (loader == "alice") || err == nil && !maps.Equal(filesOf(t, s), f.files) {
+		if day > 0 && f.load(s) == nil {
+			t.Errorf("day %d: a folder of unknown descent was loaded", day)
+		}
+		f.lineage, last = last.lineage, f
+		if err := f.load(s); err != nil || !maps.Equal(filesOf(t, s), f.files) {
 			t.Errorf("day %d: %s gets %v", day, loader, err)
 		}
 	}
-	if accepted, _ := acceptance.Read(t.Context(), s); len(accepted.Files) != 1 || accepted.Files[0].Ties[0].LimitMw != 98 {
+	if accepted, _ := acceptance.Read(t.Context(), s); len(accepted.Files) != 1 || accepted.Files[0].Ties[0].LimitMw != 97 {
 		t.Errorf("the area has accepted %v", accepted)
 	}
 }
 
-// Colleagues may share a machine and its credentials, so only the contents can show that a folder is an old copy.
-func TestAnOldCopyIsStoppedWhateverElseWasEditedInIt(t *testing.T) {
-	s := storetest.Memory{}
-	file := func(demand, a, b int) map[string]string {
-		return map[string]string{"": fmt.Sprintf(`{"demand":[%d],"units":{"a":{"mw":%d},"b":{"mw":%d}}}`, demand, a, b)}
-	}
-	fresh := 0
-	load := func(name string, files map[string]string, loads bool) {
-		t.Helper()
-		if fresh++; name == "" {
-			name = fmt.Sprint(fresh)
-		}
-		err := (&study{name: name, loader: "party", files: files}).load(s)
-		if (err == nil) != loads || maps.Equal(filesOf(t, s), files) != loads {
-			t.Errorf("%v gives %v and %v", files, err, filesOf(t, s))
+func TestACopyWhoseLoadIsForgottenIsStoppedEvenAtTheFoldersOwnPath(t *testing.T) {
+	s, f := storetest.Memory{}, &study{name: "work", loader: "party"}
+	for demand := range 250 {
+		f.files = map[string]string{"": fmt.Sprintf(`{"demand":[%d],"units":{"a":{"mw":1},"b":{"mw":1}}}`, demand)}
+		if err := f.load(s); err != nil {
+			t.Fatal(err)
 		}
 	}
-	for demand := range 150 { // More than the group remembers whole.
-		load("forecasts", file(demand, 1, 1), true)
+	f.lineage, f.files[""] = f.lineage[:3], `{"demand":[2],"units":{"a":{"mw":1},"b":{"mw":2}}}`
+	if err := f.load(s); err == nil || !strings.HasSuffix(err.Error(), "differs in demand, units.b.mw") {
+		t.Errorf("the old copy gives %v", err)
 	}
-	load("", file(0, 1, 1), false)
-	load("", file(148, 1, 2), false)
-	load("forecasts", file(149, 2, 1), true)
-	load("", file(149, 1, 2), false)
-	load("", file(149, 2, 2), true)
-	// On another day a unit may be as it once was.
-	load("", file(200, 3, 2), true)
-	load("", file(201, 2, 2), true)
+}
+
+func TestARecordOfFormat6ServesOnlyThePersonWhoLoaded(t *testing.T) {
+	s, path, text := storetest.Memory{}, "areas/north.json", `{"demand":1}`
+	loadAlone(t, s, "", text)
+	sum := folder.Sum([]byte(text))
+	if _, err := s.Write(t.Context(), store.Change{Put: []store.Entry{
+		store.Record(fmt.Sprintf("folder/%x", folder.Sum([]byte("work"))),
+			&records.FolderLoads{Parts: map[string]*records.FolderLoads_Load{path: {Source: sum, Result: sum}}}),
+		store.Record("latest-loads",
+			&records.LatestLoads{Parts: map[string]*records.LatestLoads_Load{path: {Sources: [][]byte{sum}, Result: sum, Folder: "work", Loader: "alice"}}}),
+	}}); err != nil {
+		t.Fatal(err)
+	}
+	for _, loader := range []string{"bob", "alice"} {
+		f := &study{name: "work", loader: loader, files: map[string]string{"": `{"demand":2}`}}
+		if err := f.load(s); (err == nil) != (loader == "alice") {
+			t.Errorf("%s gets %v", loader, err)
+		}
+	}
 }
 
 func TestAFileFromBeforeTheRecordsMayHaveOlderCopies(t *testing.T) {

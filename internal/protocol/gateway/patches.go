@@ -74,8 +74,9 @@ func readPatches(ctx context.Context, s store.Store) (map[string][]byte, error) 
 }
 
 // stagePatches adds some patches to a change, and the deletion of those that are nil. It stores beforehand those for
-// which one write has no room. No run sees them until the change is made.
-func stagePatches(ctx context.Context, s store.Store, patches map[string][]byte, change *store.Change) error {
+// which one write has no room. No run sees them until the change is made. `start` is nil if they are for the file
+// that is then in force, and otherwise the one that they count from.
+func stagePatches(ctx context.Context, s store.Store, patches map[string][]byte, start []byte, change *store.Change) error {
 	if len(patches) == 0 {
 		return nil
 	}
@@ -97,7 +98,12 @@ func stagePatches(ctx context.Context, s store.Store, patches map[string][]byte,
 		value := patches[scenario]
 		mark := formerstart.Key(scenario) // The same change may move the file's start, but this patch is for the new one.
 		change.Put = slices.DeleteFunc(change.Put, func(entry store.Entry) bool { return entry.Key == mark })
-		change.Delete = append(change.Delete, store.Key(revisedPrefix+scenario), store.Key(mark))
+		change.Delete = append(change.Delete, store.Key(revisedPrefix+scenario))
+		if value != nil && start != nil {
+			change.Put = append(change.Put, store.Entry{Key: mark, Value: start})
+		} else {
+			change.Delete = append(change.Delete, store.Key(mark))
+		}
 		if value == nil {
 			change.Delete = append(change.Delete, store.Key(patchPrefix+scenario))
 			continue

@@ -280,7 +280,8 @@ def _change_in_file(file: Document, unit: str, change: Change, periods: Periods)
         others = [o for o in others if unmarked(_by_time(o, file, periods)) != new]
     recorded[unit] = _undated_again(after, others, file, periods)
     _forget_oldest(recorded, periods)
-    unit_outages.store(file, STATED, stated)
+    if len(stated.get(unit, [])) < len(were_stated):  # To reword them would count as a revision.
+        unit_outages.store(file, STATED, stated)
     unit_outages.store(file, RECORDED, recorded)
 
 

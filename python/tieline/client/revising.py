@@ -93,9 +93,10 @@ def load_patch(
 def load_keeping_outages(gateway: Gateway, checked: bytes) -> int:
     """A new forecast must not put a broken unit back in service."""
     held = gateway.area()
-    if b'outages"' in held.json:  # Most files have none, and need not be decoded.
-        new = json.loads(checked)
-        kept = unit_outages.carried_over(json.loads(held.json), new)
+    # Most files have none, and need not be decoded.
+    if b'outages"' in held.json or unit_outages.RECORDED.encode() in checked:
+        unit_outages.warn_of_copied("the file", new := json.loads(checked))
+        kept = unit_outages.carried_over(json.loads(held.json or b"{}"), new)
         checked = checked if kept == new else json.dumps(kept).encode()
     return _load(gateway, checked, held)
 

@@ -73,7 +73,7 @@ def carried_over(old: Document, new: Document) -> Document:
         def carried(key: str) -> dict[str, list[Outage]]:
             return {u: [_dated(o, earlier) for o in own] for u, own in listed(old, key).items()}
 
-        store(kept, RECORDED, listed(new, RECORDED) | carried(RECORDED))
+        store(kept, RECORDED, carried(RECORDED))
         if STATED not in new and "solver" not in new:
             units = equipment(new)
             store(
@@ -98,6 +98,12 @@ def with_dates(patched: Document, old: Document, patch: Document) -> Document:
                     by_unit[unit] = [_dated(outage, start) for outage in own]
             dated[key] = by_unit
     return dated
+
+
+def warn_of_copied(name: str, file: Document) -> None:
+    """Recorded outages in a file are a copy of the gateway's, and may have been ended since."""
+    if takes_outages(file) and file.get(RECORDED):
+        log.warning("%s: %s: is left out, since only `tieline outage` changes them", name, RECORDED)
 
 
 def warn_of_dropped(old: Document, new: Document) -> None:

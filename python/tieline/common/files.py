@@ -13,8 +13,11 @@ from pathlib import Path
 from tieline.common import changed
 
 
-def write(path: Path, content: bytes, mode: int = 0o644) -> None:
-    """Replaces a file all at once, and returns when the new one would outlast a power cut."""
+def write(path: Path, content: bytes, mode: int = 0o644, *, noted: bool = True) -> None:
+    """Replaces a file all at once, and returns when the new one would outlast a power cut.
+
+    Unless the write is `noted`, the command may still say that it has changed nothing.
+    """
     new_folders = [folder for folder in path.parents if not folder.exists()]
     path.parent.mkdir(parents=True, exist_ok=True)
     partial = path.with_name(f".{path.name}.{os.getpid()}.partial")
@@ -24,7 +27,7 @@ def write(path: Path, content: bytes, mode: int = 0o644) -> None:
         os.fsync(file.fileno())
     differs = not path.is_file() or path.read_bytes() != content
     partial.replace(path)
-    if differs:
+    if differs and noted:
         changed.note()
     for named in (path, *new_folders):
         _sync_folder(named.parent)

@@ -29,6 +29,18 @@ def check_same_start(source: Source, patch: Source) -> None:
             raise InputError(patch.name, "start", reason)
 
 
+def check_same_day(patch: Source, own: Source, in_force: Source) -> None:
+    """For a patch that was written for its `own` file, and would be applied to another."""
+    starts = [parse(Start.model_validate, file).start for file in (own, in_force)]
+    if starts[0] != starts[1] and is_dated_by_its_file(patch.decode()):
+        ours, theirs = (time_text(start) if start else "missing" for start in starts)
+        reason = (
+            f"is {ours} in the folder's {own.name}, but {theirs} in {in_force.name}, so the patch "
+            "is for another day: bring both files up to date, or use `tieline revise --scenario`"
+        )
+        raise InputError(patch.name, "start", reason)
+
+
 def check_start_is_stated(source: Source, patch: Source) -> None:
     """For a patch that comes without its file, where that file has had another start."""
     start = parse(Start.model_validate, source).start

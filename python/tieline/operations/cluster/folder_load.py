@@ -1,16 +1,19 @@
 """Loading a folder into the groups that some keys reach.
 
-Each group says what has changed in the folder since it last loaded it, and whether that has also
-changed at the group. Nothing is loaded anywhere until every group has said that it has no conflict.
+Each group says what has changed in the folder since the last load that it descends from, and whether
+that has also changed at the group. Nothing is loaded anywhere until no group has a conflict.
 """
 
 import json
 import logging
+import os
+import secrets
 import shlex
 import socket
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 
 from tieline.client import (
@@ -70,11 +73,13 @@ class GroupLoad:
         self._keys = self._endpoint.credentials.certificate.resolve().parent
         self._request = study.for_gateway(area) if area else study.for_coordinator()
         self._request.folder, self._request.loader = _on_this_machine(study.folder, self._keys)
+        self._request.lineage.extend(study.lineage.of(area))
         self._request.replace.extend(choices.replace)
         self._request.keep.extend([*choices.keep, *choices.unchanged])
         self._request.bring_back, self._mark = choices.bring_back, ""
         with Folders(self._endpoint) as group:
-            self.parts = {part.path: part for part in self._ask(group) if wanted(part)}
+            self._all_parts = {part.path: part for part in self._ask(group)}
+        self.parts = {path: part for path, part in self._all_parts.items() if wanted(part)}
         self._due = {path: part for path, part in self.parts.items() if not part.settled}
 
     def _ask(self, group: Folders) -> Iterator[Part]:
@@ -99,6 +104,8 @@ class GroupLoad:
         return LoadFolderRequest(
             folder=whole.folder,
             loader=whole.loader,
+            lineage=whole.lineage,
+            id=whole.id,
             grid=whole.grid,
             area_gzip=whole.area_gzip,
             scenarios={n: whole.scenarios[n] for n in scenarios if n in whole.scenarios},
@@ -115,8 +122,8 @@ class GroupLoad:
         """Each path that stops the load, and why."""
         for path, part in self.parts.items():
             if part.verdict == Part.VERDICT_CONFLICT:
-                source = f"came from {part.loaded_from}" if part.loaded_from else ""
-                yield path, f"{self._name(path)} {source or 'is not what this folder last loaded'}"
+                source = part.loaded_from or "another command"
+                yield path, f"{self._name(path)} came from {source}: {part.difference}"
         file = f"areas/{self.area}.json"
         stays = self.verdict(file) == Part.VERDICT_KEEP and not covers(self._request.keep, file)
         if self.area and stays and self.verdict(GRID) in _CHANGES:
@@ -125,6 +132,35 @@ class GroupLoad:
             with Gateway(self._endpoint) as gateway:
                 if misfit := revising.misfit(gateway, self._study.study.brief(self.area)):
                     yield file, f"{self._name(file)} does not fit the new grid: {misfit}"
+
+    def check_patches(self) -> None:
+        """A patch counts its periods from its folder's file, which may not be the one in force."""
+        file = self._all_parts.get(f"areas/{self.area}.json")
+        if not self.area or not file or not file.verdict or self.verdict(file.path) in _CHANGES:
+            return
+        new = Part.VERDICT_ADD, Part.VERDICT_REPLACE
+        if paths := [p for p in self.parts if self._is_private(p) and self.verdict(p) in new]:
+            from tieline.study.documents import Source  # slow to import
+            from tieline.study.patch_start import check_same_day
+
+            with Gateway(self._endpoint) as gateway:
+                in_force = Source("the file in force", gateway.area().json)
+            own = Source(file.path, self._study.study.area_json[self.area])
+            for path in paths:
+                check_same_day(Source(path, self._private(path)), own, in_force)
+
+    def _private(self, path: str) -> bytes:
+        """The folder's file or patch, if it has that."""
+        if scenario := _scenario_of(path):
+            found = self._study.scenarios.get(scenario)
+            return found.patches.get(self.area or "", b"") if found else b""
+        return self._study.study.area_json[self.area or ""]
+
+    def is_due(self) -> bool:
+        return bool(self._due)
+
+    def identify(self, load_id: str) -> None:
+        self._request.id = load_id
 
     def _name(self, path: str) -> str:
         if not self.area:
@@ -142,14 +178,17 @@ class GroupLoad:
         """Loads some of the parts that are still due. A gateway changes them together."""
         if not (parts := [part for part in self._due.values() if now(part)]):
             return
-        for part in parts:
-            if self._is_private(part.path):
-                self._look_before_replacing(part)
         with Folders(self._endpoint) as group:
+            for part in parts:
+                if part.foreign and part.verdict in (Part.VERDICT_REPLACE, Part.VERDICT_DELETE):
+                    self._save(group, part)
+                if self._is_private(part.path) and part.verdict in _CHANGES:
+                    self._warn_of_outages(part)
             for step in [parts] if self.area else [[part] for part in parts]:
                 request = self._with_only(_scenario_of(part.path) for part in step)
                 if not self.area and step[0].path != GRID:
-                    request.ClearField("grid")
+                    request.grid.ClearField("ties")  # A patch needs only the grid's start.
+                    request.grid.ClearField("limits")
                 request.parts.extend(part.path for part in step)
                 request.keep_earlier = keep_earlier
                 request.MergeFrom(LoadFolderRequest(ticket=ticket(self._mark)))
@@ -169,22 +208,30 @@ class GroupLoad:
         """A scenario's accepted ties come and go with the grid's limits."""
         return not self.area or part.path == GRID or self._is_private(part.path)
 
-    def _look_before_replacing(self, part: Part) -> None:
-        """Saves what no folder has, and warns of the outages that the new file ends."""
-        if part.verdict not in (Part.VERDICT_REPLACE, Part.VERDICT_DELETE):
-            return
-        scenario, is_revision = _scenario_of(part.path), part.foreign and not part.loaded_from
-        if scenario and not is_revision:
-            return
-        with Gateway(self._endpoint) as gateway:
-            held = gateway.area(scenario)
-        if is_revision:
-            copy = self._keys / f"revision-{held.revision}{scenario and '-'}{scenario}.json"
-            files.write(copy, held.json, mode=0o600)
-            log.warning("%s: what is replaced is kept as %s", part.path, copy)
-        if self.area and not scenario and b'outages"' in held.json:
-            new = self._study.study.area_json[self.area]
-            unit_outages.carried_over(json.loads(held.json), json.loads(new))
+    def _save(self, group: Folders, part: Part) -> None:
+        """Keeps a copy of somebody else's part. The group refuses to replace a later one."""
+        request = self._with_only([_scenario_of(part.path)])
+        request.show = part.path
+        if content := b"".join(each.in_force_json for each in group.load(request).parts):
+            name = part.path.removesuffix(".json").replace("/", "-")[:50]
+            unique = f"{datetime.now(UTC):%Y%m%dT%H%M%SZ}-{secrets.token_hex(4)}"
+            copy = self._keys / f"revision-{unique}-{name}.json"
+            if not os.access(self._keys, os.W_OK):  # They may be a mounted secret.
+                copy = Path.home() / ".local/state/tieline" / copy.name
+            files.write(copy, content, 0o600, noted=False)
+            log.warning("%s: %s until now is kept as %s", part.path, self._name(part.path), copy)
+        part.foreign = False  # Accepted ties are loaded in two steps.
+
+    def _warn_of_outages(self, part: Part) -> None:
+        """Of those that a new file ends, and of those that it cannot bring."""
+        new = self._private(part.path)
+        if unit_outages.RECORDED.encode() in new:
+            unit_outages.warn_of_copied(part.path, json.loads(new))
+        if part.verdict == Part.VERDICT_REPLACE and not _scenario_of(part.path):
+            with Gateway(self._endpoint) as gateway:
+                held = gateway.area().json
+            if b'outages"' in held:
+                unit_outages.carried_over(json.loads(held), json.loads(new))
 
     def kept(self) -> list[str]:
         """The parts in which the group goes on differing from the folder."""
@@ -217,6 +264,15 @@ class FolderLoad:
         self._check(choices)
         if conflicts := [conflict for group in self.groups for conflict in group.conflicts()]:
             raise BadRequestError(_conflict_message(conflicts))
+        self.at_gateways(GroupLoad.check_patches)
+        self._lineage = study.lineage
+
+    def begin(self) -> None:
+        """Notes the load in the folder first, so that no interruption leaves the folder behind."""
+        if due := [group for group in self.groups if group.is_due()]:
+            load_id = self._lineage.extend(group.area for group in due)
+            for group in due:
+                group.identify(load_id)
 
     def _check(self, choices: Choices) -> None:
         paths = [path for group in self.groups for path in group.parts]
@@ -289,6 +345,7 @@ def load_own_part(
     study.read_scenarios()
     accepting.check_periods(access, study.study.grid.message())
     load = FolderLoad(access, [*access.areas] or [None], study, choices)
+    load.begin()
     for group in load.groups:
         if group.area:
             group.withdraw_earlier()

@@ -126,6 +126,7 @@ def _load(cluster: Cluster, study: StudyFiles, choices: Choices, skipped: list[s
         digests = {name: scenario.digest for name, scenario in study.scenarios.items()}
         if loaded.recorded:
             loaded.without_changes(study.digest, digests).write(cluster)
+        load.begin()
         _carry_out(cluster, study, load)
         scenarios = dict.fromkeys(skipped, "") | digests
         _Loaded(study.digest, scenarios, recorded=True, partial=bool(absent)).write(cluster)
@@ -217,6 +218,7 @@ def load_scenario(cluster: Cluster, name: str, check: Callable[[], object] = lam
         load = _ask(cluster, study, absent, choices, lambda part: covers([path], part.path))
         loaded.scenarios[name] = ""
         loaded.write(cluster)
+        load.begin()
         load.at_gateways(GroupLoad.load)
         load.groups[0].load()
         loaded.scenarios[name] = study.scenarios[name].digest

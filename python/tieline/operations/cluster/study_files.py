@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 
 from tieline.client import BadRequestError
 from tieline.client.sizes import check_sizes, check_total
+from tieline.operations.cluster.lineage import Lineage
 from tieline.v1.coordinator_pb2 import GridPatch
 from tieline.v1.folder_pb2 import LoadFolderRequest
 
@@ -36,6 +37,7 @@ class StudyFiles:
     """The digests are those that the files had just before they were read."""
 
     folder: Path
+    lineage: Lineage
     digest: str
     study: Study
     scenarios: dict[str, Scenario] = field(default_factory=dict)
@@ -43,7 +45,7 @@ class StudyFiles:
     @classmethod
     def read(cls, folder: Path, areas: Sequence[str] | None = None) -> StudyFiles:
         """Reads the public files and those of some areas, by default all, but no scenario."""
-        return cls(folder, digest_of(folder), _checked(folder, None, areas))
+        return cls(folder, Lineage.read(folder), digest_of(folder), _checked(folder, None, areas))
 
     def read_scenarios(self, *, skip_unusable: bool = False) -> list[str]:
         """Returns those that were skipped."""

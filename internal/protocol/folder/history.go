@@ -1,0 +1,72 @@
+package folder
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	records "tieline/internal/gen/tieline/records/v1"
+)
+
+const (
+	// latestKey has each part's history: who loaded it last, and what it had before.
+	latestKey = "latest-loads"
+
+	// So many earlier contents of a part are recognised. A study has few files, but may have a thousand scenarios.
+	fileSourcesKept, patchSourcesKept = 5000, 100
+	deletionsKept                     = 2 * MostScenarios
+)
+
+// isLatest reports whether some copy of the folder has loaded this very part, and none has loaded another since.
+func isLatest(part Part, latest *records.LatestLoads_Load) bool {
+	sources := latest.GetSources()
+	return len(sources) > 0 && bytes.Equal(part.Source, sources[len(sources)-1])
+}
+
+// goesBack reports whether the part has had the folder's content before, and somebody else has changed it since.
+// That shows an old file, whatever is known of the folder around it.
+func goesBack(part Part, latest *records.LatestLoads_Load, who person) bool {
+	for i, source := range slices.Backward(latest.GetSources()) {
+		if part.Source != nil && bytes.Equal(source, part.Source) {
+			changesSince := len(latest.Sources) - 1 - i
+			return !who.made(latest) || changesSince > int(latest.Streak)+1
+		}
+	}
+	return false
+}
+
+// extended returns a part's history after a load that leaves `result` in force.
+func extended(latest *records.LatestLoads_Load, part Part, result Digest, folder string, who person) *records.LatestLoads_Load {
+	next := &records.LatestLoads_Load{Result: result, Folder: folder, Loader: who.loader, Caller: who.caller}
+	sources := slices.Clone(latest.GetSources())
+	if !bytes.Equal(part.InForce, latest.GetResult()) { // Another command has changed it.
+		sources = append(sources, part.InForce)
+	} else if who.made(latest) {
+		next.Streak = latest.Streak + 1
+	}
+	sources = append(sources, part.Source)
+	kept := fileSourcesKept
+	if strings.HasPrefix(part.Path, Scenario("")) {
+		kept = patchSourcesKept
+	}
+	next.Sources = sources[max(0, len(sources)-kept):]
+	return next
+}
+
+// forgetOldDeletions numbers the new deletions, and drops the histories of the oldest.
+func forgetOldDeletions(parts map[string]*records.LatestLoads_Load) {
+	deleted := slices.DeleteFunc(slices.Sorted(maps.Keys(parts)), func(path string) bool { return len(parts[path].Result) > 0 })
+	var last uint64
+	for _, path := range deleted {
+		last = max(last, parts[path].Deletion)
+	}
+	for _, path := range deleted {
+		parts[path].Deletion = cmp.Or(parts[path].Deletion, last+1)
+	}
+	slices.SortStableFunc(deleted, func(a, b string) int { return cmp.Compare(parts[a].Deletion, parts[b].Deletion) })
+	for _, path := range deleted[:max(0, len(deleted)-deletionsKept)] {
+		delete(parts, path)
+	}
+}

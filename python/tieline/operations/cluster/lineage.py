@@ -1,0 +1,74 @@
+"""The file in a study's folder that names the loads which the folder descends from.
+
+Only the groups know what each load had, so the file stays true after an interrupted load or a
+restore. It is not hidden, because `cp folder/*` must take it along with the files that it is about.
+"""
+
+import re
+import secrets
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+from tieline.client import BadRequestError
+from tieline.common import files
+
+NAME = "tieline-loads.txt"
+
+_HEADER = (
+    "# The loads that this folder descends from, as `tieline load` noted them. Copy this file\n"
+    "# with the folder, but keep it out of templates and version control.\n"
+)
+_LINE = re.compile(r"([0-9a-f]{16}) (coordinator|area .+)")
+# For each group. After a restore, the last load that the backup has must still be among them.
+_KEPT = 1000
+
+
+def _group(area: str | None) -> str:
+    return f"area {area}" if area else "coordinator"
+
+
+@dataclass(frozen=True)
+class Lineage:
+    folder: Path
+    ids: dict[str, list[str]]  # by group, oldest first
+
+    @classmethod
+    def read(cls, folder: Path) -> Self:
+        """Read it before the study's files, so that it never claims more than they have."""
+        path, ids = folder / NAME, dict[str, list[str]]()
+        try:
+            text = path.read_text("utf-8-sig", "replace")
+        except (FileNotFoundError, NotADirectoryError, PermissionError):
+            text = ""
+        for number, line in enumerate(text.split("\n"), 1):
+            if found := _LINE.fullmatch(line):
+                ids.setdefault(found[2], []).append(found[1])
+            elif line.strip() and not line.startswith("#"):
+                raise BadRequestError(f"{path}: line {number}: is damaged: delete that line")
+        return cls(folder, ids)
+
+    def of(self, area: str | None) -> list[str]:
+        return _shortened(self.ids.get(_group(area), []))
+
+    def extend(self, areas: Iterable[str | None]) -> str:
+        """Notes a load at some groups before it is made. Returns its id, or "" if it cannot."""
+        new = secrets.token_hex(8)
+        try:
+            with files.locked_folder(self.folder):
+                ids = self.read(self.folder).ids  # Another party may be loading it too.
+                if any(own[-1] not in ids.get(group, ()) for group, own in self.ids.items()):
+                    return ""  # Another copy has taken the folder's place.
+                for area in areas:
+                    ids.setdefault(_group(area), []).append(new)
+                lines = (f"{each} {group}\n" for group in ids for each in _shortened(ids[group]))
+                files.write(self.folder / NAME, "".join([_HEADER, *lines]).encode(), noted=False)
+        except OSError:
+            return ""
+        return new
+
+
+def _shortened(ids: list[str]) -> list[str]:
+    """The first stays, since a group recognises a folder's distant relatives by it."""
+    return ids[:1] + ids[1:][1 - _KEPT :]
