@@ -23,6 +23,7 @@ from tieline.operations.cluster import (
     layout,
     leaving,
     lifecycle,
+    lineage,
     loading,
     processes,
 )
@@ -105,6 +106,7 @@ def test_a_revision_needs_only_the_accepted_ties_that_the_grid_has(tmp_path: Pat
     kept, removed = grid["ties"]
     with rig.running():
         write_json(tmp_path / "public/grid.json", grid | {"ties": {kept: grid["ties"][kept]}})
+        shutil.copy(rig.study / lineage.NAME, tmp_path / "public")
         dispatcher = own / "coordination"
         assert tieline("load", tmp_path / "public", "--dir", dispatcher).status == 0
         for tie, status in [(kept, 2), (removed, 0)]:
@@ -336,7 +338,7 @@ def test_over_spares_closures_after_a_roll(tmp_path: Path) -> None:
 def test_an_operator_corrects_its_periods_before_the_first_run(tmp_path: Path) -> None:
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
         real, own = study_of(tmp_path / "real", 12), rig.folder / "credentials/areas" / NORTH
-        assert tieline("load", real, "--dir", own).status == 0
+        assert tieline("load", real, "--replace", ".", "--dir", own).status == 0
         assert tieline("revise", real / AREA, "--dir", own).status == 0
         tieline("revise", rig.study / AREA, "--dir", own).assert_bad_input("time_periods")
 

@@ -38,12 +38,13 @@ func goesBack(part Part, latest *records.LatestLoads_Load, who person) bool {
 }
 
 // extended returns a part's history after a load that leaves `result` in force.
-func extended(latest *records.LatestLoads_Load, part Part, result Digest, folder string, who person) *records.LatestLoads_Load {
-	next := &records.LatestLoads_Load{Result: result, Folder: folder, Loader: who.loader, Caller: who.caller}
+func (l *Load) extended(part Part, result Digest) *records.LatestLoads_Load {
+	latest := l.latest.Parts[part.Path]
+	next := &records.LatestLoads_Load{Result: result, Folder: l.request.Folder, Loader: l.who.loader, Caller: l.who.caller, Serial: l.serial + 1}
 	sources := slices.Clone(latest.GetSources())
 	if !bytes.Equal(part.InForce, latest.GetResult()) { // Another command has changed it.
 		sources = append(sources, part.InForce)
-	} else if who.made(latest) {
+	} else if l.who.made(latest) {
 		next.Streak = latest.Streak + 1
 	}
 	sources = append(sources, part.Source)
@@ -55,17 +56,17 @@ func extended(latest *records.LatestLoads_Load, part Part, result Digest, folder
 	return next
 }
 
-// forgetOldDeletions numbers the new deletions, and drops the histories of the oldest.
+func lastSerial(latest *records.LatestLoads) (serial uint64) {
+	for _, load := range latest.Parts {
+		serial = max(serial, load.Serial)
+	}
+	return serial
+}
+
+// forgetOldDeletions drops the histories of the parts that were deleted longest ago.
 func forgetOldDeletions(parts map[string]*records.LatestLoads_Load) {
 	deleted := slices.DeleteFunc(slices.Sorted(maps.Keys(parts)), func(path string) bool { return len(parts[path].Result) > 0 })
-	var last uint64
-	for _, path := range deleted {
-		last = max(last, parts[path].Deletion)
-	}
-	for _, path := range deleted {
-		parts[path].Deletion = cmp.Or(parts[path].Deletion, last+1)
-	}
-	slices.SortStableFunc(deleted, func(a, b string) int { return cmp.Compare(parts[a].Deletion, parts[b].Deletion) })
+	slices.SortStableFunc(deleted, func(a, b string) int { return cmp.Compare(parts[a].Serial, parts[b].Serial) })
 	for _, path := range deleted[:max(0, len(deleted)-deletionsKept)] {
 		delete(parts, path)
 	}

@@ -46,6 +46,8 @@ type lineage struct {
 	seated *records.FolderLoads
 	// base has the parts as of the last load that the folder descends from. It is nil if that is unknown.
 	base *records.FolderLoads
+	// origin is the last load of the other folder that this one was copied from, if it was.
+	folder, origin string
 	// The names of all the records of either kind.
 	seats, loads []string
 }
@@ -56,7 +58,8 @@ func recordName(text string) string { return hex.EncodeToString(Sum([]byte(text)
 // it, those that went to another cluster, and those that a restore has undone.
 func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, latest *records.LatestLoads) (*lineage, error) {
 	who := personOf(ctx, request)
-	l := &lineage{ids: request.Lineage, id: request.Id, seat: recordName(fmt.Sprintf("%q %q %q", request.Folder, who.caller, who.loader))}
+	l := &lineage{ids: request.Lineage, id: request.Id, folder: request.Folder}
+	l.seat = recordName(fmt.Sprintf("%q %q %q", l.folder, who.caller, who.loader))
 	if l.id != "" {
 		l.ids = append(slices.Clone(l.ids), l.id)
 	}
@@ -65,11 +68,18 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 	}
 	for _, id := range slices.Backward(l.ids) {
 		if id == l.seated.GetLastId() { // Only the seat knows of later loads from a folder that is read-only.
-			l.base = l.seated
+			l.base, l.origin = l.seated, l.seated.OriginId
 			return l, nil
 		}
 		if name := recordName(id); slices.Contains(l.loads, name) {
-			return l, store.Read(ctx, s, store.One(loadPrefix+name, &l.base))
+			err := store.Read(ctx, s, store.One(loadPrefix+name, &l.base))
+			if l.base.GetFolder() != l.folder {
+				l.origin = id
+			}
+			if id == l.seated.GetOriginId() {
+				l.base = l.copiedAgain(latest, who)
+			}
+			return l, err
 		}
 	}
 	switch {
@@ -86,6 +96,19 @@ func trace(ctx context.Context, s store.Store, request *pb.LoadFolderRequest, la
 	return l, nil
 }
 
+// copiedAgain returns the base of a folder that has been made anew from its own template. It succeeds the template,
+// and what this person has loaded from here.
+func (l *lineage) copiedAgain(latest *records.LatestLoads, who person) *records.FolderLoads {
+	isOthers := func(load *records.LatestLoads_Load) bool { return !who.made(load) || load.Folder != l.folder }
+	base := doubting(l.seated, latest, isOthers)
+	for path, inTemplate := range l.base.GetParts() {
+		if base.Parts != nil && isOthers(latest.Parts[path]) {
+			base.Parts[path] = inTemplate
+		}
+	}
+	return base
+}
+
 // doubting returns a record that still shows which parts are unchanged, but not that the folder descends from some loads.
 func doubting(base *records.FolderLoads, latest *records.LatestLoads, isDoubted func(*records.LatestLoads_Load) bool) *records.FolderLoads {
 	base = proto.CloneOf(base)
@@ -98,17 +121,17 @@ func doubting(base *records.FolderLoads, latest *records.LatestLoads, isDoubted 
 }
 
 // isRecorded reports whether both a copy of the folder and a folder that is made anew in its place would find its base.
-func (l *lineage) isRecorded() bool {
-	return l.base != nil && l.base == l.seated && !l.seated.IsAhead &&
+func (l *lineage) isRecorded(serial uint64) bool {
+	return l.base != nil && l.base == l.seated && !l.seated.IsAhead && l.seated.Serial == serial &&
 		slices.Contains(l.ids, l.seated.LastId) && slices.Contains(l.loads, recordName(l.seated.LastId))
 }
 
 // record adds the folder's new base to a change.
-func (l *lineage) record(change *store.Change, parts map[string]*records.FolderLoads_Load) {
-	if l.isRecorded() && maps.EqualFunc(parts, l.base.Parts, func(a, b *records.FolderLoads_Load) bool { return proto.Equal(a, b) }) {
+func (l *lineage) record(change *store.Change, parts map[string]*records.FolderLoads_Load, serial uint64) {
+	if l.isRecorded(serial) && maps.EqualFunc(parts, l.base.Parts, func(a, b *records.FolderLoads_Load) bool { return proto.Equal(a, b) }) {
 		return
 	}
-	next := &records.FolderLoads{Parts: parts, IsAhead: l.id == ""}
+	next := &records.FolderLoads{Parts: parts, IsAhead: l.id == "", Serial: serial, Folder: l.folder, OriginId: l.origin}
 	if len(l.ids) > 0 {
 		next.FirstId, next.LastId = l.ids[0], l.ids[len(l.ids)-1]
 	}

@@ -33,7 +33,9 @@ type Load struct {
 	who     person
 	lineage *lineage
 	latest  *records.LatestLoads
-	parts   map[string]Part
+	// serial is the highest in `latest`.
+	serial uint64
+	parts  map[string]Part
 }
 
 // Begin reads what the group remembers of its loads.
@@ -50,6 +52,7 @@ func Begin(ctx context.Context, s store.Store, request *pb.LoadFolderRequest) (*
 	l := &Load{request: request, who: personOf(ctx, request), latest: &records.LatestLoads{}, parts: map[string]Part{}}
 	err := store.Read(ctx, s, store.One(latestKey, &l.latest))
 	if err == nil {
+		l.serial = lastSerial(l.latest)
 		l.lineage, err = trace(ctx, s, request, l.latest)
 	}
 	if err == nil && (len(request.Parts) == 0 || l.lineage.base == nil) {
@@ -89,10 +92,7 @@ func (l *Load) Consider(part Part) (bool, error) {
 	return changes(verdict), nil
 }
 
-func (l *Load) verdict(part Part) Verdict {
-	return judge(part, l.own(part), l.latest.Parts[part.Path], l.request, l.who)
-}
-
+// own returns the part as of the last load that the folder descends from.
 func (l *Load) own(part Part) *records.FolderLoads_Load { return l.lineage.base.GetParts()[part.Path] }
 
 func changes(verdict Verdict) bool { return verdict == add || verdict == replace || verdict == remove }
@@ -115,7 +115,7 @@ func (l *Load) Report() *pb.LoadFolderResponse {
 		}
 		nextOwn, nextLatest := l.after(part, part.InForce)
 		line.Settled = !changes(line.Verdict) && proto.Equal(l.own(part), nextOwn) && proto.Equal(latest, nextLatest) &&
-			(path != Grid || l.lineage.isRecorded()) // Every folder has a grid, so to load that records the folder.
+			(path != Grid || l.lineage.isRecorded(l.serial)) // Every folder has a grid, so to load that records the folder.
 		response.Parts = append(response.Parts, line)
 	}
 	return response
@@ -153,14 +153,14 @@ func (l *Load) after(part Part, result Digest) (*records.FolderLoads_Load, *reco
 	case verdict == keep: // The folder's next edit must not pass for one of what is in force.
 		return &records.FolderLoads_Load{Source: part.Source, Result: part.Source}, latest
 	case verdict == remove:
-		return nil, extended(latest, part, nil, l.request.Folder, l.who)
+		return nil, l.extended(part, nil)
 	case part.Source == nil:
 		return nil, latest
 	case verdict == same && bytes.Equal(part.Source, own.GetSource()) && bytes.Equal(result, own.GetResult()):
 		return own, latest
 	}
-	if !isLatest(part, latest) || !bytes.Equal(result, latest.Result) {
-		latest = extended(latest, part, result, l.request.Folder, l.who)
+	if !isLatest(part, latest) || !bytes.Equal(result, latest.Result) || changes(verdict) {
+		latest = l.extended(part, result)
 	}
 	return &records.FolderLoads_Load{Source: part.Source, Result: result}, latest
 }
@@ -183,7 +183,7 @@ func (l *Load) Record(ctx context.Context, results map[string]Digest) (change st
 	maps.DeleteFunc(own.Parts, func(_ string, load *records.FolderLoads_Load) bool { return load == nil })
 	maps.DeleteFunc(latest.Parts, func(_ string, load *records.LatestLoads_Load) bool { return load == nil })
 	forgetOldDeletions(latest.Parts)
-	l.lineage.record(&change, own.Parts)
+	l.lineage.record(&change, own.Parts, lastSerial(latest))
 	if !proto.Equal(latest, l.latest) {
 		change.Put = append(change.Put, store.Record(latestKey, latest))
 	}

@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 )
 
@@ -59,12 +58,12 @@ type Part struct {
 	Source, InForce Digest
 	// Alike says that the two differ at most in how they are written, so that to load the source undoes
 	// nothing. That settles a part which no folder is recorded to have loaded.
-	Alike bool
+	Alike     bool
 	Documents Documents
 }
 
-// judge gives a part's verdict. `own` is the last load of it that the folder descends from, and `latest` that of any folder.
-func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads_Load, request *pb.LoadFolderRequest, who person) Verdict {
+func (l *Load) verdict(part Part) Verdict {
+	own, latest, request := l.own(part), l.latest.Parts[part.Path], l.request
 	load := replace
 	if part.InForce == nil {
 		load = add
@@ -82,7 +81,7 @@ func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads
 		return same
 	case bytes.Equal(part.Source, own.GetSource()), isLatest(part, latest):
 		return keep
-	case part.Alike && latest == nil, descends(part, own, latest, request) && !goesBack(part, latest, who):
+	case part.Alike && latest == nil, l.descends(part) && !goesBack(part, latest, l.who):
 		return load
 	case covers(request.Keep, part.Path):
 		return keep
@@ -90,10 +89,15 @@ func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads
 	return conflict
 }
 
-// descends reports whether the folder is known to descend from what is in force. Every folder does if the group never
-// had the part, but one of unknown descent may be older than its deletion.
-func descends(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads_Load, request *pb.LoadFolderRequest) bool {
-	return bytes.Equal(part.InForce, own.GetResult()) && (own != nil || latest == nil || !request.FirstLoad)
+// descends reports whether the folder is known to descend from what is in force.
+func (l *Load) descends(part Part) bool {
+	own, latest := l.own(part), l.latest.Parts[part.Path]
+	if own != nil || latest == nil || part.InForce != nil {
+		return bytes.Equal(part.InForce, own.GetResult())
+	}
+	// The part has been deleted. The folder's is a new one of that name only if the folder was loaded without it
+	// since. An earlier call of this very load must not count as that.
+	return l.lineage.base.GetSerial() >= latest.Serial && !l.request.FirstLoad && !covers(l.request.Keep, part.Path)
 }
 
 func covers(paths []string, part string) bool {

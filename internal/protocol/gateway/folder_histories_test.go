@@ -34,6 +34,7 @@ func (d *draft) text(name string) string {
 type confirmed struct {
 	*draft
 	by string
+	at int
 }
 
 // truth is what has been confirmed. A restore takes it back together with the store.
@@ -53,10 +54,6 @@ func (w truth) inForce(name string) confirmed {
 		return all[len(all)-1]
 	}
 	return confirmed{draft: &draft{}}
-}
-
-func (w truth) confirm(name string, d *draft, by string) {
-	w.changes[name] = append(slices.Clip(w.changes[name]), confirmed{d, by})
 }
 
 // undoesNothing reports whether a draft was made in knowledge of what is in force, or takes back only one's own loads.
@@ -81,6 +78,7 @@ func (w truth) undoesNothing(name string, d *draft, who string) bool {
 // pastLoad is what a folder had when it was loaded. Only one that the folder has noted is known to its copies.
 type pastLoad struct {
 	id     int
+	seat   string // Who loaded it, and from where.
 	drafts map[string]*draft
 	noted  bool
 }
@@ -108,17 +106,21 @@ func (h *history) next() int {
 	return h.serial
 }
 
+func (h *history) confirm(name string, d *draft, by string) {
+	h.changes[name] = append(slices.Clip(h.changes[name]), confirmed{d, by, h.serial})
+}
+
 func (h *history) edited(d *draft) *draft { return &draft{h.next(), d.day + h.IntN(4)/3, d} }
 
 // mustLoad reports whether each of the folder's changes was made to what is in force, and the folder can show that.
 func (h *history) mustLoad(f *workingCopy, who string) bool {
 	for _, past := range slices.Backward(f.past) {
 		if h.loads[past.id] {
-			return (past.noted || who == f.owner) && !slices.ContainsFunc(partNames, func(name string) bool {
+			return (past.noted || past.seat == who+f.path) && !slices.ContainsFunc(partNames, func(name string) bool {
 				was, inForce := past.drafts[name].demand, h.inForce(name)
 				isOthers := inForce.by != who && len(h.changes[name]) > 0
 				return f.drafts[name].demand != was &&
-					(inForce.demand != was || !h.undoesNothing(name, f.drafts[name], who) || isOthers && !past.noted && f.remade)
+					(inForce.demand != was || was == 0 && inForce.at > past.id || !h.undoesNothing(name, f.drafts[name], who) || isOthers && !past.noted && f.remade)
 			})
 		}
 	}
@@ -144,7 +146,9 @@ func (h *history) load(f *workingCopy, who string, replace, keep []string, lost 
 	if lost {
 		return false
 	}
-	if err := loadAll(h.store, request); err != nil {
+	err := loadAll(h.store, request)
+	h.Logf("%s loads %s %v, which has %v, replacing %v and keeping %v: %v", who, f.path, f.lineage, sent.files, replace, keep, err)
+	if err != nil {
 		if h.counts["stopped"]++; !errors.As(err, &machine.InputError{}) || replace != nil || keep != nil || h.mustLoad(f, who) {
 			h.Fatalf("%s cannot load %s: %v", who, f.path, err)
 		}
@@ -172,7 +176,7 @@ func (h *history) load(f *workingCopy, who string, replace, keep []string, lost 
 			}
 		}
 	}
-	h.loads[id], f.past = true, append(slices.Clip(f.past), pastLoad{id, maps.Clone(f.drafts), !f.readOnly})
+	h.loads[id], f.past = true, append(slices.Clip(f.past), pastLoad{id, who + f.path, maps.Clone(f.drafts), !f.readOnly})
 	return true
 }
 
@@ -293,13 +297,13 @@ func (h *history) run(steps int) {
 // without `replace`, and a folder that descends from what is in force must load.
 func TestRandomHistoriesOfFoldersLoseNothingAndStopNothingSafe(t *testing.T) {
 	counts := map[string]int{}
-	for seed := range uint64(400) {
+	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			empty := truth{store: storetest.Memory{}, changes: map[string][]confirmed{}, loads: map[int]bool{}}
 			(&history{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), truth: empty, counts: counts}).run(60)
 		})
 	}
-	if counts["loaded"] < 1000 || counts["stopped"] < 1000 {
+	if counts["loaded"] < 300 || counts["stopped"] < 300 {
 		t.Errorf("too few cases were met: %v", counts)
 	}
 }

@@ -29,12 +29,12 @@ type study struct {
 func (f *study) request() *pb.LoadFolderRequest {
 	tie := &pb.Tie{Name: "t", FromArea: "north", ToArea: "south", LimitMw: []float64{f.limitMW}, ReverseLimitMw: []float64{f.limitMW}}
 	request := &pb.LoadFolderRequest{
-		Folder: f.name, Loader: f.loader, Lineage: f.lineage, AreaGzip: compress([]byte(f.files[""])), Scenarios: map[string]*pb.LoadFolderRequest_Scenario{},
+		Folder: f.name, Loader: f.loader, Lineage: f.lineage, AreaGzip: compressPlan([]byte(f.files[""])), Scenarios: map[string]*pb.LoadFolderRequest_Scenario{},
 		Grid: &pb.Grid{Periods: 1, PeriodMinutes: 60, Areas: []string{"north", "south"}, Ties: []*pb.Tie{tie}},
 	}
 	for name, patch := range f.files {
 		if name != "" {
-			request.Scenarios[name] = &pb.LoadFolderRequest_Scenario{AreaPatchGzip: compress([]byte(patch))}
+			request.Scenarios[name] = &pb.LoadFolderRequest_Scenario{AreaPatchGzip: compressPlan([]byte(patch))}
 		}
 	}
 	return request
@@ -199,6 +199,24 @@ func TestACopyWhoseLoadIsForgottenIsStoppedEvenAtTheFoldersOwnPath(t *testing.T)
 	f.lineage, f.files[""] = f.lineage[:3], `{"demand":[2],"units":{"a":{"mw":1},"b":{"mw":2}}}`
 	if err := f.load(s); err == nil || !strings.HasSuffix(err.Error(), "differs in demand, units.b.mw") {
 		t.Errorf("the old copy gives %v", err)
+	}
+}
+
+func TestAFolderMayBeMadeAnewFromItsTemplateButNotFromItsOwnOldCopy(t *testing.T) {
+	s, template := storetest.Memory{}, &study{name: "template", loader: "up", files: map[string]string{"": `{"demand":0}`}}
+	if err := template.load(s); err != nil {
+		t.Fatal(err)
+	}
+	var made []*study
+	for day := 1; day < 4; day++ {
+		f := &study{name: "work", loader: "ann", lineage: template.lineage, files: map[string]string{"": fmt.Sprintf(`{"demand":%d}`, day)}, limitMW: float64(day / 3)}
+		if made = append(made, f); f.load(s) != nil || !maps.Equal(filesOf(t, s), f.files) {
+			t.Errorf("day %d was not loaded", day)
+		}
+	}
+	made[0].files[""] = `{"demand":9}`
+	if made[0].load(s) == nil {
+		t.Error("a copy from before two loads has undone them")
 	}
 }
 

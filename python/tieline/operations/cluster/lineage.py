@@ -18,7 +18,7 @@ NAME = "tieline-loads.txt"
 
 _HEADER = (
     "# The loads that this folder descends from, as `tieline load` noted them. Copy this file\n"
-    "# with the folder, but keep it out of templates and version control.\n"
+    "# with the folder, but keep it out of version control.\n"
 )
 _LINE = re.compile(r"([0-9a-f]{16}) (coordinator|area .+)")
 # For each group. After a restore, the last load that the backup has must still be among them.
