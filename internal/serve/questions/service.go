@@ -29,14 +29,28 @@ type Service struct {
 // NeedsWorker reports whether TakeQuestion has anything to give.
 func (s *Service) NeedsWorker() bool { return s.desk.needsWorker(time.Now()) }
 
-func (s *Service) GetExplanation(_ context.Context, request *pb.GetExplanationRequest) (*pb.GetExplanationResponse, error) {
+func (s *Service) GetExplanation(ctx context.Context, request *pb.GetExplanationRequest) (*pb.GetExplanationResponse, error) {
 	if request.Topic != pb.Topic_TOPIC_DISPATCH && request.Topic != pb.Topic_TOPIC_GAIN {
 		return nil, machine.InputErrorf("topic: must be TOPIC_DISPATCH or TOPIC_GAIN")
 	}
 	if request.Version == 0 {
 		return nil, machine.InputErrorf("version: is required")
 	}
-	return s.desk.ask(questionOf(request), time.Now())
+	// The desk answers from memory, so these reads are also what shows that the replica has a majority.
+	q := questionOf(request)
+	_, err := s.Versions.GetSchedule(ctx, &pb.GetScheduleRequest{Version: q.version})
+	if errors.Is(err, publish.ErrNotFound) {
+		return &pb.GetExplanationResponse{Failure: err.Error()}, nil
+	}
+	if err == nil && q.since > q.version {
+		if _, err = s.Versions.GetSchedule(ctx, &pb.GetScheduleRequest{Version: q.since}); errors.Is(err, publish.ErrNotFound) {
+			q.since, err = 0, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.desk.ask(q, time.Now())
 }
 
 func (s *Service) TakeQuestion(ctx context.Context, request *pb.TakeQuestionRequest) (*pb.TakeQuestionResponse, error) {

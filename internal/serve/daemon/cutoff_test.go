@@ -1,0 +1,79 @@
+package daemon_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	pb "tieline/internal/gen/tieline/v1"
+	api "tieline/internal/gen/tieline/v1/tielinev1connect"
+	"tieline/internal/platform/identity"
+	"tieline/internal/testonly/toy"
+)
+
+// Each call is made twice, so that the replica has in memory whatever it keeps of the first answer.
+func TestAReplicaWithoutAMajorityAnswersOnlyAboutHealthAndTrust(t *testing.T) {
+	exempt := []string{api.ControlRoomServiceGetHealthProcedure, api.TrustServiceExchangeTrustProcedure}
+	c := startCluster(t, toy.Method(2), 3, toy.Grid("north", "south"))
+	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "a", Deadline: fiveMinutes}))
+	must(call(t.Context(), c.gateways["north"], atGateway.GetSchedule, &pb.GetScheduleRequest{}))(t)
+	callers := []identity.Identity{{Area: "north", Role: identity.Operator, Name: "desk"}, {Role: identity.Reader, Name: "desk"}}
+	for _, caller := range callers {
+		answered := c.answered(caller, reads())
+		if caller.Area != "" && !slices.Contains(answered, api.ExplanationServiceGetExplanationProcedure) {
+			t.Fatalf("with a majority, only these were answered: %v", answered)
+		}
+		for key, stop := range c.stop {
+			if key[0] == caller.Area && !strings.HasSuffix(key[1], "-0") {
+				stop()
+			}
+		}
+		for _, procedure := range c.answered(caller, answered) {
+			if !slices.Contains(exempt, procedure) {
+				t.Errorf("%s got an answer from %s", caller, procedure)
+			}
+		}
+	}
+}
+
+func reads() (procedures []string) {
+	protoregistry.GlobalFiles.RangeFilesByPackage("tieline.v1", func(file protoreflect.FileDescriptor) bool {
+		for i := range file.Services().Len() {
+			service := file.Services().Get(i)
+			for j := range service.Methods().Len() {
+				if name := string(service.Methods().Get(j).Name()); strings.HasPrefix(name, "Get") || strings.HasPrefix(name, "List") {
+					procedures = append(procedures, "/"+string(service.FullName())+"/"+name)
+				}
+			}
+		}
+		return true
+	})
+	return procedures
+}
+
+// answered returns the procedures that the first replica of a caller's group answers, with any of a few requests.
+func (c *cluster) answered(caller identity.Identity, procedures []string) (answered []string) {
+	client := stamping{c.authorities.Credentials(caller).HTTPClient(caller.Area)}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, procedure := range procedures {
+		for _, body := range []string{`{}`, `{"version": 1}`, `{"version": 1, "topic": "TOPIC_DISPATCH"}`} {
+			request := must(http.NewRequestWithContext(c.Context(), "POST", "https://"+c.addresses[caller.Area]+procedure, strings.NewReader(body)))(c)
+			request.Header.Set("Content-Type", "application/json")
+			calls.Go(func() {
+				if response, err := client.Do(request); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
+					mu.Lock()
+					defer mu.Unlock()
+					answered = append(answered, procedure)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return slices.Compact(slices.Sorted(slices.Values(answered)))
+}
