@@ -1,12 +1,14 @@
 """Each version's flow is its number, so a day's flows show where they came from."""
 
-from datetime import UTC, date, datetime
+from contextlib import suppress
+from datetime import UTC, date, datetime, timedelta
+from random import Random
 from zoneinfo import ZoneInfo
 
 import pytest
 from tieline import BadRequestError, Schedule
 from tieline.api.delivery_day import delivery_day
-from tieline.v1.control_room_pb2 import GetDetailResponse
+from tieline.v1.control_room_pb2 import AbandonedHorizon, GetDetailResponse
 from tieline.v1.coordinator_pb2 import Run
 
 from tests.api.exports.test_market_document import read
@@ -26,6 +28,14 @@ class Room:
     def versions(self, before, limit):
         runs = [d.run for n, d in self.details.items() if not before or n < before]
         return runs[::-1][:limit]
+
+    def abandoned_horizons(self):
+        left = [
+            self.details[n - 1].run
+            for n, d in self.details.items()
+            if d.run.request.back_to_version
+        ]
+        return [AbandonedHorizon(version=run.version, start=run.start) for run in left]
 
     def day(self, day, version=0, zone=BERLIN):
         as_of = Schedule.from_message(self.detail(version or max(self.details)))
@@ -62,7 +72,7 @@ def test_a_days_document_is_revised_through_rolls_and_void_numbers():
     room.details[4].run.ClearField("start")
     days = [room.day("2030-01-03", version) for version in (2, 4, 5, 0)]
     documents = [read(day.to_market_document("a")) for day in days]
-    assert [document.revision_number for document in documents] == ["1", "2", "3", "3"]
+    assert [document.revision_number for document in documents] == ["1", "3", "4", "4"]
     assert len({document.m_rid for document in documents}) == 1
     assert days[-1].flows_mw["t"] == [4] * 4 + [5] * 92
     assert documents[-1] == documents[-2]
@@ -72,6 +82,38 @@ def test_hours_are_not_taken_from_a_version_that_was_gone_back_on():
     room = Room("2030-01-02", "2030-01-02", "2030-01-03")
     room.details[3].run.request.back_to_version = 1
     assert room.day("2030-01-03").flows_mw["t"] == [1] * 4 + [3] * 92
+
+
+@pytest.mark.parametrize("zone", [BERLIN, UTC, ZoneInfo("America/Chicago")], ids=str)
+@pytest.mark.parametrize("seed", range(10))
+def test_a_receiver_that_keeps_the_highest_revision_has_the_day_in_force(seed, zone):
+    draw, room = Random(seed), Room()
+    days: dict[int, date] = {}
+    received: dict[str, tuple[int, object]] = {}
+
+    def commit(day, back_to=0):
+        days[number := max(days, default=0) + 1] = day
+        room.details[number] = detail(number, str(day))
+        room.details[number].run.request.back_to_version = back_to
+        for name in {str(day + timedelta(k)) for k in range(-2, 2)}:
+            with suppress(BadRequestError):
+                found = room.day(name, zone=zone)
+                last = received.get(name, (0, None))
+                received[name] = found.revision, found.flows_mw
+                assert found.revision > last[0] or received[name] == last, (name, days)
+
+    commit(date(2030, 1, 1))
+    for _ in range(25):
+        today, earlier = days[max(room.details)], draw.choice(list(room.details))
+        match draw.choice(["run", "roll", "roll", "leap", "back", "loss"]):
+            case "back":
+                commit(days[earlier] + timedelta(draw.randrange(3)), back_to=earlier)
+            case "loss":  # A restore makes the number void, and repeats the version before it.
+                commit(today + timedelta(draw.randrange(2)))
+                del room.details[max(days)]
+                commit(today)
+            case kind:
+                commit(today + timedelta({"run": 0, "roll": 1, "leap": 5}[kind]))
 
 
 def test_a_day_is_whole_or_refused():

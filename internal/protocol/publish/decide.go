@@ -79,7 +79,11 @@ func (l Ledger) commit(ctx context.Context, run *pb.Run, next Base, provided ...
 	if len(run.ShadowPrices) > 0 {
 		entries = append(entries, store.Entry{Key: shadowPricedKey})
 	}
-	return l.decide(ctx, &records.Run{Run: run, Key: version.Key}, number-1, entries, provided...)
+	abandoned, err := l.abandoningLatest(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	return l.decide(ctx, &records.Run{Run: run, Key: version.Key}, number-1, append(entries, abandoned...), provided...)
 }
 
 // Refuse decides against a run, and returns the outcome: this call's, or that of whoever decided

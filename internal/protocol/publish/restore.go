@@ -104,7 +104,7 @@ func (r *recovery) next(ctx context.Context, number uint64, known Base) (Base, e
 	base, err := r.fromArchive(ctx, number, known)
 	if err == nil && base.Version == nil && r.areas.anyHas(number) {
 		if base, err = r.rebuild(ctx, number, known); err == nil {
-			err = r.appendRebuilt(ctx, base)
+			err = r.appendRebuilt(ctx, base, known)
 		}
 	}
 	if err != nil {
@@ -114,7 +114,7 @@ func (r *recovery) next(ctx context.Context, number uint64, known Base) (Base, e
 }
 
 // appendRebuilt also gives the version's run its outcome, or a record if the backup is older than the run.
-func (r *recovery) appendRebuilt(ctx context.Context, base Base) error {
+func (r *recovery) appendRebuilt(ctx context.Context, base, known Base) error {
 	version := base.Version
 	open, err := r.Resume(ctx, version.Key.GetRun())
 	if err != nil {
@@ -122,6 +122,7 @@ func (r *recovery) appendRebuilt(ctx context.Context, base Base) error {
 	}
 	if len(open) == 0 {
 		change := appending(base)
+		change.Put = append(change.Put, abandoning(known.Version, version)...)
 		if rebuilt := rebuiltRun(base); rebuilt != nil { // The backup's log may end with a refusal that never reached a majority.
 			change.Put = append(change.Put, rebuilt...)
 			change.Delete = []store.Span{store.Key(spentPrefix + version.Key.Run), store.Key(refusedPrefix + version.Key.Run)}

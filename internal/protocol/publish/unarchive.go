@@ -48,6 +48,7 @@ func (r *recovery) fromArchive(ctx context.Context, number uint64, known Base) (
 		return Base{}, err
 	}
 	change := appending(base)
+	change.Put = append(change.Put, abandoning(known.Version, base.Version)...)
 	var record records.Run
 	if read(runPrefix+base.Version.Key.GetRun(), &record) && record.Run.GetVersion() == number {
 		run := record.Run

@@ -72,7 +72,11 @@ func (s *Service) ListVersions(ctx context.Context, request *pb.ListVersionsRequ
 		return nil, err
 	}
 	runs, err := s.Ledger.Committed(ctx, request.Before, limit)
-	return &pb.ListVersionsResponse{Runs: runs}, err
+	if err != nil {
+		return nil, err
+	}
+	abandoned, err := s.Ledger.AbandonedHorizons(ctx)
+	return &pb.ListVersionsResponse{Runs: runs, Abandoned: abandoned}, err
 }
 
 func (s *Service) GetDetail(ctx context.Context, request *pb.GetDetailRequest) (detail *pb.GetDetailResponse, err error) {

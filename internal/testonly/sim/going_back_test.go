@@ -52,6 +52,12 @@ func TestARunGoesBackToAnEarlierHorizonThroughAFailoverAndAnotherVersion(t *test
 	if next := s.wantCommitted(s.submit(intraday(time.Minute)), 5); !proto.Equal(next.Start, good.Start) {
 		t.Errorf("the next run begins at %v", next.Start)
 	}
+	left := &pb.AbandonedHorizon{Version: 3, Start: timestamppb.New(dawn.AddDate(0, 0, 1))}
+	var abandoned []*pb.AbandonedHorizon
+	s.must(func() (err error) { abandoned, err = s.ledger().AbandonedHorizons(ctx); return err })
+	if len(abandoned) != 1 || !proto.Equal(abandoned[0], left) {
+		t.Errorf("the abandoned horizons are %v", abandoned)
+	}
 }
 
 func TestATimetableThatRanAheadOpensItsSlotsAgain(t *testing.T) {

@@ -4,17 +4,15 @@ Horizons begin at midnight UTC, so a local day's first hours may be only in earl
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from datetime import UTC, date, datetime, time, timedelta, tzinfo
-from itertools import takewhile
 from typing import Any
 
+from tieline.api.day_versions import beginning_after, in_force, revision
 from tieline.api.schedule import Schedule
 from tieline.client import BadRequestError, ControlRoom
 from tieline.v1.coordinator_pb2 import Run
-
-_PAGE = 100
 
 _Parts = list[tuple[Schedule, range]]
 
@@ -37,10 +35,11 @@ def delivery_day(room: ControlRoom, day: date, zone: tzinfo, as_of: Schedule) ->
         return Schedule.from_message(room.detail(run.version)).starting(start_of(run))
 
     horizon = as_of.periods * period
-    runs = [*takewhile(lambda run: start_of(run) + horizon > begin, _versions(room, as_of.version))]
+    # A void number may have rolled a day further than the versions beside it.
+    versions = beginning_after(room, as_of.version, begin - horizon - timedelta(days=1))
     parts: _Parts = []
     until = end
-    sources: list[Run | None] = [*([] if as_of.version else [None]), *_in_force(runs)]
+    sources: list[Run | None] = [*([] if as_of.version else [None]), *in_force(versions)]
     for run in sources:
         start = start_of(run) if run else as_of.time_of(0)
         if max(start, begin) < until <= start + horizon:
@@ -50,34 +49,8 @@ def delivery_day(room: ControlRoom, day: date, zone: tzinfo, as_of: Schedule) ->
     if until > begin:
         lacking = f"{(until - period).astimezone(zone):%H:%M} on {day} in {zone}"
         raise BadRequestError(f"--day: neither {as_of.name} nor any before it has {lacking}")
-    version = parts[-1][0].version or 0
-    revision = sum(
-        run.version <= version and start_of(run) < end <= start_of(run) + horizon for run in runs
-    )
-    return replace(_joined(parts), start=begin, day=day, revision=revision)
-
-
-def _versions(room: ControlRoom, newest: int | None) -> Iterator[Run]:
-    """The runs of the versions up to one, newest first, but none from before there were times."""
-    before, is_timed = newest + 1 if newest else 0, False
-    while page := room.versions(before, _PAGE):
-        for run in page:
-            if not run.id and (grid := room.detail(run.version).grid).HasField("start"):
-                run.start.CopyFrom(grid.start)  # A restore has rebuilt the version without its run.
-            if is_timed and not run.HasField("start"):
-                return
-            is_timed = run.HasField("start")
-            yield run
-        before = page[-1].version
-
-
-def _in_force(runs: Iterable[Run]) -> Iterator[Run]:
-    """Leaves out the versions that a later one has gone back on."""
-    newest = math.inf
-    for run in runs:
-        if run.version <= newest:
-            yield run
-            newest = run.request.back_to_version or run.version
+    number = revision(versions, lambda run: start_of(run) < end <= start_of(run) + horizon)
+    return replace(_joined(parts), start=begin, day=day, revision=number)
 
 
 def _joined(parts: _Parts) -> Schedule:

@@ -31,6 +31,11 @@ class ControlRoom(Replicas[ControlRoomServiceStub]):
         request = pb.ListVersionsRequest(before=before, limit=limit)
         return list(self.call(lambda stub: stub.ListVersions, request, self._patience_s).runs)
 
+    def abandoned_horizons(self) -> list[pb.AbandonedHorizon]:
+        """The versions from which the next went back to an earlier one, oldest first."""
+        request = pb.ListVersionsRequest(before=1)
+        return list(self.call(lambda stub: stub.ListVersions, request, self._patience_s).abandoned)
+
     def detail(self, version: int = 0, run: str = "") -> pb.GetDetailResponse:
         """A run or a version, by default the latest, with its grid, flows and border prices."""
         request = pb.GetDetailRequest(run=run) if run else pb.GetDetailRequest(version=version)

@@ -30,7 +30,7 @@ from tieline.v1 import coordinator_pb2 as tieline_dot_v1_dot_coordinator__pb2
 from tieline.v1 import trust_pb2 as tieline_dot_v1_dot_trust__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1dtieline/v1/control_room.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x16tieline/v1/trust.proto\"w\n\x05Price\x12\x0b\n\x03tie\x18\x01 \x01(\t\x12\x0f\n\x07per_mwh\x18\x02 \x03(\x01\x12\x16\n\x0espread_per_mwh\x18\x03 \x03(\x01\x12\x14\n\x0c\x66rom_per_mwh\x18\x04 \x03(\x01\x12\x12\n\nto_per_mwh\x18\x05 \x03(\x01\x12\x0e\n\x06\x61greed\x18\x06 \x03(\x08\"\x14\n\x12GetOverviewRequest\"\xa8\x02\n\x13GetOverviewResponse\x12\'\n\x03now\x18\x01 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x16\n\x0elatest_version\x18\x02 \x01(\x04\x12\"\n\topen_runs\x18\x03 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08refusals\x18\x04 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08what_ifs\x18\x05 \x03(\x0b\x32\x0f.tieline.v1.Run\x12#\n\tnext_slot\x18\x06 \x01(\x0b\x32\x10.tieline.v1.Slot\x12&\n\x0cmissed_slots\x18\x07 \x03(\x0b\x32\x10.tieline.v1.Slot\x12\x19\n\x11\x66iles_unconfirmed\x18\x0f \x01(\x08\"4\n\x13ListVersionsRequest\x12\x0e\n\x06\x62\x65\x66ore\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\"5\n\x14ListVersionsResponse\x12\x1d\n\x04runs\x18\x01 \x03(\x0b\x32\x0f.tieline.v1.Run\":\n\x10GetDetailRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\r\n\x03run\x18\x02 \x01(\tH\x00\x42\x04\n\x02of\"\xbf\x01\n\x11GetDetailResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\x12\x1e\n\x04grid\x18\x02 \x01(\x0b\x32\x10.tieline.v1.Grid\x12\x1f\n\x05\x66lows\x18\x03 \x03(\x0b\x32\x10.tieline.v1.Flow\x12!\n\x06prices\x18\x04 \x03(\x0b\x32\x11.tieline.v1.Price\x12(\n\x0ephysical_flows\x18\x05 \x03(\x0b\x32\x10.tieline.v1.Flow\"\x13\n\x11GetChangesRequest\"\xc9\x02\n\x12GetChangesResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x1d\n\x04ties\x18\x02 \x03(\x0b\x32\x0f.tieline.v1.Tie\x12\x14\n\x0cincomparable\x18\x03 \x01(\t\x12\x15\n\rfiles_changed\x18\x04 \x01(\x08\x12?\n\x0cunit_outages\x18\x05 \x03(\x0b\x32).tieline.v1.GetChangesResponse.UnitOutage\x12-\n\x0crefused_runs\x18\x06 \x03(\x0b\x32\x17.tieline.v1.AnsweredRun\x12\x1f\n\x17\x63oordinator_unconfirmed\x18\x07 \x01(\x08\x1a\x45\n\nUnitOutage\x12\x0c\n\x04unit\x18\x01 \x01(\t\x12\x13\n\x0b\x66rom_period\x18\x02 \x01(\r\x12\x14\n\x0cuntil_period\x18\x03 \x01(\r\"\x12\n\x10GetHealthRequest\"\xe9\x08\n\x11GetHealthResponse\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x37\n\x08replicas\x18\x03 \x03(\x0b\x32%.tieline.v1.GetHealthResponse.Replica\x12\x31\n\x05\x61reas\x18\x04 \x03(\x0b\x32\".tieline.v1.GetHealthResponse.Area\x12\'\n\x03now\x18\x05 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x1a\xcf\x02\n\x07Replica\x12\x0c\n\x04name\x18\x01 \x01(\t\x12:\n\x05state\x18\x02 \x01(\x0e\x32+.tieline.v1.GetHealthResponse.Replica.State\x12\x10\n\x08page_url\x18\x03 \x01(\t\x12\x0f\n\x07trouble\x18\x04 \x01(\t\x12\"\n\x06\x65xpiry\x18\x14 \x01(\x0b\x32\x12.tieline.v1.Expiry\x12&\n\x05store\x18\x1e \x01(\x0b\x32\x17.tieline.v1.StoreHealth\"\x8a\x01\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n\rSTATE_LEADING\x10\x01\x12\x13\n\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n\rSTATE_JOINING\x10\x03\x12\x15\n\x11STATE_UNREACHABLE\x10\x04\x12\x18\n\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xcf\x04\n\x04\x41rea\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x37\n\x05state\x18\x02 \x01(\x0e\x32(.tieline.v1.GetHealthResponse.Area.State\x12\x0f\n\x07replica\x18\x03 \x01(\t\x12.\n\nlast_heard\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\nrelayed_by\x18\x05 \x01(\t\x12<\n\x08gateways\x18\x06 \x03(\x0b\x32*.tieline.v1.GetHealthResponse.Area.Gateway\x12\x1c\n\x14\x63\x65rtificate_expiring\x18\x14 \x01(\x08\x12\x10\n\x08mismatch\x18\n \x01(\t\x12\x15\n\rstore_filling\x18\x1e \x01(\x08\x12\x12\n\nstore_full\x18\x1f \x01(\x08\x12\x0c\n\x04held\x18( \x01(\x08\x12\x0e\n\x06\x61\x62sent\x18) \x01(\x08\x12/\n\rstanding_vote\x18* \x01(\x0b\x32\x18.tieline.v1.StandingVote\x1a&\n\x07Gateway\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05heard\x18\x02 \x01(\x08\"\x9a\x01\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n\x0fSTATE_ATTENDING\x10\x01\x12\x10\n\x0cSTATE_SILENT\x10\x02\x12\x10\n\x0cSTATE_ABSENT\x10\x03\x12\x0f\n\x0bSTATE_AHEAD\x10\x04\x12\x13\n\x0fSTATE_NO_WORKER\x10\x05\x12\x1b\n\x17STATE_FILES_UNCONFIRMED\x10\x06\"d\n\x12\x43reateLoginRequest\x12+\n\x08lifetime\x18\x01 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x11\n\tread_only\x18\x02 \x01(\x08\x12\x0e\n\x06secret\x18< \x01(\t\"b\n\x13\x43reateLoginResponse\x12\r\n\x05links\x18\x01 \x03(\t\x12+\n\x07\x65xpires\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07may_act\x18\x03 \x01(\x08\x32\xe8\x03\n\x12\x43ontrolRoomService\x12N\n\x0bGetOverview\x12\x1e.tieline.v1.GetOverviewRequest\x1a\x1f.tieline.v1.GetOverviewResponse\x12Q\n\x0cListVersions\x12\x1f.tieline.v1.ListVersionsRequest\x1a .tieline.v1.ListVersionsResponse\x12H\n\tGetDetail\x12\x1c.tieline.v1.GetDetailRequest\x1a\x1d.tieline.v1.GetDetailResponse\x12K\n\nGetChanges\x12\x1d.tieline.v1.GetChangesRequest\x1a\x1e.tieline.v1.GetChangesResponse\x12H\n\tGetHealth\x12\x1c.tieline.v1.GetHealthRequest\x1a\x1d.tieline.v1.GetHealthResponse\x12N\n\x0b\x43reateLogin\x12\x1e.tieline.v1.CreateLoginRequest\x1a\x1f.tieline.v1.CreateLoginResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1dtieline/v1/control_room.proto\x12\ntieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1btieline/v1/acceptance.proto\x1a\x17tieline/v1/border.proto\x1a\x1ctieline/v1/coordinator.proto\x1a\x16tieline/v1/trust.proto\"w\n\x05Price\x12\x0b\n\x03tie\x18\x01 \x01(\t\x12\x0f\n\x07per_mwh\x18\x02 \x03(\x01\x12\x16\n\x0espread_per_mwh\x18\x03 \x03(\x01\x12\x14\n\x0c\x66rom_per_mwh\x18\x04 \x03(\x01\x12\x12\n\nto_per_mwh\x18\x05 \x03(\x01\x12\x0e\n\x06\x61greed\x18\x06 \x03(\x08\"\x14\n\x12GetOverviewRequest\"\xa8\x02\n\x13GetOverviewResponse\x12\'\n\x03now\x18\x01 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x16\n\x0elatest_version\x18\x02 \x01(\x04\x12\"\n\topen_runs\x18\x03 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08refusals\x18\x04 \x03(\x0b\x32\x0f.tieline.v1.Run\x12!\n\x08what_ifs\x18\x05 \x03(\x0b\x32\x0f.tieline.v1.Run\x12#\n\tnext_slot\x18\x06 \x01(\x0b\x32\x10.tieline.v1.Slot\x12&\n\x0cmissed_slots\x18\x07 \x03(\x0b\x32\x10.tieline.v1.Slot\x12\x19\n\x11\x66iles_unconfirmed\x18\x0f \x01(\x08\"4\n\x13ListVersionsRequest\x12\x0e\n\x06\x62\x65\x66ore\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\"f\n\x14ListVersionsResponse\x12\x1d\n\x04runs\x18\x01 \x03(\x0b\x32\x0f.tieline.v1.Run\x12/\n\tabandoned\x18\x02 \x03(\x0b\x32\x1c.tieline.v1.AbandonedHorizon\"N\n\x10\x41\x62\x61ndonedHorizon\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12)\n\x05start\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\":\n\x10GetDetailRequest\x12\x11\n\x07version\x18\x01 \x01(\x04H\x00\x12\r\n\x03run\x18\x02 \x01(\tH\x00\x42\x04\n\x02of\"\xbf\x01\n\x11GetDetailResponse\x12\x1c\n\x03run\x18\x01 \x01(\x0b\x32\x0f.tieline.v1.Run\x12\x1e\n\x04grid\x18\x02 \x01(\x0b\x32\x10.tieline.v1.Grid\x12\x1f\n\x05\x66lows\x18\x03 \x03(\x0b\x32\x10.tieline.v1.Flow\x12!\n\x06prices\x18\x04 \x03(\x0b\x32\x11.tieline.v1.Price\x12(\n\x0ephysical_flows\x18\x05 \x03(\x0b\x32\x10.tieline.v1.Flow\"\x13\n\x11GetChangesRequest\"\xc9\x02\n\x12GetChangesResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x1d\n\x04ties\x18\x02 \x03(\x0b\x32\x0f.tieline.v1.Tie\x12\x14\n\x0cincomparable\x18\x03 \x01(\t\x12\x15\n\rfiles_changed\x18\x04 \x01(\x08\x12?\n\x0cunit_outages\x18\x05 \x03(\x0b\x32).tieline.v1.GetChangesResponse.UnitOutage\x12-\n\x0crefused_runs\x18\x06 \x03(\x0b\x32\x17.tieline.v1.AnsweredRun\x12\x1f\n\x17\x63oordinator_unconfirmed\x18\x07 \x01(\x08\x1a\x45\n\nUnitOutage\x12\x0c\n\x04unit\x18\x01 \x01(\t\x12\x13\n\x0b\x66rom_period\x18\x02 \x01(\r\x12\x14\n\x0cuntil_period\x18\x03 \x01(\r\"\x12\n\x10GetHealthRequest\"\xe9\x08\n\x11GetHealthResponse\x12\x0c\n\x04node\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x37\n\x08replicas\x18\x03 \x03(\x0b\x32%.tieline.v1.GetHealthResponse.Replica\x12\x31\n\x05\x61reas\x18\x04 \x03(\x0b\x32\".tieline.v1.GetHealthResponse.Area\x12\'\n\x03now\x18\x05 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x1a\xcf\x02\n\x07Replica\x12\x0c\n\x04name\x18\x01 \x01(\t\x12:\n\x05state\x18\x02 \x01(\x0e\x32+.tieline.v1.GetHealthResponse.Replica.State\x12\x10\n\x08page_url\x18\x03 \x01(\t\x12\x0f\n\x07trouble\x18\x04 \x01(\t\x12\"\n\x06\x65xpiry\x18\x14 \x01(\x0b\x32\x12.tieline.v1.Expiry\x12&\n\x05store\x18\x1e \x01(\x0b\x32\x17.tieline.v1.StoreHealth\"\x8a\x01\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n\rSTATE_LEADING\x10\x01\x12\x13\n\x0fSTATE_FOLLOWING\x10\x02\x12\x11\n\rSTATE_JOINING\x10\x03\x12\x15\n\x11STATE_UNREACHABLE\x10\x04\x12\x18\n\x14STATE_CLOCK_DISPUTED\x10\x05\x1a\xcf\x04\n\x04\x41rea\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x37\n\x05state\x18\x02 \x01(\x0e\x32(.tieline.v1.GetHealthResponse.Area.State\x12\x0f\n\x07replica\x18\x03 \x01(\t\x12.\n\nlast_heard\x18\x04 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x12\n\nrelayed_by\x18\x05 \x01(\t\x12<\n\x08gateways\x18\x06 \x03(\x0b\x32*.tieline.v1.GetHealthResponse.Area.Gateway\x12\x1c\n\x14\x63\x65rtificate_expiring\x18\x14 \x01(\x08\x12\x10\n\x08mismatch\x18\n \x01(\t\x12\x15\n\rstore_filling\x18\x1e \x01(\x08\x12\x12\n\nstore_full\x18\x1f \x01(\x08\x12\x0c\n\x04held\x18( \x01(\x08\x12\x0e\n\x06\x61\x62sent\x18) \x01(\x08\x12/\n\rstanding_vote\x18* \x01(\x0b\x32\x18.tieline.v1.StandingVote\x1a&\n\x07Gateway\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05heard\x18\x02 \x01(\x08\"\x9a\x01\n\x05State\x12\x15\n\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n\x0fSTATE_ATTENDING\x10\x01\x12\x10\n\x0cSTATE_SILENT\x10\x02\x12\x10\n\x0cSTATE_ABSENT\x10\x03\x12\x0f\n\x0bSTATE_AHEAD\x10\x04\x12\x13\n\x0fSTATE_NO_WORKER\x10\x05\x12\x1b\n\x17STATE_FILES_UNCONFIRMED\x10\x06\"d\n\x12\x43reateLoginRequest\x12+\n\x08lifetime\x18\x01 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x11\n\tread_only\x18\x02 \x01(\x08\x12\x0e\n\x06secret\x18< \x01(\t\"b\n\x13\x43reateLoginResponse\x12\r\n\x05links\x18\x01 \x03(\t\x12+\n\x07\x65xpires\x18\x02 \x01(\x0b\x32\x1a.google.protobuf.Timestamp\x12\x0f\n\x07may_act\x18\x03 \x01(\x08\x32\xe8\x03\n\x12\x43ontrolRoomService\x12N\n\x0bGetOverview\x12\x1e.tieline.v1.GetOverviewRequest\x1a\x1f.tieline.v1.GetOverviewResponse\x12Q\n\x0cListVersions\x12\x1f.tieline.v1.ListVersionsRequest\x1a .tieline.v1.ListVersionsResponse\x12H\n\tGetDetail\x12\x1c.tieline.v1.GetDetailRequest\x1a\x1d.tieline.v1.GetDetailResponse\x12K\n\nGetChanges\x12\x1d.tieline.v1.GetChangesRequest\x1a\x1e.tieline.v1.GetChangesResponse\x12H\n\tGetHealth\x12\x1c.tieline.v1.GetHealthRequest\x1a\x1d.tieline.v1.GetHealthResponse\x12N\n\x0b\x43reateLogin\x12\x1e.tieline.v1.CreateLoginRequest\x1a\x1f.tieline.v1.CreateLoginResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -46,35 +46,37 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_LISTVERSIONSREQUEST']._serialized_start=660
   _globals['_LISTVERSIONSREQUEST']._serialized_end=712
   _globals['_LISTVERSIONSRESPONSE']._serialized_start=714
-  _globals['_LISTVERSIONSRESPONSE']._serialized_end=767
-  _globals['_GETDETAILREQUEST']._serialized_start=769
-  _globals['_GETDETAILREQUEST']._serialized_end=827
-  _globals['_GETDETAILRESPONSE']._serialized_start=830
-  _globals['_GETDETAILRESPONSE']._serialized_end=1021
-  _globals['_GETCHANGESREQUEST']._serialized_start=1023
-  _globals['_GETCHANGESREQUEST']._serialized_end=1042
-  _globals['_GETCHANGESRESPONSE']._serialized_start=1045
-  _globals['_GETCHANGESRESPONSE']._serialized_end=1374
-  _globals['_GETCHANGESRESPONSE_UNITOUTAGE']._serialized_start=1305
-  _globals['_GETCHANGESRESPONSE_UNITOUTAGE']._serialized_end=1374
-  _globals['_GETHEALTHREQUEST']._serialized_start=1376
-  _globals['_GETHEALTHREQUEST']._serialized_end=1394
-  _globals['_GETHEALTHRESPONSE']._serialized_start=1397
-  _globals['_GETHEALTHRESPONSE']._serialized_end=2526
-  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_start=1597
-  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_end=1932
-  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_start=1794
-  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_end=1932
-  _globals['_GETHEALTHRESPONSE_AREA']._serialized_start=1935
-  _globals['_GETHEALTHRESPONSE_AREA']._serialized_end=2526
-  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_start=2331
-  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_end=2369
-  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_start=2372
-  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_end=2526
-  _globals['_CREATELOGINREQUEST']._serialized_start=2528
-  _globals['_CREATELOGINREQUEST']._serialized_end=2628
-  _globals['_CREATELOGINRESPONSE']._serialized_start=2630
-  _globals['_CREATELOGINRESPONSE']._serialized_end=2728
-  _globals['_CONTROLROOMSERVICE']._serialized_start=2731
-  _globals['_CONTROLROOMSERVICE']._serialized_end=3219
+  _globals['_LISTVERSIONSRESPONSE']._serialized_end=816
+  _globals['_ABANDONEDHORIZON']._serialized_start=818
+  _globals['_ABANDONEDHORIZON']._serialized_end=896
+  _globals['_GETDETAILREQUEST']._serialized_start=898
+  _globals['_GETDETAILREQUEST']._serialized_end=956
+  _globals['_GETDETAILRESPONSE']._serialized_start=959
+  _globals['_GETDETAILRESPONSE']._serialized_end=1150
+  _globals['_GETCHANGESREQUEST']._serialized_start=1152
+  _globals['_GETCHANGESREQUEST']._serialized_end=1171
+  _globals['_GETCHANGESRESPONSE']._serialized_start=1174
+  _globals['_GETCHANGESRESPONSE']._serialized_end=1503
+  _globals['_GETCHANGESRESPONSE_UNITOUTAGE']._serialized_start=1434
+  _globals['_GETCHANGESRESPONSE_UNITOUTAGE']._serialized_end=1503
+  _globals['_GETHEALTHREQUEST']._serialized_start=1505
+  _globals['_GETHEALTHREQUEST']._serialized_end=1523
+  _globals['_GETHEALTHRESPONSE']._serialized_start=1526
+  _globals['_GETHEALTHRESPONSE']._serialized_end=2655
+  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_start=1726
+  _globals['_GETHEALTHRESPONSE_REPLICA']._serialized_end=2061
+  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_start=1923
+  _globals['_GETHEALTHRESPONSE_REPLICA_STATE']._serialized_end=2061
+  _globals['_GETHEALTHRESPONSE_AREA']._serialized_start=2064
+  _globals['_GETHEALTHRESPONSE_AREA']._serialized_end=2655
+  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_start=2460
+  _globals['_GETHEALTHRESPONSE_AREA_GATEWAY']._serialized_end=2498
+  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_start=2501
+  _globals['_GETHEALTHRESPONSE_AREA_STATE']._serialized_end=2655
+  _globals['_CREATELOGINREQUEST']._serialized_start=2657
+  _globals['_CREATELOGINREQUEST']._serialized_end=2757
+  _globals['_CREATELOGINRESPONSE']._serialized_start=2759
+  _globals['_CREATELOGINRESPONSE']._serialized_end=2857
+  _globals['_CONTROLROOMSERVICE']._serialized_start=2860
+  _globals['_CONTROLROOMSERVICE']._serialized_end=3348
 # @@protoc_insertion_point(module_scope)

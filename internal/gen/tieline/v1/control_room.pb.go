@@ -83,7 +83,7 @@ func (x GetHealthResponse_Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetHealthResponse_Replica_State.Descriptor instead.
 func (GetHealthResponse_Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10, 0, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11, 0, 0}
 }
 
 type GetHealthResponse_Area_State int32
@@ -149,7 +149,7 @@ func (x GetHealthResponse_Area_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetHealthResponse_Area_State.Descriptor instead.
 func (GetHealthResponse_Area_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10, 1, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11, 1, 0}
 }
 
 // Price is what a MWh is worth on one tie, in every period. A number is NaN where it is not known: in a kept past
@@ -446,7 +446,9 @@ type ListVersionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The run that committed each version, without its flows and history. If a restore has lost a
 	// run's record, only `version` is set.
-	Runs          []*Run `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	Runs []*Run `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Every version from which the next went back to an earlier one, oldest first, whatever the request's range.
+	Abandoned     []*AbandonedHorizon `protobuf:"bytes,2,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,65 @@ func (x *ListVersionsResponse) GetRuns() []*Run {
 	return nil
 }
 
+func (x *ListVersionsResponse) GetAbandoned() []*AbandonedHorizon {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+type AbandonedHorizon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Start         *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonedHorizon) Reset() {
+	*x = AbandonedHorizon{}
+	mi := &file_tieline_v1_control_room_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonedHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonedHorizon) ProtoMessage() {}
+
+func (x *AbandonedHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_control_room_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonedHorizon.ProtoReflect.Descriptor instead.
+func (*AbandonedHorizon) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AbandonedHorizon) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AbandonedHorizon) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
 type GetDetailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With neither, the latest version. Before the first, that is grid.json alone.
@@ -503,7 +564,7 @@ type GetDetailRequest struct {
 
 func (x *GetDetailRequest) Reset() {
 	*x = GetDetailRequest{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[5]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +576,7 @@ func (x *GetDetailRequest) String() string {
 func (*GetDetailRequest) ProtoMessage() {}
 
 func (x *GetDetailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[5]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +589,7 @@ func (x *GetDetailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDetailRequest.ProtoReflect.Descriptor instead.
 func (*GetDetailRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{5}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetDetailRequest) GetOf() isGetDetailRequest_Of {
@@ -591,7 +652,7 @@ type GetDetailResponse struct {
 
 func (x *GetDetailResponse) Reset() {
 	*x = GetDetailResponse{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[6]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +664,7 @@ func (x *GetDetailResponse) String() string {
 func (*GetDetailResponse) ProtoMessage() {}
 
 func (x *GetDetailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[6]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +677,7 @@ func (x *GetDetailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDetailResponse.ProtoReflect.Descriptor instead.
 func (*GetDetailResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{6}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetDetailResponse) GetRun() *Run {
@@ -662,7 +723,7 @@ type GetChangesRequest struct {
 
 func (x *GetChangesRequest) Reset() {
 	*x = GetChangesRequest{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[7]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +735,7 @@ func (x *GetChangesRequest) String() string {
 func (*GetChangesRequest) ProtoMessage() {}
 
 func (x *GetChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[7]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +748,7 @@ func (x *GetChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangesRequest.ProtoReflect.Descriptor instead.
 func (*GetChangesRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{7}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8}
 }
 
 type GetChangesResponse struct {
@@ -713,7 +774,7 @@ type GetChangesResponse struct {
 
 func (x *GetChangesResponse) Reset() {
 	*x = GetChangesResponse{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[8]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +786,7 @@ func (x *GetChangesResponse) String() string {
 func (*GetChangesResponse) ProtoMessage() {}
 
 func (x *GetChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[8]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +799,7 @@ func (x *GetChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangesResponse.ProtoReflect.Descriptor instead.
 func (*GetChangesResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetChangesResponse) GetVersion() uint64 {
@@ -798,7 +859,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[9]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +871,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[9]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +884,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{9}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10}
 }
 
 type GetHealthResponse struct {
@@ -842,7 +903,7 @@ type GetHealthResponse struct {
 
 func (x *GetHealthResponse) Reset() {
 	*x = GetHealthResponse{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +915,7 @@ func (x *GetHealthResponse) String() string {
 func (*GetHealthResponse) ProtoMessage() {}
 
 func (x *GetHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[10]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +928,7 @@ func (x *GetHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetHealthResponse) GetNode() string {
@@ -923,7 +984,7 @@ type CreateLoginRequest struct {
 
 func (x *CreateLoginRequest) Reset() {
 	*x = CreateLoginRequest{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +996,7 @@ func (x *CreateLoginRequest) String() string {
 func (*CreateLoginRequest) ProtoMessage() {}
 
 func (x *CreateLoginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[11]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1009,7 @@ func (x *CreateLoginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLoginRequest.ProtoReflect.Descriptor instead.
 func (*CreateLoginRequest) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateLoginRequest) GetLifetime() *durationpb.Duration {
@@ -985,7 +1046,7 @@ type CreateLoginResponse struct {
 
 func (x *CreateLoginResponse) Reset() {
 	*x = CreateLoginResponse{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1058,7 @@ func (x *CreateLoginResponse) String() string {
 func (*CreateLoginResponse) ProtoMessage() {}
 
 func (x *CreateLoginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[12]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1071,7 @@ func (x *CreateLoginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLoginResponse.ProtoReflect.Descriptor instead.
 func (*CreateLoginResponse) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{12}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateLoginResponse) GetLinks() []string {
@@ -1047,7 +1108,7 @@ type GetChangesResponse_UnitOutage struct {
 
 func (x *GetChangesResponse_UnitOutage) Reset() {
 	*x = GetChangesResponse_UnitOutage{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1120,7 @@ func (x *GetChangesResponse_UnitOutage) String() string {
 func (*GetChangesResponse_UnitOutage) ProtoMessage() {}
 
 func (x *GetChangesResponse_UnitOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[13]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1133,7 @@ func (x *GetChangesResponse_UnitOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangesResponse_UnitOutage.ProtoReflect.Descriptor instead.
 func (*GetChangesResponse_UnitOutage) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{8, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *GetChangesResponse_UnitOutage) GetUnit() string {
@@ -1113,7 +1174,7 @@ type GetHealthResponse_Replica struct {
 
 func (x *GetHealthResponse_Replica) Reset() {
 	*x = GetHealthResponse_Replica{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[14]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1186,7 @@ func (x *GetHealthResponse_Replica) String() string {
 func (*GetHealthResponse_Replica) ProtoMessage() {}
 
 func (x *GetHealthResponse_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[14]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1199,7 @@ func (x *GetHealthResponse_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse_Replica.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse_Replica) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *GetHealthResponse_Replica) GetName() string {
@@ -1216,7 +1277,7 @@ type GetHealthResponse_Area struct {
 
 func (x *GetHealthResponse_Area) Reset() {
 	*x = GetHealthResponse_Area{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[15]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1289,7 @@ func (x *GetHealthResponse_Area) String() string {
 func (*GetHealthResponse_Area) ProtoMessage() {}
 
 func (x *GetHealthResponse_Area) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[15]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1302,7 @@ func (x *GetHealthResponse_Area) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse_Area.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse_Area) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10, 1}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *GetHealthResponse_Area) GetName() string {
@@ -1348,7 +1409,7 @@ type GetHealthResponse_Area_Gateway struct {
 
 func (x *GetHealthResponse_Area_Gateway) Reset() {
 	*x = GetHealthResponse_Area_Gateway{}
-	mi := &file_tieline_v1_control_room_proto_msgTypes[16]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1421,7 @@ func (x *GetHealthResponse_Area_Gateway) String() string {
 func (*GetHealthResponse_Area_Gateway) ProtoMessage() {}
 
 func (x *GetHealthResponse_Area_Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_control_room_proto_msgTypes[16]
+	mi := &file_tieline_v1_control_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1434,7 @@ func (x *GetHealthResponse_Area_Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse_Area_Gateway.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse_Area_Gateway) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{10, 1, 0}
+	return file_tieline_v1_control_room_proto_rawDescGZIP(), []int{11, 1, 0}
 }
 
 func (x *GetHealthResponse_Area_Gateway) GetName() string {
@@ -1417,9 +1478,13 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x11files_unconfirmed\x18\x0f \x01(\bR\x10filesUnconfirmed\"C\n" +
 	"\x13ListVersionsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\";\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"w\n" +
 	"\x14ListVersionsResponse\x12#\n" +
-	"\x04runs\x18\x01 \x03(\v2\x0f.tieline.v1.RunR\x04runs\"H\n" +
+	"\x04runs\x18\x01 \x03(\v2\x0f.tieline.v1.RunR\x04runs\x12:\n" +
+	"\tabandoned\x18\x02 \x03(\v2\x1c.tieline.v1.AbandonedHorizonR\tabandoned\"^\n" +
+	"\x10AbandonedHorizon\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
+	"\x05start\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\"H\n" +
 	"\x10GetDetailRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12\x12\n" +
 	"\x03run\x18\x02 \x01(\tH\x00R\x03runB\x04\n" +
@@ -1529,7 +1594,7 @@ func file_tieline_v1_control_room_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_v1_control_room_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tieline_v1_control_room_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tieline_v1_control_room_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tieline_v1_control_room_proto_goTypes = []any{
 	(GetHealthResponse_Replica_State)(0),   // 0: tieline.v1.GetHealthResponse.Replica.State
 	(GetHealthResponse_Area_State)(0),      // 1: tieline.v1.GetHealthResponse.Area.State
@@ -1538,75 +1603,78 @@ var file_tieline_v1_control_room_proto_goTypes = []any{
 	(*GetOverviewResponse)(nil),            // 4: tieline.v1.GetOverviewResponse
 	(*ListVersionsRequest)(nil),            // 5: tieline.v1.ListVersionsRequest
 	(*ListVersionsResponse)(nil),           // 6: tieline.v1.ListVersionsResponse
-	(*GetDetailRequest)(nil),               // 7: tieline.v1.GetDetailRequest
-	(*GetDetailResponse)(nil),              // 8: tieline.v1.GetDetailResponse
-	(*GetChangesRequest)(nil),              // 9: tieline.v1.GetChangesRequest
-	(*GetChangesResponse)(nil),             // 10: tieline.v1.GetChangesResponse
-	(*GetHealthRequest)(nil),               // 11: tieline.v1.GetHealthRequest
-	(*GetHealthResponse)(nil),              // 12: tieline.v1.GetHealthResponse
-	(*CreateLoginRequest)(nil),             // 13: tieline.v1.CreateLoginRequest
-	(*CreateLoginResponse)(nil),            // 14: tieline.v1.CreateLoginResponse
-	(*GetChangesResponse_UnitOutage)(nil),  // 15: tieline.v1.GetChangesResponse.UnitOutage
-	(*GetHealthResponse_Replica)(nil),      // 16: tieline.v1.GetHealthResponse.Replica
-	(*GetHealthResponse_Area)(nil),         // 17: tieline.v1.GetHealthResponse.Area
-	(*GetHealthResponse_Area_Gateway)(nil), // 18: tieline.v1.GetHealthResponse.Area.Gateway
-	(*timestamppb.Timestamp)(nil),          // 19: google.protobuf.Timestamp
-	(*Run)(nil),                            // 20: tieline.v1.Run
-	(*Slot)(nil),                           // 21: tieline.v1.Slot
-	(*Grid)(nil),                           // 22: tieline.v1.Grid
-	(*Flow)(nil),                           // 23: tieline.v1.Flow
-	(*Tie)(nil),                            // 24: tieline.v1.Tie
-	(*AnsweredRun)(nil),                    // 25: tieline.v1.AnsweredRun
-	(*durationpb.Duration)(nil),            // 26: google.protobuf.Duration
-	(*Expiry)(nil),                         // 27: tieline.v1.Expiry
-	(*StoreHealth)(nil),                    // 28: tieline.v1.StoreHealth
-	(*StandingVote)(nil),                   // 29: tieline.v1.StandingVote
+	(*AbandonedHorizon)(nil),               // 7: tieline.v1.AbandonedHorizon
+	(*GetDetailRequest)(nil),               // 8: tieline.v1.GetDetailRequest
+	(*GetDetailResponse)(nil),              // 9: tieline.v1.GetDetailResponse
+	(*GetChangesRequest)(nil),              // 10: tieline.v1.GetChangesRequest
+	(*GetChangesResponse)(nil),             // 11: tieline.v1.GetChangesResponse
+	(*GetHealthRequest)(nil),               // 12: tieline.v1.GetHealthRequest
+	(*GetHealthResponse)(nil),              // 13: tieline.v1.GetHealthResponse
+	(*CreateLoginRequest)(nil),             // 14: tieline.v1.CreateLoginRequest
+	(*CreateLoginResponse)(nil),            // 15: tieline.v1.CreateLoginResponse
+	(*GetChangesResponse_UnitOutage)(nil),  // 16: tieline.v1.GetChangesResponse.UnitOutage
+	(*GetHealthResponse_Replica)(nil),      // 17: tieline.v1.GetHealthResponse.Replica
+	(*GetHealthResponse_Area)(nil),         // 18: tieline.v1.GetHealthResponse.Area
+	(*GetHealthResponse_Area_Gateway)(nil), // 19: tieline.v1.GetHealthResponse.Area.Gateway
+	(*timestamppb.Timestamp)(nil),          // 20: google.protobuf.Timestamp
+	(*Run)(nil),                            // 21: tieline.v1.Run
+	(*Slot)(nil),                           // 22: tieline.v1.Slot
+	(*Grid)(nil),                           // 23: tieline.v1.Grid
+	(*Flow)(nil),                           // 24: tieline.v1.Flow
+	(*Tie)(nil),                            // 25: tieline.v1.Tie
+	(*AnsweredRun)(nil),                    // 26: tieline.v1.AnsweredRun
+	(*durationpb.Duration)(nil),            // 27: google.protobuf.Duration
+	(*Expiry)(nil),                         // 28: tieline.v1.Expiry
+	(*StoreHealth)(nil),                    // 29: tieline.v1.StoreHealth
+	(*StandingVote)(nil),                   // 30: tieline.v1.StandingVote
 }
 var file_tieline_v1_control_room_proto_depIdxs = []int32{
-	19, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
-	20, // 1: tieline.v1.GetOverviewResponse.open_runs:type_name -> tieline.v1.Run
-	20, // 2: tieline.v1.GetOverviewResponse.refusals:type_name -> tieline.v1.Run
-	20, // 3: tieline.v1.GetOverviewResponse.what_ifs:type_name -> tieline.v1.Run
-	21, // 4: tieline.v1.GetOverviewResponse.next_slot:type_name -> tieline.v1.Slot
-	21, // 5: tieline.v1.GetOverviewResponse.missed_slots:type_name -> tieline.v1.Slot
-	20, // 6: tieline.v1.ListVersionsResponse.runs:type_name -> tieline.v1.Run
-	20, // 7: tieline.v1.GetDetailResponse.run:type_name -> tieline.v1.Run
-	22, // 8: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
-	23, // 9: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
-	2,  // 10: tieline.v1.GetDetailResponse.prices:type_name -> tieline.v1.Price
-	23, // 11: tieline.v1.GetDetailResponse.physical_flows:type_name -> tieline.v1.Flow
-	24, // 12: tieline.v1.GetChangesResponse.ties:type_name -> tieline.v1.Tie
-	15, // 13: tieline.v1.GetChangesResponse.unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
-	25, // 14: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
-	16, // 15: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
-	17, // 16: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
-	19, // 17: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
-	26, // 18: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
-	19, // 19: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
-	0,  // 20: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
-	27, // 21: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
-	28, // 22: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
-	1,  // 23: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	19, // 24: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	18, // 25: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
-	29, // 26: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
-	3,  // 27: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 28: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	7,  // 29: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	9,  // 30: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
-	11, // 31: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	13, // 32: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 33: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 34: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	8,  // 35: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	10, // 36: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
-	12, // 37: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	14, // 38: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	33, // [33:39] is the sub-list for method output_type
-	27, // [27:33] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	20, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
+	21, // 1: tieline.v1.GetOverviewResponse.open_runs:type_name -> tieline.v1.Run
+	21, // 2: tieline.v1.GetOverviewResponse.refusals:type_name -> tieline.v1.Run
+	21, // 3: tieline.v1.GetOverviewResponse.what_ifs:type_name -> tieline.v1.Run
+	22, // 4: tieline.v1.GetOverviewResponse.next_slot:type_name -> tieline.v1.Slot
+	22, // 5: tieline.v1.GetOverviewResponse.missed_slots:type_name -> tieline.v1.Slot
+	21, // 6: tieline.v1.ListVersionsResponse.runs:type_name -> tieline.v1.Run
+	7,  // 7: tieline.v1.ListVersionsResponse.abandoned:type_name -> tieline.v1.AbandonedHorizon
+	20, // 8: tieline.v1.AbandonedHorizon.start:type_name -> google.protobuf.Timestamp
+	21, // 9: tieline.v1.GetDetailResponse.run:type_name -> tieline.v1.Run
+	23, // 10: tieline.v1.GetDetailResponse.grid:type_name -> tieline.v1.Grid
+	24, // 11: tieline.v1.GetDetailResponse.flows:type_name -> tieline.v1.Flow
+	2,  // 12: tieline.v1.GetDetailResponse.prices:type_name -> tieline.v1.Price
+	24, // 13: tieline.v1.GetDetailResponse.physical_flows:type_name -> tieline.v1.Flow
+	25, // 14: tieline.v1.GetChangesResponse.ties:type_name -> tieline.v1.Tie
+	16, // 15: tieline.v1.GetChangesResponse.unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
+	26, // 16: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
+	17, // 17: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
+	18, // 18: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
+	20, // 19: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
+	27, // 20: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
+	20, // 21: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
+	0,  // 22: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
+	28, // 23: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
+	29, // 24: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
+	1,  // 25: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
+	20, // 26: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	19, // 27: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
+	30, // 28: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
+	3,  // 29: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 30: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	8,  // 31: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	10, // 32: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
+	12, // 33: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	14, // 34: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 35: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 36: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	9,  // 37: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	11, // 38: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
+	13, // 39: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	15, // 40: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	35, // [35:41] is the sub-list for method output_type
+	29, // [29:35] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }
@@ -1618,7 +1686,7 @@ func file_tieline_v1_control_room_proto_init() {
 	file_tieline_v1_border_proto_init()
 	file_tieline_v1_coordinator_proto_init()
 	file_tieline_v1_trust_proto_init()
-	file_tieline_v1_control_room_proto_msgTypes[5].OneofWrappers = []any{
+	file_tieline_v1_control_room_proto_msgTypes[6].OneofWrappers = []any{
 		(*GetDetailRequest_Version)(nil),
 		(*GetDetailRequest_Run)(nil),
 	}
@@ -1628,7 +1696,7 @@ func file_tieline_v1_control_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_control_room_proto_rawDesc), len(file_tieline_v1_control_room_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

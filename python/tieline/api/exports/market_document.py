@@ -4,7 +4,7 @@ The order of the elements is the schema's. The codes are from ENTSO-E's code lis
 
 The sender's role is A16 (coordination centre operator), and the receiver's is A04 (system
 operator). A delivery day's `mRID` is the area's code and the date. Its `revisionNumber` counts the
-versions that have planned that day to its end, up to 999. Any other document has the area's code
+versions that may have changed that day, up to 999. Any other document has the area's code
 and the version's number, at revision 1. `matching_Time_Period` gives the periods that the run could
 change, if it kept some. Quantities are in MW, to three decimal places.
 """
