@@ -23,7 +23,7 @@ from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
 from tieline.v1.trust_pb2_grpc import TrustServiceServicer, add_TrustServiceServicer_to_server
 
 from tests.client.servers import Servers
-from tests.deploy.parties import tieline
+from tests.deploy.parties import new_host, tieline
 
 
 @pytest.fixture
@@ -33,7 +33,7 @@ def north(tmp_path: Path) -> Party:
 
 @pytest.fixture
 def coordination(tmp_path: Path) -> Party:
-    return Party.found(tmp_path / "coordination", None, ["co.example:8400"])
+    return Party.found(tmp_path / "coordination", None, [f"{new_host()}:8400"])
 
 
 def contents(folder: Path) -> dict[Path, bytes]:

@@ -88,9 +88,8 @@ def test_a_revoked_worker_is_cut_off_and_its_replacement_carries_on(service: Ser
         eventually(lambda: "thief" in service.workers(north))
         shutil.copytree(north.folder, old_copy := north.root / "old-copy")
         assert north.party("revoke", "thief")["stored"]
-        with pytest.raises(BadRequestError, match="older than the replicas'"):
-            tieline("party", "rotate", old_copy)
-        assert len(Trust.read(old_copy).own.authorities) == 1
+        assert tieline("party", "renew", old_copy)["stored"]
+        assert Trust.read(old_copy) == Trust.read(north.folder)
         eventually(lambda: service.workers(north) == ["worker"])
     north.stop("thief")
     del north.roles["thief"]

@@ -5,6 +5,7 @@ package config
 import (
 	"bytes"
 	"cmp"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type Node struct {
 	Credentials *identity.Credentials `json:"-"`
 	adopting    sync.Mutex
 	lastRead    atomic.Pointer[keyPair]
+	savingSeen  sync.Mutex
+	savedSeen   []*x509.Certificate
 }
 
 // Listen holds the addresses that a replica binds.

@@ -31,6 +31,7 @@ func (n *Node) loadCredentials() error {
 	if n.Credentials, err = identity.NewCredentials(certificate, trust); err != nil {
 		return fmt.Errorf("tls.cert: %w", err)
 	}
+	n.loadSeen()
 	if err := n.loadCard(); err != nil {
 		return err
 	}
@@ -86,7 +87,7 @@ func (n *Node) checkHost(certificate tls.Certificate) error {
 
 // Reload takes up a new certificate or a later trust file. After an error the old ones stay in use.
 func (n *Node) Reload() error {
-	return errors.Join(n.reloadTrust(), n.saveRenewal(), n.reloadCertificate(), n.saveCard())
+	return errors.Join(n.reloadTrust(), n.saveRenewal(), n.reloadCertificate(), n.saveCard(), n.saveSeen())
 }
 
 // reloadTrust asks for no signature: whoever can write the file can also replace the program.
@@ -98,7 +99,7 @@ func (n *Node) reloadTrust() error {
 		return nil
 	}
 	found, err := readTrust(n.TLS.Trust)
-	if err == nil && found.Own.Area == n.Area && found.Own.Serial > current.Own.Serial {
+	if err == nil && found.Own.Area == n.Area && found.Own.Serial > current.Own.Serial && current.Allows(found) != identity.ErrForked {
 		n.Credentials.Adopt(found)
 		return nil
 	}
@@ -131,9 +132,15 @@ func (n *Node) reloadCertificate() error {
 	return nil
 }
 
-// Offer takes a trust file from anybody, if the party has signed it and it is later than the node's.
+// Offer takes a trust file from anybody, if the party has signed it and it descends from the node's.
 // It holds at once, even if it cannot be saved. Reload tries that again, and says why it fails.
-func (n *Node) Offer(document []byte) error {
+func (n *Node) Offer(document []byte) error { return n.offer(document, false) }
+
+// OfferStored is Offer for the file in the group's store. That also replaces one that has forked from it, whose changes
+// were never reported as stored.
+func (n *Node) OfferStored(document []byte) error { return n.offer(document, true) }
+
+func (n *Node) offer(document []byte, isStored bool) error {
 	n.adopting.Lock()
 	defer n.adopting.Unlock()
 	current := n.Credentials.Trust()
@@ -144,7 +151,8 @@ func (n *Node) Offer(document []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := current.Allows(offered); err != nil || offered.Own.Serial <= current.Own.Serial {
+	err = current.Allows(offered)
+	if replaces := err == nil && offered.Own.Serial > current.Own.Serial || err == identity.ErrForked && isStored; !replaces {
 		return err
 	}
 	n.Credentials.Adopt(offered)

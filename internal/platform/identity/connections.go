@@ -51,6 +51,8 @@ func (c *conn) config(usage x509.ExtKeyUsage, admit func(Identity) bool, protoco
 			}
 			if err != nil {
 				c.owner.refusal.Store(new(fmt.Errorf("turned away %s: %w", hostOf(c.RemoteAddr().String()), err)))
+			} else if id.Area == c.owner.Self.Area {
+				c.owner.Remember(state.PeerCertificates[0])
 			}
 			return err
 		},

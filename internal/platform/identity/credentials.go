@@ -17,7 +17,9 @@ type Credentials struct {
 	// adopting is held while the trust is replaced.
 	adopting sync.Mutex
 	// open has every *conn whose other end has shown a certificate.
-	open    sync.Map
+	open sync.Map
+	// seen has the party's own certificates, by serial number: see Seen.
+	seen    sync.Map
 	refusal atomic.Pointer[error]
 }
 
@@ -25,8 +27,9 @@ type Credentials struct {
 func NewCredentials(certificate tls.Certificate, trust *Trust) (c *Credentials, err error) {
 	c = &Credentials{}
 	c.trust.Store(trust)
-	c.takeUp(certificate)
-	c.Self, err = c.holder(certificate)
+	if c.Self, err = c.holder(certificate); err == nil {
+		c.takeUp(certificate)
+	}
 	return c, err
 }
 
@@ -44,7 +47,8 @@ type ownCertificate struct {
 }
 
 func (c *Credentials) takeUp(certificate tls.Certificate) {
-	chain, _ := parseChain(certificate) // holder reports what is wrong with it.
+	chain, _ := parseChain(certificate) // holder has accepted it.
+	c.Remember(chain[0])
 	c.certificate.Store(&ownCertificate{certificate, chain})
 }
 

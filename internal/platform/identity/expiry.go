@@ -48,16 +48,12 @@ func (c *Credentials) Expiry() Expiry {
 // to it. These are the certificates in use, which a renewal that never arrived has not replaced.
 func (c *Credentials) Expiries() []Expiry {
 	trust, workers := c.Trust(), map[string]Expiry{}
-	c.open.Range(func(connection, other any) bool {
-		caller := connection.(*conn).caller.Load()
-		if caller != nil && caller.Is(Worker) && caller.Area == c.Self.Area {
-			// A worker that has just been renewed may not have closed its old connection yet.
-			if expiry := trust.expiry(*caller, other.(*shown).chain); expiry.At.After(workers[caller.Name].At) {
-				workers[caller.Name] = expiry
-			}
+	for worker, chain := range c.workers {
+		// A worker that has just been renewed may not have closed its old connection yet.
+		if expiry := trust.expiry(worker, chain); expiry.At.After(workers[worker.Name].At) {
+			workers[worker.Name] = expiry
 		}
-		return true
-	})
+	}
 	byHolder := func(a, b Expiry) int { return strings.Compare(a.Holder, b.Holder) }
 	return append([]Expiry{c.Expiry()}, slices.SortedFunc(maps.Values(workers), byHolder)...)
 }

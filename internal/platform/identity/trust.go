@@ -34,12 +34,14 @@ type Member struct {
 }
 
 // Trust is a party's trust.json: its own card and those that it has admitted, signed with its
-// authority's key. So it may come from anybody, and the one with the highest serial wins.
+// authority's key. So it may come from anybody, and replaces its ancestors.
 type Trust struct {
 	Own      *Card   `json:"own"`
 	Partners []*Card `json:"partners"`
 	// Renewals are the party's own, oldest first.
 	Renewals []Renewal `json:"renewals"`
+	// Ancestors are the digests of the files that led to this one, oldest first.
+	Ancestors []string `json:"ancestors"`
 
 	// Document is the file as it was read.
 	Document          []byte `json:"-"`
@@ -52,9 +54,6 @@ type Trust struct {
 // A chain is kept with its connection, and stored with a login. Ours are under 1 kB, and have a
 // second certificate during a rotation.
 const mostChainLinks, mostChainBytes = 3, 8 << 10
-
-// ErrNotSigned means that a trust file is not this party's.
-var ErrNotSigned = errors.New("it is not signed by this party's authority")
 
 // ParseTrust reads a trust file. It does not check the signature: see Trust.Allows.
 func ParseTrust(document []byte) (*Trust, error) {
@@ -127,23 +126,6 @@ func (t *Trust) SaysTheSameAs(document []byte) bool {
 	}
 	other, err := ParseTrust(document)
 	return err == nil && bytes.Equal(other.signed, t.signed)
-}
-
-// Allows returns nil if another file is this party's, and is either older or fit to replace this.
-func (t *Trust) Allows(next *Trust) error {
-	if next.Own.Area != t.Own.Area || !t.Own.hasSigned(next.signed, next.signature) {
-		return ErrNotSigned
-	}
-	// Both faults arise when a party's folder has been restored from an old copy.
-	if next.Own.Serial == t.Own.Serial && !bytes.Equal(next.signed, t.signed) {
-		return fmt.Errorf("another file already has serial %d", t.Own.Serial)
-	}
-	for _, serial := range t.Own.Revoked {
-		if next.Own.Serial > t.Own.Serial && !slices.Contains(next.Own.Revoked, serial) {
-			return fmt.Errorf("it would undo the revocation of certificate %s", serial)
-		}
-	}
-	return nil
 }
 
 // Verify returns the identity in a chain of certificates, leaf first, if the party that it names

@@ -86,7 +86,7 @@ func (r *Replica) adoptStoredTrust(ctx context.Context, snapshot mvcc.ReadView) 
 	}
 	for _, entry := range found { // The trust file comes first, and may admit the authority that signed the card.
 		if entry.Key == trustKey {
-			_ = r.node.Offer(entry.Value) // keepTrust logs what is wrong with it.
+			_ = r.node.OfferStored(entry.Value) // keepTrust logs what is wrong with it.
 		} else {
 			r.node.OfferCard(entry.Value)
 		}
@@ -128,7 +128,7 @@ var errTrustRaced = errors.New("another member has just stored a trust file")
 func (r *Replica) shareTrust(ctx context.Context, stored []byte) error {
 	if stored != nil {
 		// One that is not signed is from a retired authority, or came with a backup.
-		err := r.node.Offer(stored)
+		err := r.node.OfferStored(stored)
 		if err != nil && !errors.Is(err, identity.ErrNotSigned) {
 			return fmt.Errorf("the group's trust file: %w", err)
 		}

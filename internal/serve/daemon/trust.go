@@ -1,8 +1,10 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
 	api "tieline/internal/gen/tieline/v1/tielinev1connect"
@@ -51,23 +53,49 @@ func (t trustService) GetCard(context.Context, *pb.GetCardRequest) (*pb.GetCardR
 }
 
 func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTrustRequest) (*pb.ExchangeTrustResponse, error) {
-	response := &pb.ExchangeTrustResponse{
-		Certificate: t.node.Credentials.Certificate().Leaf.SerialNumber.Text(16), Release: release.String(),
-	}
+	credentials, response := t.node.Credentials, &pb.ExchangeTrustResponse{Release: release.String()}
+	response.Certificate = credentials.Certificate().Leaf.SerialNumber.Text(16)
 	if len(request.TrustJson) > 0 {
-		response.Expiries = presence.Expiries(t.node.Credentials)
-		if err := t.node.Offer(request.TrustJson); err != nil {
+		if err := t.publish(ctx, request.TrustJson, response); err != nil {
 			return nil, machine.InputErrorf("trust.json: %w", err)
 		}
-		if err := t.replica.ShareTrust(ctx); err != nil {
-			response.Trouble = err.Error()
-		} else if unfit := t.replica.Unfit(); unfit != nil { // Its group could not do without another replica.
-			response.Trouble = unfit.Error()
+		response.Expiries = presence.Expiries(credentials)
+		if identity.FromContext(ctx).Is(identity.Operator, identity.Dispatcher) {
+			response.Seen = seenBy(credentials)
 		}
 	}
-	trust := t.node.Credentials.Trust()
+	trust := credentials.Trust()
 	if response.Serial = trust.Own.Serial; response.Serial > request.Serial {
 		response.TrustJson = trust.Document
 	}
 	return response, nil
+}
+
+// publish has the group store a trust file, and says in the response what prevents that.
+func (t trustService) publish(ctx context.Context, document []byte, response *pb.ExchangeTrustResponse) error {
+	offered, err := identity.ParseTrust(document)
+	if err != nil {
+		return err
+	}
+	if err = t.node.Offer(document); err == nil {
+		// While a replica is unfit, its group could not do without another.
+		err = cmp.Or(t.replica.ShareTrust(ctx), t.replica.Unfit())
+	} else if err != identity.ErrForked {
+		return err
+	}
+	// The store may have had another file, which has now replaced the one offered.
+	if response.Forked = !t.node.Credentials.Trust().Includes(offered); response.Forked {
+		response.Trouble = "its trust file has changes that this one lacks"
+	} else if err != nil {
+		response.Trouble = err.Error()
+	}
+	return nil
+}
+
+func seenBy(credentials *identity.Credentials) (seen []*pb.SeenCertificate) {
+	inUse := credentials.InUse()
+	for _, leaf := range credentials.Seen() {
+		seen = append(seen, &pb.SeenCertificate{Der: leaf.Raw, InUse: slices.ContainsFunc(inUse, leaf.Equal)})
+	}
+	return seen
 }

@@ -13,7 +13,7 @@ from typer import Argument, Option
 from tieline.cli import options, parties
 from tieline.cli.exits import tell
 from tieline.client import BadRequestError
-from tieline.client.trust import FILE, Trust
+from tieline.client.trust import Trust
 
 Workers = Annotated[
     list[str] | None,
@@ -38,6 +38,7 @@ def setup(
 ) -> None:
     """Found your party, have its certificates renewed by a timer, and invite its machines."""
     from tieline.operations.party import cards, machine
+    from tieline.operations.party.group import consulted
     from tieline.operations.party.party import Party
 
     if bool(area) != bool(card):
@@ -54,15 +55,16 @@ def setup(
         Party.found(folder, area or None, replica)
     elif party.trust.partner(None) not in (None, coordination):
         raise BadRequestError(f"--card: {folder} has admitted another: see `tieline party admit`")
-    if coordination:
-        party.admit(coordination)
+    if coordination and not party.trust.partner(None):
+        with consulted(folder):
+            party.admit(coordination)
     typer.echo(parties.card_line(party), err=True)
     try:
         machine.schedule_renewal(folder)
     except BadRequestError as error:
         command = shlex.join(machine.renewal_command(folder))
         typer.echo(f"No timer could be set ({error}). Have this run daily: {command}", err=True)
-    invite(folder, party.replicas_to_join(), workers_on, as_json)
+    _invite(folder, None, workers_on, as_json)
 
 
 def invite(
@@ -75,18 +77,24 @@ def invite(
     as_json: options.Json = False,
 ) -> None:
     """Print a command for each machine, and wait until all have joined with it."""
-    from tieline.operations.party.invitation import Invitation, OtherEndError, call
-    from tieline.operations.party.party import Party, check_replica
+    _invite(folder, names or ([] if workers_on else None), workers_on, as_json)
 
-    party = Party(folder)
-    own = party.trust.own
+
+def _invite(folder: Path, names: list[str] | None, workers_on: Workers, as_json: bool) -> None:
+    """For `names`, None stands for the replicas that have yet to join."""
+    from tieline.operations.party.group import consulted
+    from tieline.operations.party.invitation import Invitation, OtherEndError, call
+    from tieline.operations.party.party import check_replica
+
+    with consulted(folder) as group:
+        party, own = group.party, group.party.trust.own
     if own.area and not party.trust.partner(None):
         raise BadRequestError(f"{folder}: first admit the coordination service's card")
-    if not names and not workers_on:
+    if names is None:
         names = party.replicas_to_join()
-    for name in names or ():
+    for name in names:
         check_replica(own, name)
-    waiting = [Invitation.to(r.api, r.name) for r in own.replicas if r.name in (names or ())]
+    waiting = [Invitation.to(r.api, r.name) for r in own.replicas if r.name in names]
     waiting += (Invitation.to(at, None) for at in _worker_addresses(own.area, workers_on))
     for each in waiting:
         typer.echo(f"On {each.host}, as root: tieline enrol join {each.code}", err=True)
@@ -157,9 +165,9 @@ def join(
 
 def _is_founded(folder: Path, area: str, addresses: list[str]) -> bool:
     """Whether the same `setup` has founded the party already, and is now being repeated."""
-    from tieline.operations.party.party import replica_at
+    from tieline.operations.party.party import Party, replica_at
 
-    if not all((folder / name).exists() for name in (FILE, "ca.key")):
+    if not Party(folder).is_founded():
         return False
     own, wanted = Trust.read(folder).own, [replica_at("", at).api for at in addresses]
     return own.area == (area or None) and [replica.api for replica in own.replicas] == wanted

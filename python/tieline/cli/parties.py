@@ -4,8 +4,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import Iterator
-from contextlib import contextmanager
-from datetime import UTC
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -15,12 +14,13 @@ from typer import Argument, Exit, Option
 from tieline.cli import options
 from tieline.cli.exits import Status, tell
 from tieline.client import Access, BadRequestError, exchange
-from tieline.client.trust import Card, Renewal, Trust
-from tieline.common import files
+from tieline.client.trust import Card
 
 # These are slow to import, so the functions that need them import them themselves.
 if TYPE_CHECKING:
+    from tieline.operations.party.group import Group
     from tieline.operations.party.party import Party
+    from tieline.operations.party.register import Issued
 
 party_app = typer.Typer(
     help="Manage your organisation's certificates, and whom it trusts.", no_args_is_help=True
@@ -95,10 +95,10 @@ def admit(
     from tieline.operations.party.cards import read_signatures
 
     sent = confirmed_card(card, fingerprint)
-    with _changing(folder) as party:
-        _check_sender(party, sent, area)
-        party.admit(sent, read_signatures(card))
-    _publish(party, as_json, f"Admitted {sent.title}.")
+    with _changing(folder) as group:
+        _check_sender(group, sent, area)
+        group.party.admit(sent, read_signatures(card))
+    _publish(group.party, as_json, f"Admitted {sent.title}.", may_wait=not group.may_run())
 
 
 @party_app.command()
@@ -108,9 +108,9 @@ def expel(
     as_json: options.Json = False,
 ) -> None:
     """Stop trusting another party. No run that needs it can commit until it is admitted again."""
-    with _changing(folder) as party:
-        party.expel(area or None)
-    _publish(party, as_json, f"Expelled {area or 'the coordination service'}.")
+    with _changing(folder) as group:
+        group.party.expel(area or None)
+    _publish(group.party, as_json, f"Expelled {area or 'the coordination service'}.")
 
 
 @party_app.command()
@@ -135,7 +135,7 @@ def sign(
     if out.exists():
         _check_replaceable(out, folder)
     options.check_out(out.resolve().parent)
-    with _signing(folder) as party:
+    with _signing(folder, role) as party:
         party.sign(request, role, name, days).write(out.resolve())
     _say(as_json, [f"Take {out} to {name}, for `tieline enrol accept`."], grant=str(out))
 
@@ -151,7 +151,7 @@ def enrol(
     as_json: options.Json = False,
 ) -> None:
     """Request, sign and install a certificate in one step, for a folder on this machine."""
-    with _signing(folder) as party:
+    with _signing(folder, role) as party:
         party.enrol(holder, role, name, days, **node_settings(settings or [], role))
     _say(as_json, [f"{holder} now holds the credentials of {name}."], name=name, role=role)
 
@@ -169,19 +169,26 @@ def renew(
     from tieline.client.renewals import take_up_personal
     from tieline.operations.party.expiry import due
 
-    with _signing(folder) as party:
-        replies = exchange.publish(folder).values()
-        running = (each.holder for reply in replies for each in reply.expiries)
-        renewed = sorted({*due(party, running), *(names or ())})
-        party.renew(renewed)
+    with _changing(folder, wait_for_all=True) as group:
+        running = (issued.name for issued in group.in_use())
+        renewed = sorted({*due(group.party, running), *(names or ())})
+        group.party.renew(renewed)
         take_up_personal(folder)
-    _publish(party, as_json, *[f"Renewed {name}." for name in renewed] or ["Nothing was due."])
+    lines = [f"Renewed {name}." for name in renewed] or ["Nothing was due."]
+    _publish(group.party, as_json, *lines, may_wait=not group.may_run())
 
 
 @party_app.command()
 def revoke(
     folder: Own,
-    name: Annotated[str, Argument(metavar="NAME", help="The name of the node or person.")] = "",
+    name: Annotated[
+        str,
+        Argument(
+            metavar="NAME",
+            help="The name of the node or person. A replica's name, or a host that was given to "
+            "`--workers-on`, stands for every key that was made on that machine.",
+        ),
+    ] = "",
     superseded: Annotated[
         bool,
         Option(
@@ -195,11 +202,11 @@ def revoke(
     """Revoke a holder's certificates, and end the connections that were made with them."""
     if not name and not superseded:
         raise BadRequestError("give a NAME, --superseded or both")
-    with _changing(folder) as party:
-        card = party.card
+    with _changing(folder, wait_for_all=superseded) as group:
+        party = group.party
         if superseded:
             names = [name] if name else party.register.names()
-            _check_renewed(party, names)
+            group.check_renewed(names)
             revoked = party.revoke_superseded(names)
         elif party.publishes_as(name):
             raise BadRequestError(
@@ -207,10 +214,10 @@ def revoke(
             )
         else:
             revoked = party.revoke(name)
-    lines = [f"Revoked certificate {issued.generation} of {issued.name}." for issued in revoked]
-    if party.card != card:
+    lines = _revocation_lines(revoked) or ["There was nothing to revoke."]
+    if party.trust.change == "revoke" and party.card.serial == party.trust.own.serial:
         lines.append(card_line(party))
-    _publish(party, as_json, *lines or ["There was nothing to revoke."])
+    _publish(party, as_json, *lines)
 
 
 @party_app.command()
@@ -220,40 +227,41 @@ def move(
     address: Annotated[str, Argument(metavar="HOST[:PORT]", help="Its new address.")],
     as_json: options.Json = False,
 ) -> None:
-    """Give a replica a new address, and revoke its old machine's certificates."""
-    with _changing(folder) as party:
+    """Give a replica a new address, and revoke every key that was made on its old machine."""
+    with _changing(folder) as group:
+        party = group.party
         former = Access.open(folder).endpoint(party.trust.own.area)
-        party.move(name, address)
-    lines = [f"Now enrol {name} at {address}."]
+        lines = [*_revocation_lines(party.move(name, address)), f"Now enrol {name} at {address}."]
+    if group.may_run() and not party.register.of(name):
+        lines.append("No certificate of the old machine is known: to end it, rotate the authority.")
     # Workers learn of a move from the group's other replicas, or else from the old machine.
-    if len(former.addresses) == 1 and party.has_replicas():
-        told = exchange.offer(former, party.trust)[name].serial == party.trust.own.serial
+    is_alone = len(former.addresses) == 1
+    if is_alone and group.may_run():
+        told = exchange.is_received(exchange.offer(former, party.trust))
         if party.trust.own.area:
             lines.append(
                 "Leave the old machine running for ten seconds, so that the workers learn of this."
                 if told
                 else "The old machine cannot tell the workers: enrol each of them again."
             )
-    _publish(party, as_json, *lines, card_line(party))
+    _publish(party, as_json, *lines, card_line(party), may_wait=is_alone or not group.may_run())
 
 
 @party_app.command()
 def rotate(folder: Own, as_json: options.Json = False) -> None:
     """Start to replace your authority. Next, renew every certificate and run `retire`."""
-    with _changing(folder) as party:
-        party.rotate()
-    _publish(
-        party, as_json, "Now renew every certificate: see `tieline party renew`.", card_line(party)
-    )
+    with _changing(folder) as group:
+        group.party.rotate()
+    advice = "Now renew every certificate: see `tieline party renew`."
+    _publish(group.party, as_json, advice, card_line(group.party))
 
 
 @party_app.command()
 def retire(folder: Own, as_json: options.Json = False) -> None:
     """Finish replacing your authority: delete the old key, and distrust its certificates."""
-    with _changing(folder) as party:
-        _check_renewals_arrived(party, _check_renewed(party, party.register.names()))
-        party.retire()
-    _publish(party, as_json, "The old authority is retired.", card_line(party))
+    with _changing(folder, wait_for_all=True) as group:
+        group.party.retire(group.check_retirement)
+    _publish(group.party, as_json, "The old authority is retired.", card_line(group.party))
 
 
 @party_app.command()
@@ -264,12 +272,15 @@ def status(folder: Own, as_json: options.Json = False) -> None:
     It is 3 if they have, but a certificate or an authority expires within 30 days.
     """
     from tieline.cli import expiries, screen
-    from tieline.client.renewals import take_up_personal
     from tieline.operations.party import expiry
+    from tieline.operations.party.group import catch_up
     from tieline.operations.party.party import Party
 
-    party, replies = Party(folder), exchange.publish(folder)
-    take_up_personal(folder)
+    if (party := Party(folder)).is_founded():
+        with _changing(folder, wait_for_all=True) as group:
+            replies = group.replies
+    else:  # The folder is a person's.
+        replies = catch_up(folder)
     shown = {reply.certificate for reply in replies.values()}
     replicas: list[dict[str, object]] = [
         {"replica": name, "release": reply.release or None, "state": reply.trouble or "ready"}
@@ -331,23 +342,23 @@ def accept(
     _say(as_json, [line], name=answer.name, role=answer.role)
 
 
-@contextmanager
-def _changing(folder: Path) -> Iterator[Party]:
-    """Asks the replicas first, so that an old copy of the folder cannot overtake their file."""
-    with _signing(folder) as party:
-        if party.has_replicas():
-            exchange.publish(folder, wait_for_all=False)
-        yield party
+def _changing(folder: Path, *, wait_for_all: bool = False) -> AbstractContextManager[Group]:
+    from tieline.operations.party.group import consulted
+
+    return consulted(folder, wait_for_all=wait_for_all)
 
 
 @contextmanager
-def _signing(folder: Path) -> Iterator[Party]:
-    from tieline.operations.party.party import Party
+def _signing(folder: Path, role: str) -> Iterator[Party]:
+    """Only a replica's certificate depends on the trust file, for its host and its generation.
 
-    Trust.read(folder)
-    with files.locked(folder / ".lock"):
-        (party := Party(folder)).register_renewals()
-        yield party
+    The others need no replica, so that the folder's own credentials can be replaced.
+    """
+    from tieline.operations.party.group import locked
+    from tieline.operations.party.party import REPLICA_ROLES, Party
+
+    with _changing(folder) if role in REPLICA_ROLES else locked(folder):
+        yield Party(folder)
 
 
 def node_settings(pairs: list[str], role: str) -> dict[str, object]:
@@ -398,7 +409,7 @@ def _check_replaceable(out: Path, party: Path) -> None:
             ) from None
 
 
-def _check_sender(party: Party, card: Card, area: str) -> None:
+def _check_sender(group: Group, card: Card, area: str) -> None:
     """A fingerprint shows that a card is unaltered, and not that it bears its sender's name.
 
     Before any replica is enrolled the name may be left out. Nothing runs yet, and a card under a
@@ -406,41 +417,15 @@ def _check_sender(party: Party, card: Card, area: str) -> None:
     """
     if area and area != card.area:
         raise BadRequestError(f"--area: is {area}, but the card names {card.title}")
-    if card.area and not area and not party.trust.partner(card.area) and party.has_replicas():
+    if card.area and not area and not group.party.trust.partner(card.area) and group.may_run():
         raise BadRequestError(
             f"--area: is required, because the card names {card.title}, which is not admitted. "
             "Give the name of the area that sent it"
         )
 
 
-def _check_renewed(party: Party, names: list[str]) -> exchange.Replies:
-    """Keeps an operator from cutting off a replica that has not taken up its new certificate."""
-    replies = exchange.publish(party.folder)
-    for name, reply in replies.items():
-        issued = party.register.of(name)
-        if name in names and reply.certificate and reply.certificate != issued[-1].serial:
-            raise BadRequestError(
-                f"{name} still uses an older certificate: run `tieline enrol accept` there"
-            )
-    return replies
-
-
-def _check_renewals_arrived(party: Party, replies: exchange.Replies) -> None:
-    """A node fetches its renewal with its old certificate, which must still be trusted."""
-    in_use = [each for reply in replies.values() for each in reply.expiries]
-
-    def is_awaited(renewal: Renewal) -> bool:
-        name, newest = renewal.name, party.register.of(renewal.name)[-1]
-        ends = {e.at.ToDatetime(UTC) for e in in_use if e.holder == name and not e.of_authority}
-        is_away = name in replies and not replies[name].certificate
-        is_behind = bool(ends) and newest.certificate.not_valid_after_utc not in ends
-        return renewal.generation == newest.generation and (is_away or is_behind)
-
-    if late := sorted(renewal.name for renewal in party.trust.renewals if is_awaited(renewal)):
-        raise BadRequestError(
-            "these have not been seen with their renewals, and would be shut out. "
-            f"Let them run for a few seconds, or revoke them: {', '.join(late)}"
-        )
+def _revocation_lines(revoked: list[Issued]) -> list[str]:
+    return [f"Revoked certificate {issued.generation} of {issued.name}." for issued in revoked]
 
 
 def card_line(party: Party) -> str:
@@ -448,18 +433,29 @@ def card_line(party: Party) -> str:
     return f"Send {party.folder / 'card.json'} to {to}. Fingerprint: {party.card.fingerprint}"
 
 
-def _publish(party: Party, as_json: bool, *lines: str) -> None:
-    """The change is made either way. The exit status is 4 if the replicas have yet to store it."""
-    enrolled = party.has_replicas()
-    replies = exchange.publish(party.folder, _PUBLISH_S, wait_for_all=False) if enrolled else {}
-    stored = exchange.is_stored(replies)
-    said = [*lines, *(f"{name}: {r.trouble}" for name, r in replies.items() if r.trouble)]
+def _publish(party: Party, as_json: bool, *lines: str, may_wait: bool = False) -> None:
+    """The change is made either way. The exit status is 4 if the replicas have yet to store it.
+
+    With `may_wait` no replica need be running, since each will get the change when it is enrolled.
+    """
+    from tieline.operations.party.group import check_unforked
+
+    replies = exchange.publish(party.folder, _PUBLISH_S, wait_for_all=False)
+    check_unforked(party.folder, replies)
+    stored, waits = exchange.is_stored(replies), may_wait and not exchange.is_anybody_there(replies)
+    troubles = [f"{name}: {reply.trouble}" for name, reply in replies.items() if reply.trouble]
     if stored:
-        said.append("The group has stored the change.")
-    elif enrolled:
-        said.append("The group has NOT stored the change yet: run `tieline party status`.")
-    _say(as_json, said, stored=stored, fingerprint=party.card.fingerprint)
-    if enrolled and not stored:
+        outcome = [*troubles, "The group has stored the change."]
+    elif waits:
+        outcome = ["No replica has the change yet. Each gets it when it is enrolled."]
+        outcome.append("If one is enrolled already, start it and run `tieline party status`.")
+    else:
+        outcome = [
+            *troubles,
+            "The group has NOT stored the change yet: run `tieline party status`.",
+        ]
+    _say(as_json, [*lines, *outcome], stored=stored, fingerprint=party.card.fingerprint)
+    if not stored and not waits:
         raise Exit(Status.UNAVAILABLE)
 
 

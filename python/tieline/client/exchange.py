@@ -9,10 +9,10 @@ from pathlib import Path
 
 import grpc
 
-from tieline.client import Access, BadRequestError, Endpoint
+from tieline.client import Access, Endpoint
 from tieline.client.interrupts import interrupt_deferred
-from tieline.client.replicas import describe_failure
-from tieline.client.trust import FILE, Trust
+from tieline.client.replicas import DISTRUSTED, DISTRUSTS_US, describe_failure
+from tieline.client.trust import Trust
 from tieline.v1.trust_pb2 import ExchangeTrustRequest, ExchangeTrustResponse
 from tieline.v1.trust_pb2_grpc import TrustServiceStub
 
@@ -76,27 +76,26 @@ def offer(group: Endpoint, trust: Trust, *, wait_for_all: bool = True) -> Replie
 
 
 def publish(folder: Path, patience_s: float = 0.0, *, wait_for_all: bool = True) -> Replies:
-    """Gives a folder's trust file to its party's replicas, until one has had it stored.
-
-    A person's folder that is out of date gets the replicas' file instead.
-    """
+    """Gives a folder's trust file to its party's replicas, until one has had it stored."""
     give_up = time.monotonic() + patience_s
     while True:
         trust = Trust.read(folder)
         group = Access.open(folder).endpoint(trust.own.area)
         replies = offer(group, trust, wait_for_all=wait_for_all)
-        if any(r.serial > trust.own.serial for r in replies.values()):
-            if (folder / "ca.key").exists():
-                raise BadRequestError(
-                    f"{folder / FILE}: is older than the replicas'. If this folder is an old copy, "
-                    "put a replica's trust.json in its place"
-                )
-            take_latest(folder, replies)
-        silent = not any(reply.serial for reply in replies.values())
-        if is_stored(replies) or silent or time.monotonic() >= give_up:
+        if is_stored(replies) or not is_received(replies) or time.monotonic() >= give_up:
             return replies
         time.sleep(_RETRY_S)
 
 
 def is_stored(replies: Replies) -> bool:
     return any(not reply.trouble for reply in replies.values())
+
+
+def is_received(replies: Replies) -> bool:
+    """Whether any replica has the file, even if its group has yet to store it."""
+    return any(reply.serial and not reply.forked for reply in replies.values())
+
+
+def is_anybody_there(replies: Replies) -> bool:
+    """Whether a replica runs, even one that has broken off the handshake."""
+    return any(r.serial or r.trouble in (DISTRUSTED, DISTRUSTS_US) for r in replies.values())

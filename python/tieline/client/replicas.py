@@ -34,6 +34,9 @@ RETRY_S = 0.1
 # How long one attempt stays open. It must outlast a gateway's wait for a job.
 ATTEMPT_S = 20.0
 
+DISTRUSTED = "its certificate is not one that we trust"
+DISTRUSTS_US = "it seems to refuse our certificate, and its log says why"
+
 # Every replica would give the same answer.
 _FINAL_CODES = {
     grpc.StatusCode.INVALID_ARGUMENT,
@@ -196,9 +199,9 @@ class _Race:
 def describe_failure(error: grpc.RpcError) -> str:
     details = mismatch(error) or error.details() or error.code().name
     if "CERTIFICATE_VERIFY_FAILED" in details or "Hostname Verification" in details:
-        return "its certificate is not one that we trust"
+        return DISTRUSTED
     if "TSI_DATA_CORRUPTED" in details:  # which is what gRPC makes of a TLS alert
-        return "it seems to refuse our certificate, and its log says why"
+        return DISTRUSTS_US
     if details.startswith("failed to connect"):
         # gRPC wraps the cause in several layers of its own.
         return f"cannot connect: {details.rpartition(': ')[2]}"

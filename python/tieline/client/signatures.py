@@ -9,15 +9,14 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from tieline.client.trust import Card, Trust, compact
+from tieline.client.trust import Card, Trust
 
 ECDSA = ec.ECDSA(hashes.SHA256())
 
 
 def is_signed(trust: Trust, by: Card) -> bool:
     """Whether one of a card's authorities has signed a trust file."""
-    envelope = json.loads(trust.document)
-    return has_signed(by, compact(envelope["trust"]), envelope["signature"])
+    return has_signed(by, trust.signed, json.loads(trust.document)["signature"])
 
 
 def has_signed(by: Card, message: bytes, signature: str) -> bool:

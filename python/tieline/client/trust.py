@@ -5,6 +5,7 @@ It is read without pydantic or cryptography, whose import would double a command
 
 import hashlib
 import json
+import re
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any, Self
@@ -65,6 +66,12 @@ def server_name(replica: int, generation: int) -> str:
     return f"generation-{generation}.replica-{replica}.tieline.invalid"
 
 
+def generation_in(host: str) -> int:
+    """The inverse of `server_name`, or 0 for any other name."""
+    found = re.fullmatch(r"generation-([0-9]+)\..*\.tieline\.invalid", host)
+    return int(found[1]) if found else 0
+
+
 def compact(document: object) -> bytes:
     """The form of a document that is signed."""
     return json.dumps(document, separators=(",", ":")).encode()
@@ -87,6 +94,8 @@ class Trust:
     partners: tuple[Card, ...]
     document: bytes
     renewals: tuple[Renewal, ...] = ()  # oldest first
+    ancestors: tuple[str, ...] = ()  # the digests of the files that led to this one, oldest first
+    change: str = ""  # what made it from the last of those
 
     @classmethod
     def parse(cls, document: bytes, source: object) -> Self:
@@ -94,7 +103,8 @@ class Trust:
             cards = json.loads(document)["trust"]
             partners = tuple(map(Card.of, cards["partners"]))
             renewals = tuple(Renewal(**fields) for fields in cards.get("renewals", ()))
-            return cls(Card.of(cards["own"]), partners, document, renewals)
+            origin = tuple(cards.get("ancestors", ())), cards.get("change", "")
+            return cls(Card.of(cards["own"]), partners, document, renewals, *origin)
         except (ValueError, KeyError, TypeError) as error:
             raise BadRequestError(f"{source}: is not a trust file: {error!r}") from None
 
@@ -105,6 +115,15 @@ class Trust:
         except (FileNotFoundError, NotADirectoryError):
             hint = "see `tieline up`, `tieline party found` or `tieline enrol`"
             raise BadRequestError(f"{folder}: has no {FILE}: {hint}") from None
+
+    @property
+    def signed(self) -> bytes:
+        return compact(json.loads(self.document)["trust"])
+
+    @property
+    def lineage(self) -> tuple[str, ...]:
+        """The ancestors of a file that is made from this one."""
+        return *self.ancestors, hashlib.sha256(self.signed).hexdigest()[:16]
 
     def partner(self, area: str | None) -> Card | None:
         return next((card for card in self.partners if card.area == area), None)

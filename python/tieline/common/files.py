@@ -36,6 +36,12 @@ def rename(path: Path, name: str) -> None:
     _sync_folder(path.parent)
 
 
+def remove(path: Path) -> None:
+    """Deletes a file, and returns when that would outlast a power cut."""
+    path.unlink()
+    _sync_folder(path.parent)
+
+
 def _sync_folder(folder: Path) -> None:
     try:
         descriptor = os.open(folder, os.O_RDONLY)

@@ -87,6 +87,8 @@ class ExchangeTrustResponse(_message.Message):
     CERTIFICATE_FIELD_NUMBER: _builtins.int
     RELEASE_FIELD_NUMBER: _builtins.int
     EXPIRIES_FIELD_NUMBER: _builtins.int
+    FORKED_FIELD_NUMBER: _builtins.int
+    SEEN_FIELD_NUMBER: _builtins.int
     serial: _builtins.int
     """The serial of the replica's file, and the file itself if that is above the caller's."""
     trust_json: _builtins.bytes
@@ -98,9 +100,15 @@ class ExchangeTrustResponse(_message.Message):
     """The serial number of the certificate that the replica shows, in hexadecimal."""
     release: _builtins.str
     """The release that the replica runs."""
+    forked: _builtins.bool
+    """The caller's file and the replica's each have changes that the other lacks, so the replica keeps its own."""
     @_builtins.property
     def expiries(self) -> _containers.RepeatedCompositeFieldContainer[Global___Expiry]:
         """For a caller that publishes: the replica's own, and those of the workers connected to it."""
+
+    @_builtins.property
+    def seen(self) -> _containers.RepeatedCompositeFieldContainer[Global___SeenCertificate]:
+        """For an operator or a dispatcher that publishes: the party's unexpired certificates that the replica has seen."""
 
     def __init__(
         self,
@@ -111,14 +119,39 @@ class ExchangeTrustResponse(_message.Message):
         certificate: _builtins.str = ...,
         release: _builtins.str = ...,
         expiries: _abc.Iterable[Global___Expiry] | None = ...,
+        forked: _builtins.bool = ...,
+        seen: _abc.Iterable[Global___SeenCertificate] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "expiries", b"expiries", "release", b"release", "serial", b"serial", "trouble", b"trouble", "trust_json", b"trust_json"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["certificate", b"certificate", "expiries", b"expiries", "forked", b"forked", "release", b"release", "seen", b"seen", "serial", b"serial", "trouble", b"trouble", "trust_json", b"trust_json"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___ExchangeTrustResponse: _TypeAlias = ExchangeTrustResponse  # noqa: Y015
+
+@_typing.final
+class SeenCertificate(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    DER_FIELD_NUMBER: _builtins.int
+    IN_USE_FIELD_NUMBER: _builtins.int
+    der: _builtins.bytes
+    in_use: _builtins.bool
+    """The replica shows it, or a worker is connected with it."""
+    def __init__(
+        self,
+        *,
+        der: _builtins.bytes = ...,
+        in_use: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["der", b"der", "in_use", b"in_use"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SeenCertificate: _TypeAlias = SeenCertificate  # noqa: Y015
 
 @_typing.final
 class Expiry(_message.Message):

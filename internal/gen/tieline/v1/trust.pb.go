@@ -171,7 +171,11 @@ type ExchangeTrustResponse struct {
 	// The release that the replica runs.
 	Release string `protobuf:"bytes,5,opt,name=release,proto3" json:"release,omitempty"`
 	// For a caller that publishes: the replica's own, and those of the workers connected to it.
-	Expiries      []*Expiry `protobuf:"bytes,20,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	Expiries []*Expiry `protobuf:"bytes,20,rep,name=expiries,proto3" json:"expiries,omitempty"`
+	// The caller's file and the replica's each have changes that the other lacks, so the replica keeps its own.
+	Forked bool `protobuf:"varint,21,opt,name=forked,proto3" json:"forked,omitempty"`
+	// For an operator or a dispatcher that publishes: the party's unexpired certificates that the replica has seen.
+	Seen          []*SeenCertificate `protobuf:"bytes,22,rep,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +252,73 @@ func (x *ExchangeTrustResponse) GetExpiries() []*Expiry {
 	return nil
 }
 
+func (x *ExchangeTrustResponse) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
+}
+
+func (x *ExchangeTrustResponse) GetSeen() []*SeenCertificate {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+type SeenCertificate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Der   []byte                 `protobuf:"bytes,1,opt,name=der,proto3" json:"der,omitempty"`
+	// The replica shows it, or a worker is connected with it.
+	InUse         bool `protobuf:"varint,2,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeenCertificate) Reset() {
+	*x = SeenCertificate{}
+	mi := &file_tieline_v1_trust_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeenCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeenCertificate) ProtoMessage() {}
+
+func (x *SeenCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_v1_trust_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeenCertificate.ProtoReflect.Descriptor instead.
+func (*SeenCertificate) Descriptor() ([]byte, []int) {
+	return file_tieline_v1_trust_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SeenCertificate) GetDer() []byte {
+	if x != nil {
+		return x.Der
+	}
+	return nil
+}
+
+func (x *SeenCertificate) GetInUse() bool {
+	if x != nil {
+		return x.InUse
+	}
+	return false
+}
+
 // Expiry is the earliest in a holder's chain of certificates and among its party's authorities.
 type Expiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +335,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_tieline_v1_trust_proto_msgTypes[4]
+	mi := &file_tieline_v1_trust_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +347,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_v1_trust_proto_msgTypes[4]
+	mi := &file_tieline_v1_trust_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +360,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_tieline_v1_trust_proto_rawDescGZIP(), []int{4}
+	return file_tieline_v1_trust_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Expiry) GetHolder() string {
@@ -332,7 +403,7 @@ const file_tieline_v1_trust_proto_rawDesc = "" +
 	"\x14ExchangeTrustRequest\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
-	"trust_json\x18\x02 \x01(\fR\ttrustJson\"\xd4\x01\n" +
+	"trust_json\x18\x02 \x01(\fR\ttrustJson\"\x9d\x02\n" +
 	"\x15ExchangeTrustResponse\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1d\n" +
 	"\n" +
@@ -340,7 +411,12 @@ const file_tieline_v1_trust_proto_rawDesc = "" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12 \n" +
 	"\vcertificate\x18\x04 \x01(\tR\vcertificate\x12\x18\n" +
 	"\arelease\x18\x05 \x01(\tR\arelease\x12.\n" +
-	"\bexpiries\x18\x14 \x03(\v2\x12.tieline.v1.ExpiryR\bexpiries\"\x83\x01\n" +
+	"\bexpiries\x18\x14 \x03(\v2\x12.tieline.v1.ExpiryR\bexpiries\x12\x16\n" +
+	"\x06forked\x18\x15 \x01(\bR\x06forked\x12/\n" +
+	"\x04seen\x18\x16 \x03(\v2\x1b.tieline.v1.SeenCertificateR\x04seen\":\n" +
+	"\x0fSeenCertificate\x12\x10\n" +
+	"\x03der\x18\x01 \x01(\fR\x03der\x12\x15\n" +
+	"\x06in_use\x18\x02 \x01(\bR\x05inUse\"\x83\x01\n" +
 	"\x06Expiry\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12*\n" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12!\n" +
@@ -366,27 +442,29 @@ func file_tieline_v1_trust_proto_rawDescGZIP() []byte {
 	return file_tieline_v1_trust_proto_rawDescData
 }
 
-var file_tieline_v1_trust_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tieline_v1_trust_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tieline_v1_trust_proto_goTypes = []any{
 	(*GetCardRequest)(nil),        // 0: tieline.v1.GetCardRequest
 	(*GetCardResponse)(nil),       // 1: tieline.v1.GetCardResponse
 	(*ExchangeTrustRequest)(nil),  // 2: tieline.v1.ExchangeTrustRequest
 	(*ExchangeTrustResponse)(nil), // 3: tieline.v1.ExchangeTrustResponse
-	(*Expiry)(nil),                // 4: tieline.v1.Expiry
-	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
+	(*SeenCertificate)(nil),       // 4: tieline.v1.SeenCertificate
+	(*Expiry)(nil),                // 5: tieline.v1.Expiry
+	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
 }
 var file_tieline_v1_trust_proto_depIdxs = []int32{
-	4, // 0: tieline.v1.ExchangeTrustResponse.expiries:type_name -> tieline.v1.Expiry
-	5, // 1: tieline.v1.Expiry.at:type_name -> google.protobuf.Timestamp
-	2, // 2: tieline.v1.TrustService.ExchangeTrust:input_type -> tieline.v1.ExchangeTrustRequest
-	0, // 3: tieline.v1.TrustService.GetCard:input_type -> tieline.v1.GetCardRequest
-	3, // 4: tieline.v1.TrustService.ExchangeTrust:output_type -> tieline.v1.ExchangeTrustResponse
-	1, // 5: tieline.v1.TrustService.GetCard:output_type -> tieline.v1.GetCardResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: tieline.v1.ExchangeTrustResponse.expiries:type_name -> tieline.v1.Expiry
+	4, // 1: tieline.v1.ExchangeTrustResponse.seen:type_name -> tieline.v1.SeenCertificate
+	6, // 2: tieline.v1.Expiry.at:type_name -> google.protobuf.Timestamp
+	2, // 3: tieline.v1.TrustService.ExchangeTrust:input_type -> tieline.v1.ExchangeTrustRequest
+	0, // 4: tieline.v1.TrustService.GetCard:input_type -> tieline.v1.GetCardRequest
+	3, // 5: tieline.v1.TrustService.ExchangeTrust:output_type -> tieline.v1.ExchangeTrustResponse
+	1, // 6: tieline.v1.TrustService.GetCard:output_type -> tieline.v1.GetCardResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_trust_proto_init() }
@@ -400,7 +478,7 @@ func file_tieline_v1_trust_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_v1_trust_proto_rawDesc), len(file_tieline_v1_trust_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -52,8 +52,11 @@ func (a *Authorities) FoundedAgain(area string) *Authorities {
 }
 
 // Signed is the trust file of a party with this card, less its authority. It admits every other.
-func (a *Authorities) Signed(own identity.Card) *identity.Trust {
+func (a *Authorities) Signed(own identity.Card, ancestors ...*identity.Trust) *identity.Trust {
 	trust := identity.Trust{Own: &own}
+	for _, ancestor := range ancestors {
+		trust.Ancestors = append(trust.Ancestors, ancestor.Digest())
+	}
 	for area, authority := range a.byArea {
 		card := &own
 		if area != own.Area {

@@ -4,7 +4,7 @@ import base64
 import json
 from collections.abc import Iterable
 from contextlib import suppress
-from dataclasses import asdict, dataclass
+from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from ipaddress import ip_address
 from pathlib import Path
@@ -18,8 +18,9 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from tieline.client import BadRequestError
 from tieline.client.signatures import ECDSA
-from tieline.client.trust import Card, Renewal, Trust, compact
+from tieline.client.trust import Trust, compact
 from tieline.common import files
+from tieline.operations.party import origin
 
 Key = ec.EllipticCurvePrivateKey
 PEM = serialization.Encoding.PEM
@@ -74,15 +75,21 @@ class Authority:
         return self.certificate.public_bytes(PEM).decode()
 
     def issue(
-        self, key: ec.EllipticCurvePublicKey, holder: str, days: int, hosts: Iterable[str] = ()
+        self,
+        key: ec.EllipticCurvePublicKey,
+        holder: str,
+        days: int,
+        hosts: Iterable[str] = (),
+        machine: str | None = None,
     ) -> x509.Certificate:
         """For a holder named by its `uri`. Only a replica has `hosts`, and may serve on them."""
         names = [x509.UniformResourceIdentifier(holder), *map(_host, hosts)]
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if len(names) > 1:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+        subject = origin.marked(common_name(holder.split("/")[-2]), machine)
         return (
-            _builder(self.certificate.subject, common_name(holder.split("/")[-2]), key, days)
+            _builder(self.certificate.subject, subject, key, days)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
@@ -98,20 +105,10 @@ class Authority:
     def signature(self, message: bytes) -> bytes:
         return self.key.sign(message, ECDSA)
 
-    def sign(
-        self,
-        own: Card,
-        partners: tuple[Card, ...],
-        renewals: tuple[Renewal, ...] = (),
-        /,
-        **unsigned: object,
-    ) -> Trust:
-        cards = {"own": asdict(own), "partners": [asdict(card) for card in partners]}
-        if renewals:
-            cards["renewals"] = [asdict(renewal) for renewal in renewals]
-        signature = base64.b64encode(self.signature(compact(cards))).decode()
-        document = json.dumps({"trust": cards, "signature": signature, **unsigned}, indent=2) + "\n"
-        return Trust(own, partners, document.encode(), renewals)
+    def sign(self, content: dict[str, object], /, **unsigned: object) -> Trust:
+        signature = base64.b64encode(self.signature(compact(content))).decode()
+        document = json.dumps({"trust": content, "signature": signature, **unsigned}, indent=2)
+        return Trust.parse(f"{document}\n".encode(), "the new trust file")
 
 
 def term(certificate: x509.Certificate) -> timedelta:

@@ -15,7 +15,7 @@ from tieline.client import BadRequestError
 from tieline.client.signatures import is_signed
 from tieline.client.trust import FILE, Trust
 from tieline.common import files
-from tieline.operations.party import authority
+from tieline.operations.party import authority, origin
 
 REQUEST = "request.pem"
 _PENDING_KEY = "request.key"
@@ -68,7 +68,8 @@ def request(folder: Path) -> Path:
         )
     if not (folder / _PENDING_KEY).exists():
         authority.write_key(folder / _PENDING_KEY, authority.new_key())
-    builder = x509.CertificateSigningRequestBuilder(authority.common_name("Tieline"))
+    subject = origin.marked(authority.common_name("Tieline"), origin.this_machine())
+    builder = x509.CertificateSigningRequestBuilder(subject)
     signed = builder.sign(authority.read_key(folder / _PENDING_KEY), hashes.SHA256())
     files.write(folder / REQUEST, signed.public_bytes(authority.PEM))
     return folder / REQUEST

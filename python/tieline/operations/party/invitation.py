@@ -24,10 +24,11 @@ from typing import Any, Self
 from cryptography.fernet import Fernet, InvalidToken
 
 from tieline.client import BadRequestError, exchange
-from tieline.common import files
 from tieline.operations.party import enrolment
 from tieline.operations.party.enrolment import Grant
+from tieline.operations.party.group import Group, consulted
 from tieline.operations.party.machine import Machine
+from tieline.operations.party.origin import worker_name
 from tieline.operations.party.party import Party
 
 _LONGEST_MESSAGE = 256 << 20  # Every grant has the trust file.
@@ -124,8 +125,8 @@ def _enrol(party: Party, invitation: Invitation, line: _Line) -> list[str]:
     line.send("invited", replica=replica, host=invitation.host, area=area)
     asked = line.receive("requests")
     holders = _holders(asked["workers"], replica, invitation.host, area)
-    with files.locked(party.folder / ".lock"), tempfile.NamedTemporaryFile() as scratch:
-        founds = replica is not None and _has_never_run(party, replica)
+    with consulted(party.folder) as group, tempfile.NamedTemporaryFile() as scratch:
+        founds = replica is not None and _has_never_run(group, replica)
         grants, request = [], Path(scratch.name)
         for (role, name), text in zip(holders, asked["requests"], strict=True):
             request.write_text(text)
@@ -145,17 +146,12 @@ def _holders(
 ) -> list[tuple[str, str]]:
     """The role and name of each node on a machine."""
     first = [("gateway" if area else "coordinator", replica)] if replica else []
-    return first + [("worker", f"{replica or host}-worker-{i}") for i in range(workers) if area]
+    return first + [("worker", worker_name(replica or host, i)) for i in range(workers) if area]
 
 
-def _has_never_run(party: Party, replica: str) -> bool:
-    """A replica that lost its disk must not start with an empty store, or it would vote.
-
-    The group is asked too, since the party's folder may be an old copy.
-    """
-    if party.register.may_be_in_use(replica):
-        return False
-    return not exchange.is_stored(exchange.publish(party.folder, wait_for_all=False))
+def _has_never_run(group: Group, replica: str) -> bool:
+    """A replica that lost its disk must not start with an empty store, or it would vote."""
+    return not (group.party.register.may_be_in_use(replica) or exchange.is_stored(group.replies))
 
 
 def answer(

@@ -7,10 +7,11 @@ issued/             every certificate that the party has issued
 <role>.pem, .key    a dispatcher's and a reader's credentials, or an operator's
 """
 
+import base64
 import re
 import secrets
-from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import asdict, dataclass, replace
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Self
@@ -19,18 +20,23 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from tieline.client import BadRequestError
+from tieline.client.signatures import has_signed
 from tieline.client.trust import FILE, Card, Renewal, Replica, Trust, server_name
-from tieline.operations.party import authority, cards, enrolment
+from tieline.common import files
+from tieline.operations.party import authority, cards, enrolment, origin
 from tieline.operations.party.authority import PEM, Authority, term
 from tieline.operations.party.enrolment import Grant
 from tieline.operations.party.register import Issued, Register
 
 CARD = "card.json"
 DAYS = 365
+_UNFINISHED = "founding.unfinished"
 _CLOCKS_APART = timedelta(days=1)
 _DEFAULT_PORT = 7400
 # A replica's certificate has a name for each, and a node takes no chain of over 8,192 bytes.
 _MOST_GENERATIONS = 150
+REPLICA_ROLES = ("coordinator", "gateway")
+_Keyed = x509.CertificateSigningRequest | x509.Certificate
 _ADDRESS = re.compile(r"(?P<host>[A-Za-z0-9_.-]+|\[[0-9A-Fa-f:]+\])(:(?P<port>[0-9]{1,5}))?")
 
 
@@ -40,7 +46,10 @@ def replica_name(area: str | None, index: int) -> str:
 
 @dataclass(frozen=True)
 class Party:
-    """No method reaches the network: a change takes effect once it has been published."""
+    """No method reaches the network: a change takes effect once it has been published.
+
+    Its command may fail before that, so the latest change can always be repeated.
+    """
 
     folder: Path
 
@@ -49,22 +58,35 @@ class Party:
         """Each address is HOST[:PORT] of one replica, whose peers use the next port."""
         if len(addresses) not in (1, 3, 5):
             raise BadRequestError(f"--replica: a group has 1, 3 or 5, not {len(addresses)}")
-        if any((folder / name).exists() for name in (FILE, "ca.key")):
-            raise BadRequestError(f"{folder}: already belongs to a party")
-        roles = ["operator"] if area else ["dispatcher", "reader"]
+        party, roles = cls(folder), ["operator"] if area else ["dispatcher", "reader"]
         own = [f"{role}.{kind}" for role in roles for kind in ("pem", "key")]
-        for name in ["ca.pem", CARD, *own]:
-            if (folder / name).exists():
+        if not (folder / _UNFINISHED).exists():
+            if any((folder / name).exists() for name in (FILE, "ca.key")):
+                raise BadRequestError(f"{folder}: already belongs to a party")
+            for name in (name for name in ["ca.pem", CARD, *own] if (folder / name).exists()):
                 raise BadRequestError(f"{folder / name}: would be replaced: give another folder")
         replicas = tuple(replica_at(replica_name(area, i), at) for i, at in enumerate(addresses))
         _check_apart(replicas)
-        party, first = cls(folder), Authority.new()
+        party._begin_founding()
+        first = Authority.new()
         authority.write_key(folder / "ca.key", first.key)
         enrolment.keep_or_write_token(folder, secrets.token_hex())
-        party._sign_trust(Card(area, 0, (first.pem,), (), replicas), ())
+        party._sign_trust("found", Card(area, 0, (first.pem,), (), replicas), ())
         for role in roles:
             party.enrol(folder, role, role, days)
+        files.remove(folder / _UNFINISHED)
         return party
+
+    def _begin_founding(self) -> None:
+        """Marks the folder, or clears away what an interrupted founding has left in it."""
+        if (self.folder / _UNFINISHED).exists():
+            for path in (self.folder / FILE, self.folder / CARD, *self.register.files()):
+                path.unlink(missing_ok=True)
+        files.write(self.folder / _UNFINISHED, b"")
+
+    def is_founded(self) -> bool:
+        made = all((self.folder / name).exists() for name in (FILE, "ca.key"))
+        return made and not (self.folder / _UNFINISHED).exists()
 
     @property
     def trust(self) -> Trust:
@@ -79,8 +101,7 @@ class Party:
         return self._public_part(self.trust.own)
 
     def _public_part(self, own: Card) -> Card:
-        issued = (i for name in self.register.names() for i in self.register.of(name))
-        needless = {i.serial for i in issued if not _concerns_partners(i, own)}
+        needless = {i.serial for i in self.register.all() if not _concerns_partners(i, own)}
 
         def pruned(card: Card) -> Card:
             revoked = tuple(serial for serial in card.revoked if serial not in needless)
@@ -98,8 +119,25 @@ class Party:
 
     def in_force(self) -> list[Issued]:
         """The certificates that are neither revoked nor expired, and whose authority stands."""
-        own, names = self.trust.own, self.register.names()
-        return [i for name in names for i in self.register.of(name) if _is_in_force(i, own)]
+        own = self.trust.own
+        return [issued for issued in self.register.all() if _is_in_force(issued, own)]
+
+    def renewals(self) -> list[Issued]:
+        """The certificates that reach their holders in the trust file."""
+        return [*map(_issued_by, self.trust.renewals)]
+
+    def learn(self, seen: Iterable[x509.Certificate]) -> None:
+        """Registers the renewals, and those certificates that the party has issued.
+
+        A folder from a backup could otherwise neither renew nor revoke what was issued since.
+        """
+        for renewal in self.renewals():
+            self.register.add(renewal)
+        own = self.trust.own
+        for certificate in sorted(seen, key=lambda each: each.not_valid_before_utc):
+            signature = base64.b64encode(certificate.signature).decode()
+            if has_signed(own, certificate.tbs_certificate_bytes, signature):
+                self.register.learn(certificate)
 
     def has_replicas(self) -> bool:
         """Whether any has been enrolled, and so may be running."""
@@ -124,43 +162,40 @@ class Party:
         if known == card:
             return
         cards.check_admissible(card, signatures, trust.partners)
-        self._sign_trust(trust.own, (*(c for c in trust.partners if c != known), card))
+        self._sign_trust("admit", trust.own, (*(c for c in trust.partners if c != known), card))
 
     def expel(self, area: str | None) -> None:
         """Stops trusting a party."""
-        trust = self.trust
-        if not (card := trust.partner(area)):
-            whom = repr(area) if area else "the coordination service"
+        trust, whom = self.trust, repr(area) if area else "the coordination service"
+        if card := trust.partner(area):
+            others = tuple(c for c in trust.partners if c != card)
+            self._sign_trust(f"expel {whom}", trust.own, others)
+        elif trust.change != f"expel {whom}":
             raise BadRequestError(f"{self.folder / FILE}: has not admitted {whom}")
-        self._sign_trust(trust.own, tuple(c for c in trust.partners if c != card))
 
     def sign(self, request: Path, role: str, name: str, days: int = DAYS) -> Grant:
         """Issues a certificate. Only the key is taken from the request."""
         self._check_holder(self.trust.own, role, name, self.register.of(name))
-        return self._issue(self._unrevoked_key(request), role, name, days)
+        issued, chain = self._certify(self._unrevoked(request), role, name, days)
+        self.register.add(issued)
+        token = (self.folder / "monitor.token").read_text() if role in enrolment.NODE_ROLES else ""
+        return Grant(name, role, chain, self.trust.document.decode(), token)
 
     def renew(self, names: Iterable[str]) -> None:
         """Certifies each holder's newest key for as long again, in a new trust file."""
         trust, newest = self.trust, [self._issued_to(name)[-1] for name in names]
         for issued in (issued for issued in newest if issued.serial in trust.own.revoked):
             raise BadRequestError(f"{issued.name} has been revoked, so it must be enrolled again")
-        renewals = []
-        for issued in newest:
-            key = issued.certificate.public_key()
-            assert isinstance(key, ec.EllipticCurvePublicKey)
-            grant = self._issue(key, issued.role, issued.name, term(issued.certificate).days)
-            generation = self.register.of(issued.name)[-1].generation
-            renewals.append(Renewal(issued.name, generation, grant.certificate))
-        if renewals:
-            self._sign_trust(trust.own, trust.partners, *renewals)
+        made = (
+            self._certify(i.certificate, i.role, i.name, term(i.certificate).days) for i in newest
+        )
+        if renewals := [Renewal(issued.name, issued.generation, chain) for issued, chain in made]:
+            # The register comes second. A certificate that was only there would never arrive.
+            self._sign_trust("renew", trust.own, trust.partners, *renewals)
+            self.learn(())
 
-    def register_renewals(self) -> None:
-        """Lets a folder from a backup revoke what has been renewed since."""
-        for renewal in self.trust.renewals:
-            if all(i.generation != renewal.generation for i in self.register.of(renewal.name)):
-                self.register.add(_issued_by(renewal))
-
-    def _issue(self, key: ec.EllipticCurvePublicKey, role: str, name: str, days: int) -> Grant:
+    def _certify(self, holder: _Keyed, role: str, name: str, days: int) -> tuple[Issued, str]:
+        """The next certificate for the key of a request or an earlier one, and its chain in PEM."""
         trust, earlier = self.trust, self.register.of(name)
         generation = earlier[-1].generation + 1 if earlier else 1
         hosts: list[str] = []
@@ -175,13 +210,12 @@ class Party:
                 hosts = [replica.api.rpartition(":")[0].strip("[]")]
                 hosts += (server_name(index, g + 1) for g in range(generation)[-_MOST_GENERATIONS:])
         *older, issuer = self._authorities(trust.own)
-        holder = authority.uri(trust.own.area, role, name)
-        certificate = issuer.issue(key, holder, days, hosts)
-        self.register.add(Issued(name, generation, certificate))
+        key, uri = holder.public_key(), authority.uri(trust.own.area, role, name)
+        assert isinstance(key, ec.EllipticCurvePublicKey)
+        certificate = issuer.issue(key, uri, days, hosts, origin.machine_in(holder.subject))
         chain = [certificate, *(old.vouch_for(issuer) for old in older)]
-        token = (self.folder / "monitor.token").read_text() if role in enrolment.NODE_ROLES else ""
         pem = b"".join(link.public_bytes(PEM) for link in chain).decode()
-        return Grant(name, role, pem, trust.document.decode(), token)
+        return Issued(name, generation, certificate), pem
 
     def enrol(
         self, folder: Path, role: str, name: str, days: int = DAYS, /, **settings: object
@@ -193,8 +227,14 @@ class Party:
         enrolment.accept(folder, self.sign(enrolment.request(folder), role, name, days), **settings)
 
     def revoke(self, name: str) -> list[Issued]:
-        """Revokes all of a holder's certificates. It may be given a new one."""
-        return self._revoke(self.trust.own, self._issued_to(name))
+        """Revokes all of a holder's certificates. It may be given a new one.
+
+        A replica's name, or the host of a machine with only workers, stands for the whole machine.
+        """
+        held, workers = self.register.of(name), self._workers_at(name)
+        if not held and not workers:
+            raise self._unknown(name)
+        return self._revoke(self.trust.own, held, workers)
 
     def revoke_superseded(self, names: list[str]) -> list[Issued]:
         """Revokes the certificates of all but the newest key of each of these holders."""
@@ -215,44 +255,61 @@ class Party:
             for r in own.replicas
         )
         _check_apart(replicas)
-        return self._revoke(replace(own, replicas=replicas), self.register.of(name))
+        return self._revoke(
+            replace(own, replicas=replicas), self.register.of(name), self._workers_at(name)
+        )
 
     def rotate(self) -> None:
         """Adds a new authority, which issues from now on. The old one stands until `retire`."""
         trust, successor = self.trust, Authority.new()
         current, *newer = self._authorities(trust.own)
+        if trust.change == "rotate":
+            self.write_card()
+            return
         if newer:
             raise BadRequestError("a rotation is under way: end it with `tieline party retire`")
         self._keep_only(current)  # in case the last retirement was interrupted
         authority.write_key(self.folder / "ca.next.key", successor.key)
         authorities = (*trust.own.authorities, successor.pem)
-        self._sign_trust(replace(trust.own, authorities=authorities), trust.partners)
+        self._sign_trust("rotate", replace(trust.own, authorities=authorities), trust.partners)
 
-    def retire(self) -> None:
-        """Ends a rotation, once every holder has a certificate from the new authority."""
+    def retire(self, check: Callable[[], None] = lambda: None) -> None:
+        """Ends a rotation, once every holder has a certificate from the new authority.
+
+        `check` has the last word, and raises an error to keep the old authority.
+        """
         trust = self.trust
         *older, new = self._authorities(trust.own)
-        if not older:
+        if older:
+            issuers = {issued.name: issued.certificate.issuer for issued in self.in_force()}
+            if late := [name for name, by in issuers.items() if by != new.certificate.subject]:
+                raise BadRequestError(f"renew or revoke these first: {', '.join(late)}")
+            check()
+            own = replace(trust.own, authorities=(new.pem,))
+            # With the old authority's signature, a partner that missed the last card can take this.
+            # It is written first, since that authority is unknown after an interruption.
+            card = self._public_part(replace(own, serial=own.serial + 1))
+            cards.write_card(self.folder / CARD, card, [*older, new])
+            self._sign_trust("retire", own, trust.partners)
+        elif trust.change != "retire":
             raise BadRequestError("no rotation is under way: see `tieline party rotate`")
-        issuers = {issued.name: issued.certificate.issuer for issued in self.in_force()}
-        if late := [name for name, by in issuers.items() if by != new.certificate.subject]:
-            raise BadRequestError(f"renew or revoke these first: {', '.join(late)}")
-        self._sign_trust(replace(trust.own, authorities=(new.pem,)), trust.partners)
-        # With the old authority's signature, a partner that missed the last card can take this one.
-        cards.write_card(self.folder / CARD, self.card, [*older, new])
         self._keep_only(new)
 
-    def _unrevoked_key(self, request: Path) -> ec.EllipticCurvePublicKey:
+    def write_card(self) -> None:
+        """Brings card.json up to date with the trust file."""
+        if (card := self.card) != self._sent_card():
+            cards.write_card(self.folder / CARD, card, self._authorities(self.trust.own))
+
+    def _unrevoked(self, request: Path) -> x509.CertificateSigningRequest:
         """A node shows its certificate to anybody, so a new one would serve the key's thief too."""
-        key, revoked = _requested_key(request), set(self.trust.own.revoked)
-        for name in self.register.names() if revoked else ():
-            for issued in self.register.of(name):
-                if issued.serial in revoked and issued.certificate.public_key() == key:
-                    raise BadRequestError(
-                        f"{request}: its key is that of a revoked certificate of {name}. Have the "
-                        "holder delete any request.key, and run `tieline enrol request` again"
-                    )
-        return key
+        asked, revoked = _read_request(request), set(self.trust.own.revoked)
+        for issued in self.register.all() if revoked else ():
+            if issued.serial in revoked and issued.certificate.public_key() == asked.public_key():
+                raise BadRequestError(
+                    f"{request}: its key is that of a revoked certificate of {issued.name}. Have "
+                    "the holder delete any request.key, and run `tieline enrol request` again"
+                )
+        return asked
 
     def _keep_only(self, current: Authority) -> None:
         authority.write_key(self.folder / "ca.key", current.key)
@@ -261,17 +318,35 @@ class Party:
     def _issued_to(self, name: str) -> list[Issued]:
         if issued := self.register.of(name):
             return issued
-        raise BadRequestError(f"{self.register.folder}: has no certificate for {name!r}")
+        raise self._unknown(name)
 
-    def _revoke(self, own: Card, certificates: list[Issued]) -> list[Issued]:
-        fresh = [issued for issued in certificates if issued.serial not in own.revoked]
-        after = {issued.name: issued.generation + 1 for issued in certificates}
-        replicas = tuple(
+    def _unknown(self, name: str) -> BadRequestError:
+        return BadRequestError(f"{self.register.folder}: has no certificate for {name!r}")
+
+    def _workers_at(self, place: str) -> list[Issued]:
+        """Those that have joined with a replica, or on a host of their own."""
+        if any(issued.role not in REPLICA_ROLES for issued in self.register.of(place)):
+            return []
+        workers = (issued for issued in self.register.all() if issued.role == "worker")
+        return [worker for worker in workers if origin.is_worker_at(place, worker.name)]
+
+    def _revoke(
+        self, own: Card, held: list[Issued], workers: Sequence[Issued] = ()
+    ) -> list[Issued]:
+        """A replica's key takes its machine's others with it, and so do those of `workers`."""
+        unrevoked = [issued for issued in self.register.all() if issued.serial not in own.revoked]
+        replicas = [issued for issued in unrevoked if issued.role in REPLICA_ROLES]
+        machines = {i.machine for i in unrevoked if i in workers or (i in replicas and i in held)}
+        # A machine that keeps a replica, or has the authority itself, is not being shut out.
+        machines -= {None, origin.this_machine(), *(i.machine for i in replicas if i not in held)}
+        fresh = [i for i in unrevoked if i in held or i in workers or i.machine in machines]
+        after = {issued.name: issued.generation + 1 for issued in held}
+        members = tuple(
             replace(r, generation=max(r.generation, after.get(r.name, 1))) for r in own.replicas
         )
-        own = replace(own, revoked=(*own.revoked, *(i.serial for i in fresh)), replicas=replicas)
+        own = replace(own, revoked=(*own.revoked, *(i.serial for i in fresh)), replicas=members)
         if own != self.trust.own or self.card != self._sent_card():
-            self._sign_trust(own, self.trust.partners)
+            self._sign_trust("revoke", own, self.trust.partners)
         return fresh
 
     def _check_holder(self, own: Card, role: str, name: str, earlier: list[Issued]) -> None:
@@ -298,16 +373,24 @@ class Party:
             found.append(Authority(authority.read_key(key), certificate))
         return found
 
-    def _sign_trust(self, own: Card, partners: tuple[Card, ...], *fresh: Renewal) -> None:
+    def _sign_trust(
+        self, change: str, own: Card, partners: tuple[Card, ...], *fresh: Renewal
+    ) -> None:
         """The oldest authority signs, because every node knows it."""
         signers, own = self._authorities(own), replace(own, serial=own.serial + 1)
+        last = self.trust if (self.folder / FILE).exists() else None
+        renewals = (*(last.renewals if last else ()), *fresh)
+        content: dict[str, object] = {
+            "own": asdict(own),
+            "partners": [asdict(card) for card in partners],
+            "renewals": [asdict(r) for r in renewals if _is_in_force(_issued_by(r), own)],
+            "ancestors": last.lineage if last else (),
+            "change": change,
+        }
         card = self._public_part(own)
         passed_on = {} if own.area else {"card": cards.for_gateways(card, signers)}
-        held = self.trust.renewals if (self.folder / FILE).exists() else ()
-        renewals = tuple(r for r in (*held, *fresh) if _is_in_force(_issued_by(r), own))
-        signers[0].sign(own, partners, renewals, **passed_on).write(self.folder)
-        if card != self._sent_card():
-            cards.write_card(self.folder / CARD, card, signers)
+        signers[0].sign(content, **passed_on).write(self.folder)
+        self.write_card()
 
     def _sent_card(self) -> Card | None:
         return cards.read_card(self.folder / CARD) if (self.folder / CARD).exists() else None
@@ -358,12 +441,12 @@ def check_replica(own: Card, name: str) -> None:
         raise BadRequestError(f"{name!r} is not one of the replicas: {', '.join(names)}")
 
 
-def _requested_key(path: Path) -> ec.EllipticCurvePublicKey:
+def _read_request(path: Path) -> x509.CertificateSigningRequest:
     try:
         request = x509.load_pem_x509_csr(path.read_bytes())
         key = request.public_key()
         if request.is_signature_valid and isinstance(key, ec.EllipticCurvePublicKey):
-            return key
+            return request
     except ValueError:
         pass
     raise BadRequestError(f"{path}: is not from `tieline enrol request`")

@@ -1,0 +1,48 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"slices"
+)
+
+// A serial does not show that one trust file has another's changes: an old copy of the party's folder counts on from
+// where it was copied. So each file names all those that it was made from.
+
+var (
+	// ErrNotSigned means that a trust file is not this party's.
+	ErrNotSigned = errors.New("it is not signed by this party's authority")
+	// ErrForked means that each of two trust files has changes that the other lacks.
+	ErrForked = errors.New("it was made with an old copy of the party's folder")
+)
+
+// Allows returns nil if another file is this party's, and is this one, an ancestor or a descendant.
+func (t *Trust) Allows(other *Trust) error {
+	if other.Own.Area != t.Own.Area || !t.Own.hasSigned(other.signed, other.signature) {
+		return ErrNotSigned
+	}
+	if !other.Includes(t) && !t.Includes(other) {
+		return ErrForked
+	}
+	return nil
+}
+
+// Includes reports whether this file has every change of another.
+func (t *Trust) Includes(earlier *Trust) bool {
+	if t.Own.Serial <= earlier.Own.Serial {
+		return bytes.Equal(t.signed, earlier.signed)
+	}
+	if len(earlier.Ancestors) > 0 || t.Own.Serial-earlier.Own.Serial <= uint64(len(t.Ancestors)) {
+		return slices.Contains(t.Ancestors, earlier.Digest())
+	}
+	// It is from before files named their ancestors, so only its revocations can be compared.
+	return !slices.ContainsFunc(earlier.Own.Revoked, func(serial string) bool { return !slices.Contains(t.Own.Revoked, serial) })
+}
+
+// Digest names this file among the ancestors of later ones.
+func (t *Trust) Digest() string {
+	sum := sha256.Sum256(t.signed)
+	return hex.EncodeToString(sum[:8])
+}

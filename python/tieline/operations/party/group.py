@@ -1,0 +1,108 @@
+"""What a party's running replicas know. They are believed over its folder, which may be old."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from cryptography import x509
+
+from tieline.client import BadRequestError, UnavailableError, exchange
+from tieline.client.renewals import take_up_personal
+from tieline.client.trust import FILE, Trust
+from tieline.common import changed, files
+from tieline.operations.party.party import Party
+from tieline.operations.party.register import Issued
+
+
+@dataclass(frozen=True)
+class Group:
+    """A party whose folder has caught up with its replicas, and what they replied."""
+
+    party: Party
+    replies: exchange.Replies
+
+    def may_run(self) -> bool:
+        """False while the party is being founded."""
+        return exchange.is_anybody_there(self.replies) or self.party.has_replicas()
+
+    def in_use(self) -> list[Issued]:
+        """The certificates of the replicas that have answered, and of their connected workers."""
+        used = {
+            x509.load_der_x509_certificate(seen.der)
+            for reply in self.replies.values()
+            for seen in reply.seen
+            if seen.in_use
+        }
+        return [issued for issued in self.party.in_force() if issued.certificate in used]
+
+    def check_renewed(self, names: list[str]) -> None:
+        """Keeps a replica from being cut off before it has taken up its new key."""
+        for used in self.in_use():
+            key = self.party.register.of(used.name)[-1].certificate.public_key()
+            if used.name in {*names} & {*self.replies} and used.certificate.public_key() != key:
+                raise BadRequestError(
+                    f"{used.name} still uses an older certificate: run `tieline enrol accept` there"
+                )
+
+    def check_retirement(self) -> None:
+        """A node fetches its renewal with its old certificate, which must still be trusted."""
+        party, used = self.party, self.in_use()
+        if not exchange.is_stored(self.replies):
+            raise UnavailableError(
+                "the replicas cannot say which certificates are in use, so the old authority "
+                "stands: run `tieline party status`"
+            )
+        self.check_renewed(list(self.replies))
+        newest = {issued.name: issued for issued in party.in_force()}
+        away = [name for name, reply in self.replies.items() if not reply.serial]
+        late = {issued.name for issued in used if newest[issued.name] not in used}
+        late |= {n for n in away if not party.register.of(n) or newest.get(n) in party.renewals()}
+        if late:
+            raise BadRequestError(
+                "these have not been seen with their renewals, and would be shut out. "
+                f"Let them run for a few seconds, or revoke them: {', '.join(sorted(late))}"
+            )
+
+
+@contextmanager
+def locked(folder: Path) -> Iterator[Party]:
+    """The party, which no other command changes meanwhile."""
+    Trust.read(folder)
+    with files.locked(folder / ".lock"):
+        with changed.unnoted():
+            (party := Party(folder)).learn(())
+        yield party
+
+
+@contextmanager
+def consulted(folder: Path, *, wait_for_all: bool = False) -> Iterator[Group]:
+    """The same, once it has the replicas' trust file and the certificates that they have seen."""
+    with locked(folder) as party:
+        with changed.unnoted():
+            replies = catch_up(folder, wait_for_all=wait_for_all)
+            seen = {each.der for reply in replies.values() for each in reply.seen}
+            party.learn(map(x509.load_der_x509_certificate, seen))
+            party.write_card()
+        yield Group(party, replies)
+
+
+def catch_up(folder: Path, *, wait_for_all: bool = True) -> exchange.Replies:
+    """Leaves the replicas, and a party's or a person's folder, with the later of their files."""
+    while True:
+        held, replies = Trust.read(folder), exchange.publish(folder, wait_for_all=wait_for_all)
+        check_unforked(folder, replies)
+        latest = exchange.take_latest(folder, {n: r for n, r in replies.items() if not r.forked})
+        take_up_personal(folder)
+        if latest == held:
+            return replies
+
+
+def check_unforked(folder: Path, replies: exchange.Replies) -> None:
+    """The folder stays as it is, so that no later command hides that its changes were lost."""
+    if any(reply.forked for reply in replies.values()) and not exchange.is_stored(replies):
+        raise BadRequestError(
+            f"{folder / FILE}: was made from a file that is older than the replicas', so they "
+            "refuse it. Put a replica's trust.json in its place, and repeat each change that was "
+            "not reported as stored"
+        )
