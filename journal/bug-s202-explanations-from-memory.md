@@ -8,4 +8,4 @@
 
 **Fix.** It reads the version first, which also takes up any revocation. Each poll of the area's page now costs one read.
 
-**Test.** `TestAReplicaWithoutAMajorityAnswersOnlyAboutHealthAndTrust` goes over the reads in the service descriptors.
+**Test.** `TestAReplicaWithoutAMajorityServesNoReadButItsHealth` goes over the reads in the service descriptors.

@@ -50,7 +50,7 @@ type Reply struct {
 type Group struct {
 	// Own reads this replica's clock.
 	Own func() time.Time
-	// Ask asks each of the other replicas at once, and yields one reply for each, as they come.
+	// Ask asks each of the other replicas at once, and yields one reply for each, as they come, until the context ends.
 	Ask func(context.Context) iter.Seq[Reply]
 	// Size counts the replicas, this one included.
 	Size int
@@ -77,7 +77,7 @@ func (g Group) Now(ctx context.Context) (Interval, error) {
 			return now, nil
 		}
 	}
-	return Interval{}, doubt
+	return Interval{}, cmp.Or(ctx.Err(), error(doubt))
 }
 
 // aheadOf is the least by which the other clock is ahead of one that read `own` when it asked. The

@@ -36,16 +36,31 @@ func (r *Replica) serveClock(w http.ResponseWriter, _ *http.Request) error {
 // askTime gives a zero time for a member that does not answer.
 func (p peers) askTime(ctx context.Context) iter.Seq[clock.Reply] {
 	return func(yield func(clock.Reply) bool) {
-		asked := time.Now()
-		callEach(p.others(), func(member string) (clock.Reply, error) {
+		others, asked := p.others(), time.Now()
+		replies := make(chan clock.Reply, len(others))
+		for _, member := range others {
 			// The slower member's answer is seldom needed, but cancelling the call would close its connection.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), clock.Patience)
-			defer cancel()
-			var unixNS int64
-			if err := p.ask(ctx, member, clockPath, &unixNS); err != nil {
-				return clock.Reply{Replica: member, Took: time.Since(asked)}, err
+			go func() { replies <- p.timeAt(context.WithoutCancel(ctx), member, asked) }()
+		}
+		for range others {
+			select {
+			case reply := <-replies:
+				if !yield(reply) {
+					return
+				}
+			case <-ctx.Done():
+				return
 			}
-			return clock.Reply{Replica: member, Time: time.Unix(0, unixNS), Took: time.Since(asked)}, nil
-		})(func(reply clock.Reply, _ error) bool { return yield(reply) })
+		}
 	}
+}
+
+func (p peers) timeAt(ctx context.Context, member string, asked time.Time) clock.Reply {
+	ctx, cancel := context.WithTimeout(ctx, clock.Patience)
+	defer cancel()
+	var unixNS int64
+	if err := p.ask(ctx, member, clockPath, &unixNS); err != nil {
+		return clock.Reply{Replica: member, Took: time.Since(asked)}
+	}
+	return clock.Reply{Replica: member, Time: time.Unix(0, unixNS), Took: time.Since(asked)}
 }

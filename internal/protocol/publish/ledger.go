@@ -176,29 +176,24 @@ func (l Ledger) runsByID(ctx context.Context, ids []string) ([]*pb.Run, error) {
 	return runs, nil
 }
 
-// Runs reads the newest runs, newest first and without their flows and history.
-func (l Ledger) Runs(ctx context.Context, limit int) ([]*pb.Run, error) {
-	var found []*records.Run
-	span := store.Span{Key: runPrefix, Prefix: true, Last: limit}
-	if err := store.Read(ctx, l.Store, store.All(span, &found)); err != nil {
+// Runs reads the newest runs, or those before an identifier, newest first and without their flows and history.
+func (l Ledger) Runs(ctx context.Context, before string, limit int) ([]*pb.Run, error) {
+	var ids []string
+	listing := store.LastNames(runPrefix, limit, &ids)
+	if before != "" {
+		listing = store.Names(runPrefix, &ids)
+	}
+	if err := store.Read(ctx, l.Store, listing); err != nil {
 		return nil, err
 	}
-	runs := make([]*pb.Run, len(found))
-	var progresses []store.Query
-	for i, record := range found {
-		runs[i] = record.Run
-		if record.Run.Outcome == pb.Run_OUTCOME_UNSPECIFIED {
-			progresses = append(progresses, store.One(progressKey(record.Run.Id), &record.Run.Progress))
-		}
-	}
-	if err := store.Read(ctx, l.Store, progresses...); err != nil {
-		return nil, err
-	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return before != "" && id >= before })
+	slices.SortFunc(ids, func(a, b string) int { return strings.Compare(b, a) })
+	runs, err := l.runsByID(ctx, ids[:min(limit, len(ids))])
+	runs = slices.DeleteFunc(runs, func(run *pb.Run) bool { return run == nil }) // It has just been forgotten.
 	for _, run := range runs {
 		strip(run)
 	}
-	slices.SortFunc(runs, func(a, b *pb.Run) int { return strings.Compare(b.Id, a.Id) })
-	return runs, nil
+	return runs, err
 }
 
 // Agenda reads the latest version's number and the undecided runs, oldest first.

@@ -201,7 +201,7 @@ func (s *Service) ListRuns(ctx context.Context, request *pb.ListRunsRequest) (*p
 	if err := rpc.Charge(ctx, limit); err != nil {
 		return nil, err
 	}
-	runs, err := s.frontend.Ledger.Runs(ctx, limit)
+	runs, err := s.frontend.Ledger.Runs(ctx, request.Before, limit)
 	return &pb.ListRunsResponse{Runs: runs}, err
 }
 

@@ -17,8 +17,7 @@ import (
 )
 
 // Each call is made twice, so that the replica has in memory whatever it keeps of the first answer.
-func TestAReplicaWithoutAMajorityAnswersOnlyAboutHealthAndTrust(t *testing.T) {
-	exempt := []string{api.ControlRoomServiceGetHealthProcedure, api.TrustServiceExchangeTrustProcedure}
+func TestAReplicaWithoutAMajorityServesNoReadButItsHealth(t *testing.T) {
 	c := startCluster(t, toy.Method(2), 3, toy.Grid("north", "south"))
 	c.outcome(c.submit(&pb.SubmitRunRequest{Key: "a", Deadline: fiveMinutes}))
 	must(call(t.Context(), c.gateways["north"], atGateway.GetSchedule, &pb.GetScheduleRequest{}))(t)
@@ -29,14 +28,12 @@ func TestAReplicaWithoutAMajorityAnswersOnlyAboutHealthAndTrust(t *testing.T) {
 			t.Fatalf("with a majority, only these were answered: %v", answered)
 		}
 		for key, stop := range c.stop {
-			if key[0] == caller.Area && !strings.HasSuffix(key[1], "-0") {
+			if key[0] == caller.Area && !strings.HasSuffix(key[1], "-2") {
 				stop()
 			}
 		}
-		for _, procedure := range c.answered(caller, answered) {
-			if !slices.Contains(exempt, procedure) {
-				t.Errorf("%s got an answer from %s", caller, procedure)
-			}
+		if alone := c.answered(caller, answered); !slices.Equal(alone, []string{api.ControlRoomServiceGetHealthProcedure}) {
+			t.Errorf("%s got answers from %v", caller, alone)
 		}
 	}
 }
@@ -56,7 +53,7 @@ func reads() (procedures []string) {
 	return procedures
 }
 
-// answered returns the procedures that the first replica of a caller's group answers, with any of a few requests.
+// answered returns the procedures that the last replica of a caller's group answers, with any of a few requests.
 func (c *cluster) answered(caller identity.Identity, procedures []string) (answered []string) {
 	client := stamping{c.authorities.Credentials(caller).HTTPClient(caller.Area)}
 	var mu sync.Mutex

@@ -62,7 +62,7 @@ func TestCallsAboutManyRunsTakeAFewReads(t *testing.T) {
 	ledger := publish.Ledger{Store: counted}
 
 	var open []*pb.Run
-	s.do(func() { open, _ = ledger.Runs(ctx, manyRuns) })
+	s.do(func() { open, _ = ledger.Runs(ctx, "", manyRuns) })
 	s.runFor(3 * time.Second)
 	var decisions *pb.Decisions
 	s.do(func() { decisions, _ = ledger.Decisions(ctx, "north", &pb.Inquiry{Runs: ids}) })

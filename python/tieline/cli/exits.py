@@ -34,11 +34,7 @@ def status_of(error: Exception) -> Status | None:
 
 
 def _is_bad_input(error: Exception) -> bool:
-    if isinstance(error, BadRequestError | EngineError | OSError):
-        return True
-    from tieline.study import InputError
-
-    return isinstance(error, InputError)
+    return isinstance(error, BadRequestError | EngineError | OSError)
 
 
 def tell(text: str, facts: Mapping[str, object], *, as_json: bool) -> None:

@@ -98,6 +98,8 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
         In a study with times, a run without `from_period` keeps what has begun.
         With `check_only` it raises the same errors for bad input, but starts no run.
         """
+        if not 0 <= (from_period or 0) < 2**32:
+            raise BadRequestError(f"from_period: {from_period} is not a period of the horizon")
         request = pb.SubmitRunRequest(
             # Without a key, asking a second replica could start a second run.
             key=key or uuid.uuid4().hex,
@@ -185,8 +187,14 @@ class Coordinator(Replicas[CoordinatorServiceStub]):
 
     def runs(self, limit: int = 0) -> list[pb.Run]:
         """The newest runs, without their flows."""
+        listed: list[pb.Run] = []
         request = pb.ListRunsRequest(limit=limit)
-        return list(self.call(lambda stub: stub.ListRuns, request, self._patience_s).runs)
+        while page := self.call(lambda stub: stub.ListRuns, request, self._patience_s).runs:
+            listed += page
+            if len(listed) >= limit:
+                break
+            request = pb.ListRunsRequest(limit=limit - len(listed), before=listed[-1].id)
+        return listed
 
     def schedule(self, version: int = 0) -> pb.Schedule:
         """One whole version, by default the latest."""

@@ -1,8 +1,8 @@
 """The ways in which a request can fail. A refused run is an outcome, not an error."""
 
+from tieline.common.bad_request import BadRequestError
 
-class BadRequestError(Exception):
-    """The request is wrong and changed nothing. Asking again will not help."""
+__all__ = ["BadRequestError", "MismatchError", "TurnedAwayError", "UnavailableError"]
 
 
 class UnavailableError(Exception):

@@ -158,17 +158,13 @@ def save_version(
 
 def save_in_force(area: str, schedule: Schedule, plan: GetPlanResponse, out: Path) -> None:
     """Writes an area's flows and plan in force, and in `next-roll` those of the next horizon."""
-    from tieline.study import Result, write_result  # slow to import
+    from tieline.study.result import NEXT_ROLL, Result, write_result  # slow to import
 
     _write(out, schedule.version, schedule, {area: plan.json} if plan.json else {})
-    rolled = out / "next-roll"
     if plan.rolled_json:
         flows_mw = {f.tie: [*f.mw, *f.tail_mw][len(f.tail_mw) :] for f in schedule.flows}
         start = datetime.fromisoformat(json.loads(plan.rolled_json)["start"])
-        write_result(rolled, Result(None, flows_mw, {area: plan.rolled_json}, start))
-    else:  # An earlier reading must not pass for part of this one.
-        for file in ("schedule.json", f"dispatch/{area}.json"):
-            (rolled / file).unlink(missing_ok=True)
+        write_result(out / NEXT_ROLL, Result(None, flows_mw, {area: plan.rolled_json}, start))
 
 
 def check_own_scenario(access: Access, coordinator: Coordinator, scenario: str) -> None:

@@ -106,7 +106,7 @@ def misfit(gateway: Gateway, brief: Brief) -> str:
     try:
         file = _held(gateway)[1]
         _check(_as_consented(undated, file.decode()), file)
-    except (BadRequestError, EngineError, InputError) as error:
+    except (BadRequestError, EngineError) as error:
         return str(error)
     return ""
 

@@ -1,7 +1,9 @@
 """The errors that bad input raises."""
 
+from tieline.common.bad_request import BadRequestError
 
-class InputError(Exception):
+
+class InputError(BadRequestError):
     """Input that cannot be used. The text names the file and, where there is one, the field."""
 
     def __init__(self, file: str, field: str, reason: str) -> None:

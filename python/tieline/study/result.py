@@ -19,6 +19,8 @@ from tieline.study.fields import Count, Model, Number, Time
 from tieline.study.times import time_text
 
 _WRITTEN_PLAN = re.compile(rb'\{"version": ?(?:null|\d+)(?:\}|, ?"area": ?"([^"\\]*)")')
+# Within a result, the folder for what a standing vote has planned for the next horizon.
+NEXT_ROLL = "next-roll"
 
 
 @dataclass(frozen=True)
@@ -76,10 +78,14 @@ def write_result(folder: Path, result: Result) -> None:
             replacement = replacing(folder / file, private=file in documents)
             replacements.enter_context(replacement).write_bytes(document + b"\n")
         # The schedule goes first and comes back last, so a folder that has one is whole.
-        for old in [folder / "schedule.json", *filter(_is_plan, folder.glob("dispatch/*.json"))]:
-            with suppress(FileNotFoundError):
+        for old in [*_result_in(folder), *_result_in(folder / NEXT_ROLL)]:
+            with suppress(FileNotFoundError, NotADirectoryError):
                 old.unlink()
                 changed.note()
+
+
+def _result_in(folder: Path) -> list[Path]:
+    return [folder / "schedule.json", *filter(_is_plan, folder.glob("dispatch/*.json"))]
 
 
 def _is_plan(path: Path) -> bool:

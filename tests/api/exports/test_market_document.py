@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -147,3 +148,14 @@ def test_a_mistyped_or_missing_code_is_named(codes: Path) -> None:
 def test_what_the_standard_cannot_say_is_refused(changes: dict[str, Any], words: str) -> None:
     with pytest.raises(BadRequestError, match=words):
         schedule(**changes).to_market_document(WEST)
+
+
+def test_a_series_keeps_its_identifier_whatever_other_ties_there_are():
+    whole, meanings = schedule(), set()
+    for ties in (whole.ties, dict(reversed(whole.ties.items())), dict([*whole.ties.items()][1:])):
+        document = read(replace(whole, ties=ties).to_market_document(EAST))
+        meanings |= {
+            (s.m_rid, s.connecting_line_registered_resource_m_rid.value, s.out_domain_m_rid.value)
+            for s in document.time_series
+        }
+    assert len(meanings) == len({identifier for identifier, *_ in meanings}) == 4

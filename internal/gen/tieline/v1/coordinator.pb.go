@@ -3304,8 +3304,10 @@ func (x *GetTraceResponse) GetRedacted() bool {
 
 type ListRunsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest this many, or 100.
-	Limit         uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The newest this many: 100 unless given, and at most 1,000.
+	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// For more, the identifier of the last run that you have.
+	Before        string `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3345,6 +3347,13 @@ func (x *ListRunsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRunsRequest) GetBefore() string {
+	if x != nil {
+		return x.Before
+	}
+	return ""
 }
 
 type ListRunsResponse struct {
@@ -5005,9 +5014,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x125\n" +
 	"\asamples\x18\x02 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\x12\x18\n" +
 	"\athinned\x18\x03 \x01(\bR\athinned\x12\x1a\n" +
-	"\bredacted\x18\x04 \x01(\bR\bredacted\"'\n" +
+	"\bredacted\x18\x04 \x01(\bR\bredacted\"?\n" +
 	"\x0fListRunsRequest\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\rR\x05limit\"7\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\tR\x06before\"7\n" +
 	"\x10ListRunsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.tieline.v1.RunR\x04runs\"$\n" +
 	"\x10CancelRunRequest\x12\x10\n" +

@@ -11,6 +11,7 @@ change, if it kept some. Quantities are in MW, to three decimal places.
 
 from __future__ import annotations
 
+import hashlib
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 from xml.etree.ElementTree import Element, SubElement, indent, tostring
@@ -88,7 +89,9 @@ def _header(schedule: ScheduleData, area: str, codes: Codes) -> Element:
 
 def _series(root: Element, tie: str, exporter: str, importer: str, codes: Codes) -> Element:
     series = SubElement(root, "TimeSeries")
-    _add(series, "mRID", str(len(root.findall("TimeSeries"))))
+    # A receiver follows a series through revisions by this, so it must not depend on the others.
+    meaning = "\n".join((tie, exporter, importer))
+    _add(series, "mRID", hashlib.sha256(meaning.encode()).hexdigest()[:16])
     _add(series, "version", root.findtext("revisionNumber", ""))
     _add(series, "businessType", EXTERNAL_TRADE_WITHOUT_EXPLICIT_CAPACITY)
     _add(series, "product", ACTIVE_POWER)

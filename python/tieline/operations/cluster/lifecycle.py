@@ -65,11 +65,10 @@ def up(folder: Path, settings: Settings) -> Cluster:
 
 def _load_the_rest(cluster: Cluster) -> None:
     """The study's own files are in force, so nothing that stops this load need fail `up`."""
-    from tieline.study import InputError  # slow to import
 
     try:
         loading.load_unattended(cluster, StudyFiles.read(Path(cluster.settings.study)))
-    except (InputError, BadRequestError) as error:
+    except BadRequestError as error:
         log.warning("the scenarios are skipped: %s", error)
 
 

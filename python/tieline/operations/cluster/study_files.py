@@ -47,13 +47,13 @@ class StudyFiles:
 
     def read_scenarios(self, *, skip_unusable: bool = False) -> list[str]:
         """Returns those that were skipped."""
-        from tieline.study import InputError, scenario_names
+        from tieline.study import scenario_names
 
         skipped = []
         for name in scenario_names(self.folder):
             try:
                 self.read_scenario(name)
-            except (InputError, BadRequestError) as error:
+            except BadRequestError as error:
                 if not skip_unusable:
                     raise
                 log.warning("scenario %s is skipped: %s", name, error)

@@ -1,0 +1,26 @@
+"""The manual names one exception for all bad input."""
+
+import pytest
+from tieline import BadRequestError, Client
+from tieline.operations.party.party import Party
+
+from tests.api.exports.made import WEST, schedule
+
+
+def test_a_misspelt_study(tmp_path):
+    (tmp_path / "grid.json").write_text('{"periodz": 4}')
+    with pytest.raises(BadRequestError, match=r"grid\.json"), Client.local(tmp_path):
+        pass
+
+
+def test_a_bad_file_of_codes(tmp_path):
+    (codes := tmp_path / "codes.json").write_text('{"areaz": {}}')
+    with pytest.raises(BadRequestError, match="areaz"):
+        schedule().to_market_document(WEST, codes)
+
+
+@pytest.mark.parametrize("period", [-1, 2**32])
+def test_a_period_out_of_range(tmp_path, period):
+    Party.found(tmp_path, None, ["127.0.0.1:1"])
+    with pytest.raises(BadRequestError, match="from_period"):
+        Client(tmp_path).run(from_period=period)
