@@ -1,5 +1,8 @@
 """The manual names one exception for all bad input."""
 
+from dataclasses import replace
+from datetime import date
+
 import pytest
 from tieline import BadRequestError, Client
 from tieline.operations.party.party import Party
@@ -24,3 +27,9 @@ def test_a_period_out_of_range(tmp_path, period):
     Party.found(tmp_path, None, ["127.0.0.1:1"])
     with pytest.raises(BadRequestError, match="from_period"):
         Client(tmp_path).run(from_period=period)
+
+
+def test_a_report_of_a_delivery_day(tmp_path):
+    Party.found(tmp_path, WEST, ["127.0.0.1:1"])
+    with pytest.raises(BadRequestError, match="a report is of one plan"):
+        Client(tmp_path).report(replace(schedule(), day=date(2030, 1, 1)))

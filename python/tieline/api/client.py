@@ -16,6 +16,7 @@ from tieline.api.schedule import Schedule
 from tieline.api.trace import Trace
 from tieline.client import (
     Access,
+    BadRequestError,
     ControlRoom,
     Coordinator,
     Gateway,
@@ -159,6 +160,11 @@ class Client:
 
         endpoint = self.access.endpoint(self.access.own_area(area))
         schedule = schedule or self.schedule()
+        if schedule.day:
+            raise BadRequestError(
+                f"schedule: {schedule.day} may join several versions, and a report is of one plan: "
+                "give it the schedule of a version or a what-if"
+            )
         with Gateway(endpoint) as gateway:
             what_if_run = "" if schedule.version else schedule.run
             held = gateway.plan_with_inputs(schedule.version or 0, what_if_run)

@@ -141,10 +141,22 @@ def _read_loaded(document: dict[str, Any], horizon: Brief, ties: Sequence[Tie] =
 
 
 def _check_reach(area: str, file: AreaFile | OwnFile, horizon: Brief) -> None:
+    name = f"areas/{area}.json"
     if isinstance(file, AreaFile):
         place(area, file, horizon, rolled=False)
     else:
-        validated(lambda _: file.check_reach(horizon), file.document, f"areas/{area}.json")
+        validated(lambda _: file.check_reach(horizon), file.document, name)
+        if horizon.start_unix_ms and (start := _start_of(file)):
+            _check_dates(name, file, start, horizon)
+
+
+def _check_dates(name: str, file: OwnFile, start: datetime, horizon: Brief) -> None:
+    """Only an operator's own code knows which lists of its format are series."""
+    first = validated(lambda _: file.first_open_period(horizon), file.document, name)
+    periods = _periods_of(name, file) if file.solver in ("pypsa", model_file.SOLVER) else 0
+    if 0 < periods < first + horizon.periods - horizon.from_period:
+        end = time_text(start + periods * horizon.period_ms * MS)
+        raise InputError(name, "", f"has no data from {end}, and the horizon goes on")
 
 
 def _is_doubted(unit: Any) -> bool:

@@ -135,9 +135,7 @@ class OwnFile:
         if start and timeline:
             document["start"] = time_text(start - first * period)
         if start and self._start:
-            first, rest = divmod(start - self._start, period)
-            if rest or first < 0:
-                raise FieldError(f"leads to no period that begins at {time_text(start)}", "start")
+            first = self.first_open_period(brief)
         area = Area(
             file=document,
             ties=[tie.name for tie in brief.ties],
@@ -181,6 +179,16 @@ class OwnFile:
         ends = self.solver in ("model-file", SOLVER) or self.document.get("global_constraints")
         if ends and not self._start and since_midnight_ms(horizon):
             _check_within(Timeline.of(None, horizon.periods, horizon))
+
+    def first_open_period(self, horizon: border_pb2.Brief) -> int:
+        """Where a dated horizon's first open period is in a dated file."""
+        period, start = horizon.period_ms * MS, start_of(horizon)
+        assert start and self._start
+        start += horizon.from_period * period
+        first, rest = divmod(start - self._start, period)
+        if rest or first < 0:
+            raise FieldError(f"leads to no period that begins at {time_text(start)}", "start")
+        return first
 
     def _first_since_midnight(self, timeline: Timeline) -> int:
         """Where the first open period is in a file without a start."""

@@ -101,10 +101,11 @@ def _translated(published: Published, solver: Solver) -> _Step:
 def _priced_rows(published: Published, solver: PricesRows) -> list[PricedRow]:
     plan, start, borders = published.plan, published.brief.from_period, published.borders.items()
     dispatch = solver_interface.Dispatch(
-        {tie: border.sign * plan.flows_mw[tie][start:] for tie, border in borders},
+        {tie: (border.sign * border.draw * plan.flows_mw[tie])[start:] for tie, border in borders},
         {name: values[start:] for name, values in plan.series.items()},
     )
-    prices = {tie: published.period_hours * border.own_per_mwh[start:] for tie, border in borders}
+    hours = published.period_hours
+    prices = {tie: (hours * border.own_per_mwh / border.draw)[start:] for tie, border in borders}
     return sorted(solver.priced_rows(dispatch, prices), key=lambda row: -abs(row.dual))
 
 

@@ -42,6 +42,11 @@ class Border:
         return self.sign * self.flow_mw
 
     @property
+    def draw(self) -> Floats:
+        """What one MW of export takes from the area's bus, with this end's half of the loss."""
+        return 1 + np.sign(self.export_mw) * self.tie.loss_factor / 2
+
+    @property
     def own_per_mwh(self) -> Floats:
         return self.from_per_mwh if self.sign > 0 else self.to_per_mwh
 
