@@ -152,7 +152,7 @@ def test_what_the_standard_cannot_say_is_refused(changes: dict[str, Any], words:
 
 def test_a_series_keeps_its_identifier_whatever_other_ties_there_are():
     whole, meanings = schedule(), set()
-    for ties in (whole.ties, dict(reversed(whole.ties.items())), dict([*whole.ties.items()][1:])):
+    for ties in (whole.ties, dict([*whole.ties.items()][::-1]), dict([*whole.ties.items()][1:])):
         document = read(replace(whole, ties=ties).to_market_document(EAST))
         meanings |= {
             (s.m_rid, s.connecting_line_registered_resource_m_rid.value, s.out_domain_m_rid.value)
