@@ -1,5 +1,7 @@
 # A load that undoes nothing
 
+The guesses for a folder without a record have since been replaced: see [what a folder descends from](what-a-folder-descends-from.md).
+
 ## The problem
 
 An operator's `load`, which the runbook prescribes for accepting a tie, put the folder's area file back over a confirmed

@@ -126,6 +126,8 @@ def test_a_patch_does_not_move_on_with_its_file(service: Service, by: str) -> No
     narrow = {"start": NEXT_DAY, "ties": {"t": {"limit_mw": [5] * 6}}}
     write_json(service.study / "scenarios/narrow/grid.json", narrow)
     write_json(service.study / "scenarios/cold/areas/b.json", {"demand": [71] * 12})
+    if by == "revise":  # The patch is for the day of its folder's file.
+        (service.study / "areas/b.json").write_bytes(tomorrow.read_bytes())
     service.must("load")
     assert not any("start" in warning for warning in service.status()["warnings"])
     for scenario in ("cold", "narrow"):

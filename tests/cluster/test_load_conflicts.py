@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 from tieline.client import Coordinator, Gateway
-from tieline.operations.cluster import Cluster
+from tieline.operations.cluster import Cluster, lineage
 
 from tests.cluster.rig import NORTH, Done, Rig, tieline, write_json
 from tests.privacy import nodes
@@ -59,8 +59,9 @@ def accepted_mw(rig: Rig) -> float:
 
 def test_an_operator_accepts_a_tie_and_keeps_its_forecast(rig: Rig, tmp_path: Path) -> None:
     revise(rig, 1)
-    fresh_copy = shutil.copytree(rig.study, tmp_path / "copy")
-    for study, limit_mw in ((rig.study, 5000), (fresh_copy, 6000)):
+    for study, limit_mw in ((rig.study, 5000), (tmp_path / "copy", 6000)):
+        if not study.exists():
+            shutil.copytree(rig.study, study)
         set_limits(study, limit_mw)
         assert load(study, keys(rig)).json()["kept"] == [AREA]
         assert (in_force(rig)["reserves"], accepted_mw(rig)) == (1, limit_mw)
@@ -116,7 +117,10 @@ def test_a_colleagues_load_stays(rig: Rig, tmp_path: Path, area: str | None) -> 
     assert scenarios() == ["ours", "theirs"]
     shutil.rmtree(rig.study / "scenarios")
     assert (load(rig.study, keys(rig, area)).status, scenarios()) == (0, ["theirs"])
-    load(stale, keys(rig, area)).assert_bad_input("grid.json", str(theirs))
+    assert "grid.json" in load(stale, keys(rig, area)).json()["kept"]
+    (stale / lineage.NAME).unlink()
+    unknown = stale.rename(tmp_path / "unknown")
+    load(unknown, keys(rig, area)).assert_bad_input("grid.json", str(theirs), ".limit_mw")
     set_limits(rig.study, 6000)
     load(rig.study, keys(rig, area)).assert_bad_input("grid.json", str(theirs))
 

@@ -6,8 +6,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from tieline.client import Gateway
-from tieline.operations.cluster import Cluster, lineage
+from tieline.client import Access, Gateway
+from tieline.operations.cluster import Cluster, folder_load, lineage
 
 from tests.cluster.rig import NORTH, Rig, tieline, write_json
 from tests.cluster.test_load_conflicts import AREA, edit, in_force, keys, load, set_limits
@@ -39,7 +39,7 @@ def colleague(rig, area=NORTH):
 def test_no_old_copy_undoes_a_load(rig, tmp_path):
     ann, bob, draft = keys(rig), colleague(rig), tmp_path / "draft"
     for credentials in (ann, bob):
-        load(draft, credentials).assert_bad_input(AREA, "differs in reserves")
+        load(draft, credentials).assert_bad_input(AREA, "differs in outages, reserves")
 
     tomorrow = shutil.copytree(rig.study, tmp_path / "tomorrow")
     edit(tomorrow / AREA, reserves=2)
@@ -85,10 +85,11 @@ def test_a_folder_that_cannot_be_written_to_goes_on_loading(rig, monkeypatch):
         raise PermissionError
 
     (rig.study / lineage.NAME).unlink()
-    monkeypatch.setattr(lineage.files, "write", refuse)
+    monkeypatch.setattr("tieline.common.files.write", refuse)
     for reserves in (2, 3, 2):
         edit(rig.study / AREA, reserves=reserves)
-        assert (load(rig.study, keys(rig)).status, in_force(rig)["reserves"]) == (0, reserves)
+        folder_load.load_own_part(Access.open(keys(rig)), rig.study)
+        assert in_force(rig)["reserves"] == reserves
     assert not (rig.study / lineage.NAME).exists()
 
 

@@ -26,8 +26,21 @@ def read_area_source(path: Path) -> Source:
     name = document["model_file"]
     if not (isinstance(name, str) and name.endswith(SUFFIXES) and Path(name).name == name):
         raise InputError(source.name, "model_file", "must name an .lp or .mps file in its folder")
+    if "packed_model" in document:  # It is a copy of what a gateway had.
+        _check_same_model(source, document["packed_model"], path.with_name(name))
+        return source
     packed = base64.b64encode(zlib.compress(Source.read(path.with_name(name)).content)).decode()
     return Source(source.name, json.dumps(document | {"packed_model": packed}).encode())
+
+
+def _check_same_model(source: Source, packed: str, beside: Path) -> None:
+    try:
+        model = unpack(packed)
+    except (TypeError, ValueError, zlib.error):
+        raise InputError(source.name, "packed_model", "is damaged") from None
+    if beside.exists() and Source.read(beside).content != model:
+        reason = f"differs from {beside}: remove either this field or that file"
+        raise InputError(source.name, "packed_model", reason)
 
 
 def unpack(packed: str) -> bytes:

@@ -1,7 +1,7 @@
 """Loading a folder into the groups that some keys reach.
 
-Each group says what has changed in the folder since the last load that it descends from, and whether
-that has also changed at the group. Nothing is loaded anywhere until no group has a conflict.
+Each group says what has changed in the folder since the last load that it descends from, and
+whether that has also changed at the group. Nothing is loaded anywhere if any group has a conflict.
 """
 
 import json
