@@ -41,6 +41,22 @@ class Matrix(Rows):
         rows = sparse.csr_array(sparse.diags_array(up) @ rows)
         return replace(self, rows=rows, row_lower=up * row_lower, row_upper=up * row_upper)
 
+    def with_aims(self, variables: Ints, low: Floats, high: Floats, price: float) -> Self:
+        """Add the price of each unit by which one of these variables is outside its range."""
+        count, size = len(variables), len(self.costs)
+        chosen = sparse.csr_array((np.ones(count), (np.arange(count), variables)), (count, size))
+        misses = sparse.hstack([sparse.eye_array(count), -sparse.eye_array(count)])
+        kept = sparse.hstack([self.rows, sparse.csr_array((len(self.row_lower), 2 * count))])
+        return replace(
+            self,
+            costs=np.append(self.costs, np.full(2 * count, price)),
+            lower=np.append(self.lower, np.zeros(2 * count)),
+            upper=np.append(self.upper, np.full(2 * count, np.inf)),
+            rows=sparse.csr_array(sparse.vstack([kept, sparse.hstack([chosen, misses])])),
+            row_lower=np.append(self.row_lower, low),
+            row_upper=np.append(self.row_upper, high),
+        )
+
     def with_fewer_rows(self) -> Self:
         """Turn rows of one variable into its bounds. They are five sixths of PyPSA's rows."""
         rows = self.rows.copy()

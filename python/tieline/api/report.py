@@ -59,7 +59,10 @@ class Report(Account):
 
     @cached_property
     def missed_final_mwh(self) -> dict[str, float]:
-        """How far each store ends below its final level, if events have put that out of reach."""
+        """How far each store ends below its final level, if events have put that out of reach.
+
+        For PyPSA it is the most by which a store misses a cyclic or set level, in either direction.
+        """
         sources = self._sources
         file = parse_area(
             self.area, sources.brief, sources.area_json, sources.patch_json, stored=True
@@ -68,6 +71,8 @@ class Report(Account):
             name: store.least_final_mwh - float(self.plan.storage[name].level_mwh[-1])
             for name, store in (file.storage if isinstance(file, AreaFile) else {}).items()
         }
+        if self._inputs.own:
+            missed_mwh = {n: miss.mwh for n, miss in self._verdict.missed.items()}
         return {name: mwh for name, mwh in missed_mwh.items() if round(mwh, 1) > 0}
 
     def to_csv(self) -> str:

@@ -2,7 +2,7 @@
 
 That is a unit commitment of its own, so the answer is a range: a proven lower bound, and the cost
 of the best plan found. Unserved load has no price but the file's own, since any other would swell
-the gain from trade.
+the gain from trade. For the same reason, no final level gives way.
 """
 
 from dataclasses import dataclass, replace
@@ -60,7 +60,8 @@ def go_alone(inputs: AreaInputs) -> Alone:
     for tie in brief.ties:  # an operator's own model may count on finding them
         tie.limit_mw[:] = tie.reverse_limit_mw[:] = [0.0] * brief.periods
         tie.ClearField("ramp_mw")
-    return (_ask_own_solver if inputs.own else _search)(replace(inputs, brief=brief))
+    alone = replace(inputs, brief=brief, insists_on_levels=True)
+    return (_ask_own_solver if inputs.own else _search)(alone)
 
 
 def _ask_own_solver(inputs: AreaInputs) -> Alone:

@@ -18,6 +18,9 @@ def show(report: Report, *, with_alone: bool) -> None:
         print(_plan_of(report))
     if report.plan.storage:
         _show_stores(report)
+    elif report.plan.series:
+        for name, mwh in report.missed_final_mwh.items():
+            print(f"{name} cannot reach a required level, and misses it by {mwh:,.1f} MWh.")
     screen.show_figures(
         ["tie", "neighbour"],
         ["exported MWh", "imported MWh", "income"],

@@ -220,6 +220,8 @@ def _facts(found: Report, *, with_alone: bool) -> dict[str, object]:
             for trade in found.trades
         ],
     }
+    if missed_mwh := found.missed_final_mwh:
+        facts["missed_final_mwh"] = missed_mwh
     if shadow := found.schedule.shadow_prices_per_mwh:
         facts["shadow_prices"] = {limit: [*map(_known, prices)] for limit, prices in shadow.items()}
     if with_alone:

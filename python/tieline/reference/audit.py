@@ -93,7 +93,7 @@ def audit(
         findings.violations += verdict.violations
         if also and verdict.valid:
             findings.violations += also(inputs, plan, result)
-        costs[area] = verdict.cost
+        costs[area] = verdict.paid_cost
         if verdict.cost is not None:
             plans[area] = plan
             phantom_mw += 0 if inputs.own else _unmade_mw(inputs, plan)

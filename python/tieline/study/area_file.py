@@ -1,6 +1,6 @@
 """An area's private file: a pglib-uc instance, with an optional network."""
 
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import Annotated, Any, Self
 
 import numpy as np
@@ -14,6 +14,7 @@ from pydantic import (
 )
 
 from tieline.common.arrays import Bools
+from tieline.common.pypsa_outages import CANNOT_HONOUR, without_outages
 from tieline.study.documents import Source, check_removals, parse, validated
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import (
@@ -38,6 +39,7 @@ from tieline.study.patch_start import check_same_start
 from tieline.study.plannable import check_curve, check_zero_limits
 from tieline.study.series import all_series
 from tieline.study.store import Store
+from tieline.study.times import start_of
 from tieline.study.twin_file import RELAXATION, twins_document
 from tieline.v1 import border_pb2
 
@@ -296,6 +298,8 @@ def parse_area_sources(
                 own.check_solver(only_solver)
             if own_network(engine := own.check(brief), brief) is None:
                 check_single_bus(brief, document)
+            if not stored:
+                _check_outages_honoured(document, brief)
             if twin == RELAXATION and not own.has_relaxation(engine):
                 raise FieldError(f"must name a file, since {own.solver} cannot be relaxed", "twin")
             return OwnFile(document, read_twin(document, twin))
@@ -339,6 +343,17 @@ def parse_area_sources(
         document = area.document | {"recorded_outages": recorded}
         return OwnFile(document, area.twin) if recorded else area
     return _with_dates(_with_recorded_outages(area, source, patch), source, patch)
+
+
+def _check_outages_honoured(document: dict[str, Any], brief: border_pb2.Brief) -> None:
+    """An outage that an earlier file has left behind must not be ignored."""
+    if not (branches := without_outages(document)):
+        return
+    recorded = _Recorded.model_validate(document).recorded_outages
+    begins = max(filter(None, [start_of(brief), datetime.now(UTC)]))
+    for name in sorted(branches & recorded.keys()):
+        if not all(isinstance(o.until, datetime) and o.until <= begins for o in recorded[name]):
+            raise FieldError(CANNOT_HONOUR, "recorded_outages", name)
 
 
 def _with_read_units(

@@ -241,6 +241,12 @@ class _MeasuringArea(Area):
         return super().series(value)
 
 
+def begins_again(area: Area) -> bool:
+    """Whether a file without a start is at its first period, although plans came before that."""
+    is_undated = area.file.get("start") is None or isinstance(area, _DailyArea)
+    return is_undated and area.from_period == 0 and bool(area.past)
+
+
 def _reading_limit_s(engine: type[Engine]) -> float:
     """There is no instance yet, so only a limit that its class states can count."""
     stated = engine.time_limit_s

@@ -25,6 +25,10 @@ is refused. Give the level as a number in the first open period's constraint. Wi
 every series that could be a level counts as one, so list them even as `[]`. To take a store out for
 a while, bound its flows and keep its variables.
 
+New days. A model without a `start` begins again at midnight. A variable before its first period,
+such as `lake_0` before periods 1 to 24, then takes the latest published value of its series. If a
+store opens at a constant that contradicts its published level, the run is refused.
+
 Longer models. With a `start`, a model must reach the end of the horizon, and may go beyond it.
 Those later periods cost nothing and trade freely, but their constraints hold, so today's plan never
 makes them impossible. Each of their variables is a series of its own in the plan. So, under

@@ -12,6 +12,7 @@ from tieline.adapter.big_m import BigMs
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
 from tieline.adapter.model_file.lost_level import Past
 from tieline.adapter.model_file.misnumbered import misnumbered
+from tieline.adapter.model_file.openings import Openings
 from tieline.adapter.model_file.reading import PERIOD, read_model
 from tieline.adapter.model_file.row_prices import row_duals
 from tieline.adapter.model_file.stores import Unfollowed
@@ -19,11 +20,12 @@ from tieline.area.engines.own.model import INTEGER_TOLERANCE
 from tieline.area.explain.rows import PricedRow
 from tieline.area.model.assemble import DECIMALS
 from tieline.area.validator.findings import TOLERANCE_MW
-from tieline.common.arrays import Floats, Ints
+from tieline.common.arrays import Bools, Floats, Ints
 from tieline.common.engine_error import EngineError
 from tieline.common.known_fields import suggestion
 from tieline.study.errors import FieldError
 from tieline.study.fields import Amount, Model, Positive, Time
+from tieline.study.own_file import begins_again
 from tieline.study.times import time_text
 
 _HISTORY = "history/"  # begins the name of a series that carries a past variable
@@ -84,6 +86,8 @@ class ModelFileSolver(Solver):
         self._check_periods(numbers)
         self._check_big_ms()
         self._check_stores()
+        self._openings = Openings(self._named, numbers)
+        self._carried = self._openings.carried(area.past, file.stores) if begins_again(area) else {}
 
         matrix = self._named.matrix
         integers = {*matrix.integers.tolist()}
@@ -332,12 +336,15 @@ class ModelFileSolver(Solver):
                 values[variable] = max(area.past[name], key=abs)  # It is 0 before it was carried.
         for tie in self._file.exports.keys() - {*area.ties}:  # the grid has lost this tie
             fixed[self._open[self._file.exports[tie]]] = True
-        fixed = fixed[:-1]
+        fixed, is_opening = fixed[:-1], self._openings.variables()
+        for variable, value in (self._carried | self._chosen_openings(is_opening)).items():
+            fixed[variable], values[variable] = True, value
         # Later periods cost nothing and trade freely, so they only show that their rows can be met.
         costs = np.where(fixed, 0, matrix.costs)
         for variables in self._named.numbered.values():
             costs[[variables[n] for n in self._later_numbers if n in variables]] = 0
-        binds = abs(matrix.rows) @ (self._periods >= start) > 0 if start else np.True_
+        is_open = (self._periods >= start) & ~is_opening
+        binds = abs(matrix.rows) @ is_open > 0 if start else np.True_
         return replace(
             matrix,
             costs=costs,
@@ -347,6 +354,12 @@ class ModelFileSolver(Solver):
             row_upper=np.where(binds, matrix.row_upper, np.inf),
             integers=matrix.integers[~fixed[matrix.integers]],
         )
+
+    def _chosen_openings(self, is_opening: Bools) -> dict[int, float]:
+        """An opening that the model leaves free, as in a cycle, is past once a period is."""
+        matrix, names, past = self._named.matrix, self._named.variables, self._area.past
+        free = is_opening & (matrix.lower < matrix.upper) & (self._area.from_period > 0)
+        return {v: past[names[v]][-1] for v in np.flatnonzero(free).tolist() if names[v] in past}
 
     @cached_property
     def _model(self) -> MatrixModel:

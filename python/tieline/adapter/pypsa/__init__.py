@@ -15,15 +15,21 @@ you pass `tie_v_nom`. Per unit on 100 MVA is the same as ohms at 10 kV, so for t
 Budgets. A global constraint covers the time from the file's first period to the horizon's end. An
 intraday run can therefore use only what the past has left, however far the horizon has rolled. If
 you add one or change the file's `start`, that start must lie within the last horizon, since the use
-before it is not known.
+before it is not known. Cyclic storage does not count.
 
 Storage. Cyclic storage chooses its level in the first run. Later runs start from the published
 level, and end at the one that was chosen. Unlike PyPSA's rolling horizon, they apply the standing
 loss in their first period, because otherwise every run would create a little energy. While the file
 lacks a component that it once had, a generator is off and a store keeps its level.
 
-Outages. `tieline outage` takes a generator, a storage unit or a link. Do not just lower `p_max_pu`,
-since ramp limits and minimum times would still apply.
+In those later runs, closing levels and set levels give way as a final level does in
+docs/formats.md. A generator also counts as load shedding if it is the dearest, and its name has
+"shed", "shedding", "voll" or "unserved" in it or ends in "load".
+
+Outages. `tieline outage` takes a generator, a storage unit, a store or a link, if only one of them
+has that name. Do not just lower `p_max_pu`, since ramp limits and minimum times would still apply.
+What is not committable steps between zero and its minimum even if that passes its ramp limit. A
+network is refused while one of its lines or transformers has a recorded outage.
 
 The built-in solver cannot take a network in which:
 

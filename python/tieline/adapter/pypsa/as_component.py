@@ -30,9 +30,15 @@ class ComponentDraft:
     """Collects the quantities and rules."""
 
     def __init__(
-        self, file: NetworkFile, history: History, grid_buses: Mapping[str, int], periods: int
+        self,
+        file: NetworkFile,
+        history: History,
+        level_prices: Mapping[str, float],
+        grid_buses: Mapping[str, int],
+        periods: int,
     ) -> None:
         self._file, self._history, self._buses = file, history, grid_buses
+        self._level_prices = level_prices
         self._hours, self._zeros = file.snapshot_hours, np.zeros(periods)
         self._first, self._last = (1.0 * (np.arange(periods) == t) for t in (0, periods - 1))
         self._quantities: dict[str, Quantity] = {}
@@ -60,7 +66,7 @@ class ComponentDraft:
         self._add(level, 0, unit.p_nom * unit.max_hours, unit.marginal_cost_storage)
         self._feed(unit.bus, given, 1)
         self._feed(unit.bus, taken, -1)
-        self._set(level, unit.state_of_charge_set)
+        self._set_level(level, unit.state_of_charge_set)
         self._add_rule({given: 1, taken: -1}, {}, unit.p_set, unit.p_set)
         drains: Weights = {given: 1 / unit.efficiency_dispatch, taken: -unit.efficiency_store}
         if unit.inflow.any():
@@ -75,7 +81,7 @@ class ComponentDraft:
         self._add(level, low, high, store.marginal_cost_storage)
         self._add(given, -most_mwh / self._hours, most_mwh / self._hours, store.marginal_cost)
         self._feed(store.bus, given, 1)
-        self._set(level, store.e_set)
+        self._set_level(level, store.e_set)
         self._set(given, store.p_set)
         self._add_energy(level, store, {given: 1}, self._zeros)
 
@@ -119,6 +125,15 @@ class ComponentDraft:
         old = self._quantities[name]
         low, high = np.fmax(old.minimum, values), np.fmin(old.maximum, values)
         self._quantities[name] = replace(old, minimum=low, maximum=high)
+
+    def _set_level(self, level: str, set_mwh: Floats) -> None:
+        if not (price := self._level_prices.get(level)):
+            self._set(level, set_mwh)
+            return
+        limits, under, over = self._quantities[level], f"{level} under", f"{level} over"
+        for name, most_mwh in ((under, set_mwh - limits.minimum), (over, limits.maximum - set_mwh)):
+            self._add(name, 0, np.fmax(most_mwh, 0), price / self._hours)
+        self._add_rule({level: 1, under: 1, over: -1}, {}, set_mwh, set_mwh)
 
     def _most(self, name: str, weight: Floats | float) -> Floats:
         quantity = self._quantities[name]

@@ -5,12 +5,15 @@ import numpy as np
 from tieline.adapter.pypsa.file import Generator
 from tieline.adapter.pypsa.history import History
 from tieline.area.model.build_unit import derated
+from tieline.area.model.outage_rules import Course
 from tieline.area.model.translation import UntranslatableError
 from tieline.common.arrays import Floats
 from tieline.solvers.problem import NOISE_MW, InfeasibleAreaError, Startup, Unit
 
 
-def as_unit(name: str, generator: Generator, bus: int, history: History, hours: float) -> Unit:
+def as_unit(
+    name: str, generator: Generator, bus: int, history: History, outage: Course, hours: float
+) -> Unit:
     """Raise UntranslatableError if no unit has the same schedules at the same costs."""
     item, periods = f"generators.{name}", len(generator.p_max_pu)
     for field in ("p_min_pu", "start_up_cost", "ramp_limit_up", "ramp_limit_down"):
@@ -25,7 +28,7 @@ def as_unit(name: str, generator: Generator, bus: int, history: History, hours: 
     high = max(float(generator.p_nom * generator.p_max_pu.max()), low)
     up, start = _ramps_mw(item, generator, "ramp_limit_up", "ramp_limit_start_up")
     down, stop = _ramps_mw(item, generator, "ramp_limit_down", "ramp_limit_shut_down")
-    held = history.periods_on(name, generator)
+    held = 0 if outage.trips_at == 0 else history.periods_on(name, generator)
     initial_mw = history.latest.get(f"generators/{name}/p", generator.p_init) if held > 0 else 0.0
     if held > 0 and up == down == np.inf:
         initial_mw = None
@@ -39,6 +42,7 @@ def as_unit(name: str, generator: Generator, bus: int, history: History, hours: 
     least = generator.min_up_time if held > 0 else generator.min_down_time
     is_kept = np.arange(periods) < least - abs(held)
     is_kept[0] |= (initial_mw or 0) > stop + 1e-6
+    is_unavailable = outage.must_be_off | (generator.p_nom * generator.p_max_pu < low)
     curve_mw = np.unique([0, high - low])
     price, standing_cost, factor = _costs(item, generator)
     always = np.ones(periods, bool)
@@ -58,8 +62,9 @@ def as_unit(name: str, generator: Generator, bus: int, history: History, hours: 
         startups=(Startup(float(generator.start_up_cost[0]), 1, 1, always, ~always),),
         initially_on=held > 0,
         initial_mw=high if initial_mw is None else initial_mw,
-        must_be_on=is_kept & (held > 0),
-        must_be_off=(is_kept & (held < 0)) | (generator.p_nom * generator.p_max_pu < low),
+        must_be_on=is_kept & (held > 0) if outage.trips_at is None else outage.must_be_on,
+        must_be_off=(is_kept & (held < 0)) | is_unavailable,
+        trips_at=outage.trips_at or None,
         cost_factor=factor,
         is_initial_mw_known=initial_mw is not None,
     )

@@ -121,6 +121,11 @@ class Generator(Component):
             down if self.ramp_limit_shut_down is None else np.nan_to_num(down, nan=1),
         )
 
+    def switching_limits_pu(self) -> tuple[float, float]:
+        """As it starts, and as it stops. PyPSA takes a missing one for 1."""
+        start, stop = self.ramp_limit_start_up, self.ramp_limit_shut_down
+        return 1 if start is None else start, 1 if stop is None else stop
+
 
 class StorageUnit(Component):
     bus: str
@@ -310,9 +315,14 @@ class NetworkFile(Model):
         }
 
     def counted(self, constraint: GlobalConstraint) -> Iterator[tuple[str, Component, float]]:
-        """Each output or level that a constraint counts, its component, and a MWh's weight."""
+        """Each output or level that a constraint counts, its component, and a MWh's weight.
+
+        As in PyPSA, cyclic storage does not count.
+        """
         for kind, name, component in self.components():
-            if isinstance(component, Generator | StorageUnit | Store):
+            if isinstance(component, Generator) or (
+                isinstance(component, StorageUnit | Store) and not component.is_cyclic
+            ):
                 weight = float(component.carrier == constraint.carrier_attribute)
                 if constraint.type == "primary_energy":
                     carrier = self.carriers.get(component.carrier, {})

@@ -45,7 +45,6 @@ class History:
         for series in (f"links/{name}/p" for name in file.links):
             if len(area.past.get(series, ())):
                 self.latest[series] = self._last(series)
-        self._tripped: set[str] = set()
         self._planned = self._last(PLANNED) or self._length
         # How much of each budget the file's periods before the open ones have used.
         self.spent = {name: self._spent(name) for name in file.global_constraints}
@@ -63,30 +62,30 @@ class History:
         for kind, attribute in _LEVELS.items():
             changes[kind] = stores = dict(getattr(self._file, kind))
             for name, store in stores.items():
-                level, counter = f"{kind}/{name}/{attribute}", _counter("cycle", f"{kind}/{name}")
-                if store.is_cyclic and level in self.latest:
-                    is_known = counter in self._area.past
-                    began_mwh = self._last(counter) if is_known else self.latest[level]
-                    set_mwh = getattr(store, f"{attribute}_set").copy()
-                    if np.isnan(set_mwh[-1]):
-                        set_mwh[-1] = np.clip(began_mwh, *_final_range_mwh(store))
-                    closed = {_CYCLIC[kind]: False, f"{attribute}_set": set_mwh}
+                if (closing_mwh := self._closing_mwh(kind, name)) is not None:
+                    set_mwh = np.append(getattr(store, f"{attribute}_set")[:-1], closing_mwh)
+                    # Without a carrier it stays out of the budgets, as it was while it was cyclic.
+                    closed = {_CYCLIC[kind]: False, f"{attribute}_set": set_mwh, "carrier": ""}
                     stores[name] = store.model_copy(update=closed)
         return self._file.model_copy(update=changes)
 
-    def trip(self, name: str) -> None:
-        """Have a unit begin as if it had just stopped."""
-        self._tripped.add(name)
-        self.latest[f"generators/{name}/p"] = 0
+    def _closing_mwh(self, kind: str, name: str) -> float | None:
+        """Where a cyclic store is to end, unless it is still free to choose."""
+        store, item = getattr(self._file, kind)[name], f"{kind}/{name}"
+        level, counter = f"{item}/{_LEVELS[kind]}", counter_name("cycle", item)
+        if not (store.is_cyclic and level in self.latest):
+            return None
+        if not np.isnan(stated_mwh := getattr(store, f"{_LEVELS[kind]}_set")[-1]):
+            return float(stated_mwh)
+        began_mwh = self._last(counter) if counter in self._area.past else self.latest[level]
+        return float(np.clip(began_mwh, *_final_range_mwh(store)))
 
     def periods_on(self, name: str, generator: Generator) -> int:
         """For how long it has been on before the first open period, or off if that is negative."""
         item = f"generators/{name}"
-        counted = int(self._last(_counter("periods_on", item)))
+        counted = int(self._last(counter_name("periods_on", item)))
         if not generator.committable:
             return max(counted, 1)
-        if name in self._tripped:
-            return -1
         if counted:
             return counted
         stated = -generator.down_time_before or generator.up_time_before or -_FOR_EVER
@@ -101,14 +100,19 @@ class History:
         for name, generator in file.generators.items():
             status = plan[f"generators/{name}/status"] if generator.committable else ones
             before = self.periods_on(name, generator)
-            counters[_counter("periods_on", f"generators/{name}")] = _counted_on(before, status)
+            counters[counter_name("periods_on", f"generators/{name}")] = _counted_on(before, status)
         for kind, attribute in _LEVELS.items():
             for name, store in getattr(file, kind).items():
                 item = f"{kind}/{name}"
                 levels = np.asarray(plan[f"{item}/{attribute}"], float)
-                counters |= {_counter("exists", item): ones, _counter("level", item): levels}
-                if store.is_cyclic:
-                    counters[_counter("cycle", item)] = ones * levels[-1]
+                counters |= {
+                    counter_name("exists", item): ones,
+                    counter_name("level", item): levels,
+                }
+                if store.is_cyclic:  # A cycle that could not close keeps its aim for later runs.
+                    closing_mwh = self._closing_mwh(kind, name)
+                    aim_mwh = levels[-1] if closing_mwh is None else closing_mwh
+                    counters[counter_name("cycle", item)] = ones * aim_mwh
         for name, constraint in file.global_constraints.items():
             use = np.zeros(area.periods)
             for series, component, weight in file.counted(constraint):
@@ -118,9 +122,9 @@ class History:
                 else:
                     use -= weight * np.diff(values, prepend=self.level_before(series, component))
             item = f"global_constraints/{name}"
-            counters[_counter("use", item)] = use
-            counters[_counter("used", item)] = self.spent[name] + use.cumsum()
-            counters[_counter("counted", item)] = area.from_period + steps
+            counters[counter_name("use", item)] = use
+            counters[counter_name("used", item)] = self.spent[name] + use.cumsum()
+            counters[counter_name("counted", item)] = area.from_period + steps
         return counters | dict(self._of_absent(counters))
 
     def _of_absent(self, present: Mapping[str, Floats]) -> Iterator[tuple[str, Floats]]:
@@ -137,17 +141,17 @@ class History:
 
     def _spent(self, name: str) -> float:
         item, count = f"global_constraints/{name}", self._area.from_period
-        periods = self._past(_counter("counted", item))
+        periods = self._past(counter_name("counted", item))
         use = np.where(
             periods > 0,
-            self._past(_counter("use", item)),
+            self._past(counter_name("use", item)),
             self._use(self._file.global_constraints[name]),
         )
         # A total serves only if it was counted from the period at which today's file begins.
         in_file = np.arange(count - self._length, count) + 1
         if (totals := np.flatnonzero((periods == in_file) & (in_file > 0))).size:
             return float(
-                self._past(_counter("used", item))[totals[-1]] + use[totals[-1] + 1 :].sum()
+                self._past(counter_name("used", item))[totals[-1]] + use[totals[-1] + 1 :].sum()
             )
         if min(count, self._planned) > self._length:
             raise FieldError(
@@ -172,16 +176,16 @@ class History:
 
     def _existed(self, series: str) -> Bools:
         item = series.rpartition("/")[0]
-        marked = (self._past(_counter("periods_on", item)) != 0) | (
-            self._past(_counter("exists", item)) != 0
+        marked = (self._past(counter_name("periods_on", item)) != 0) | (
+            self._past(counter_name("exists", item)) != 0
         )
         return np.where(self._past(PLANNED) > 0, marked, series in self._area.past)
 
     def _values(self, series: str) -> Floats:
         """A past output or level. A store had its level even while the file lacked it."""
         item = series.rpartition("/")[0]
-        is_kept = self._past(_counter("exists", item)) != 0
-        return np.where(is_kept, self._past(_counter("level", item)), self._past(series))
+        is_kept = self._past(counter_name("exists", item)) != 0
+        return np.where(is_kept, self._past(counter_name("level", item)), self._past(series))
 
     def _past(self, series: str) -> Floats:
         values = self._area.past.get(series, np.zeros(0))
@@ -192,7 +196,7 @@ class History:
         return float(values[-1]) if len(values) else 0.0
 
 
-def _counter(kind: str, item: str) -> str:
+def counter_name(kind: str, item: str) -> str:
     """Its name omits the component's, so that whoever picks series by name gets PyPSA's alone."""
     return f"history/{kind}/{sha256(item.encode()).hexdigest()[:16]}"
 

@@ -1,22 +1,27 @@
 """The optimisation model that PyPSA makes of an area, as a matrix."""
 
+from collections.abc import Iterator
+from typing import Any
+
 import numpy as np
 from scipy import sparse
 
 from tieline.adapter import Area
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea
+from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import COMPONENTS, PLANNED_SERIES, NetworkFile
 from tieline.adapter.pypsa.history import History
+from tieline.adapter.pypsa.levels import set_levels
 from tieline.adapter.pypsa.network import build_network
 
 _UNLIMITED_MW = 1e7  # the charges hold the ties' limits
 
 
 def matrix_area(
-    area: Area, file: NetworkFile, history: History, typical_price: float
+    area: Area, file: NetworkFile, history: History, allowances: Allowances, typical_price: float
 ) -> MatrixArea:
     """Have PyPSA build its model, with a generator that consumes each tie's export."""
-    network = build_network(file, area, history)
+    network = build_network(file, area, history, allowances)
     exporters, buses = list(map(_exporter, area.ties)), [file.tie_bus[tie] for tie in area.ties]
     network.add("Generator", exporters, bus=buses, p_nom=_UNLIMITED_MW, p_min_pu=-1, sign=-1)
     # PyPSA refuses a network in which nothing has a cost.
@@ -34,16 +39,35 @@ def matrix_area(
     del series[f"generators/{_exporter('')}/p"]
     exports = {tie: series.pop(f"generators/{_exporter(tie)}/p") for tie in area.ties}
     statuses = [row for name, row in series.items() if name.endswith("/status")]
+    lower, upper = matrices.lb.copy(), matrices.ub.copy()
+    for name, outage in allowances.courses.items():
+        status = series[f"generators/{name}/status"]
+        lower[status[outage.must_be_on]], upper[status[outage.must_be_off]] = 1, 0
+    lifted = np.isin(matrices.clabels, list(_ramps_at_trips(model, allowances)))
     matrix = Matrix(
         costs=matrices.c,
-        lower=matrices.lb,
-        upper=matrices.ub,
+        lower=lower,
+        upper=upper,
         rows=sparse.csr_array(matrices.A),
-        row_lower=np.where(matrices.sense == "<", -np.inf, matrices.b),
-        row_upper=np.where(matrices.sense == ">", np.inf, matrices.b),
+        row_lower=np.where(lifted | (matrices.sense == "<"), -np.inf, matrices.b),
+        row_upper=np.where(lifted | (matrices.sense == ">"), np.inf, matrices.b),
         integers=np.array(statuses, dtype=np.int64).ravel(),
     )
+    for level, set_mwh in set_levels(file):
+        if price := allowances.level_prices.get(level):
+            is_set = ~np.isnan(set_mwh)
+            matrix = matrix.with_aims(
+                series[level][is_set], set_mwh[is_set], set_mwh[is_set], price
+            )
     return MatrixArea(matrix, exports, series, typical_price, file.mip_gap, bool(area.past))
+
+
+def _ramps_at_trips(model: Any, allowances: Allowances) -> Iterator[int]:
+    """The labels of the rows that a trip overrules."""
+    for rows in ("Generator-p-ramp_limit_up", "Generator-p-ramp_limit_down"):
+        for name, outage in allowances.courses.items():
+            if outage.trips_at is not None and rows in model.constraints:
+                yield int(model.constraints[rows].labels.sel(snapshot=outage.trips_at, name=name))
 
 
 def _exporter(tie: str) -> str:

@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 
 from tieline.adapter import Area
+from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import (
     COMPONENTS,
     Component,
@@ -29,7 +30,9 @@ pypsa.options.api.legacy_string_dtype = False
 logging.getLogger("pypsa.consistency").setLevel(logging.ERROR)
 
 
-def build_network(file: NetworkFile, area: Area, history: History) -> pypsa.Network:
+def build_network(
+    file: NetworkFile, area: Area, history: History, allowances: Allowances
+) -> pypsa.Network:
     """The area without its ties."""
     network = pypsa.Network()
     network.set_snapshots(
@@ -37,7 +40,9 @@ def build_network(file: NetworkFile, area: Area, history: History) -> pypsa.Netw
     )
     for kind, class_name in COMPONENTS.items():
         members = {
-            name: dict(component) | _carried_over(kind, name, component, file, history)
+            name: dict(component)
+            | _carried_over(kind, name, component, file, history)
+            | _lifted(kind, name, component, allowances)
             for name, component in getattr(file, kind).items()
         }
         if members:
@@ -90,6 +95,19 @@ def _carried_over(
         case _:
             return {}
     return {attribute: level_mwh * _kept(component, file)}
+
+
+def _lifted(kind: str, name: str, component: Component, allowances: Allowances) -> dict[str, Any]:
+    """Takes out the rules in whose place model.py puts the allowances."""
+    item, prices = f"{kind}/{name}", allowances.level_prices
+    match component:
+        case Generator(committable=True) if allowances.courses[name].trips_at is not None:
+            return {"up_time_before": component.min_up_time + 1}
+        case StorageUnit() if f"{item}/state_of_charge" in prices:
+            return {"state_of_charge_set": np.nan * component.state_of_charge_set}
+        case Store() if f"{item}/e" in prices:
+            return {"e_set": np.nan * component.e_set}
+    return {}
 
 
 def _kept(store: Component, file: NetworkFile) -> float:

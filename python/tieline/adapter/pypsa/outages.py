@@ -1,17 +1,23 @@
-"""Recorded outages, written into a network's own attributes."""
+"""Recorded outages in PyPSA's terms. area/model/outage_rules.py has the rules."""
 
+from collections.abc import Iterator
 from datetime import datetime, timedelta
+from functools import partial
 from typing import Any
 
 import numpy as np
 
 from tieline.adapter import Area
-from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit
+from tieline.adapter.pypsa.file import Generator, Link, NetworkFile, StorageUnit, Store
 from tieline.adapter.pypsa.history import History
+from tieline.area.model.outage_rules import Course, course
+from tieline.area.model.stretch import windows
 from tieline.common.arrays import Bools, Floats
+from tieline.common.pypsa_outages import LISTS_WITH_OUTAGES
+from tieline.solvers.problem import NOISE_MW
 from tieline.study.area_file import Outage
 
-_ANY_STEP_PU = 2.0
+_EXACT_MW = 1e-7
 
 
 def out_periods(file: NetworkFile, area: Area, name: str) -> Bools:
@@ -35,67 +41,149 @@ def _periods_to(
     return (moment - area.start) / length if moment and area.start else np.inf
 
 
-def taken_out(file: NetworkFile, area: Area, history: History) -> NetworkFile:
-    """Return the network under its outages. The history learns of the units that trip."""
-    changes = {kind: dict(getattr(file, kind)) for kind in ("generators", "storage_units", "links")}
-    for name in file.recorded_outages:
-        members = next((each for each in changes.values() if name in each), None)
-        if not (members and (out := out_periods(file, area, name)).any()):
-            continue
-        item = members[name]
-        update: dict[str, Any] = {"p_max_pu": item.p_max_pu * ~out}
-        update["p_set"] = np.where(out, np.nan, item.p_set)
-        if isinstance(item, Generator) and item.committable:
-            # With its minimum above its maximum, it can only be off.
-            update["p_min_pu"] = np.where(out, item.p_min_pu.clip(min=0), item.p_min_pu)
-            if _must_trip(name, item, history, int(out.argmax())):
-                history.trip(name)
-        else:
-            update["p_min_pu"] = item.p_min_pu * ~out
-            update |= {} if isinstance(item, StorageUnit) else _without_ramps(item, out)
-        members[name] = item = item.model_copy(update=update)
-        if isinstance(item, StorageUnit):
-            reachable = _reachable_set_points(name, item, history, file.snapshot_hours)
-            members[name] = item.model_copy(update={"state_of_charge_set": reachable})
-    return file.model_copy(update=changes)
+def taken_out(
+    file: NetworkFile, area: Area, history: History
+) -> tuple[NetworkFile, dict[str, Course]]:
+    """Return the network under its outages, and the course of each committable generator.
+
+    PyPSA has no attributes for the latter. Components that share a name share its outages.
+    """
+    changes, courses = {kind: dict(getattr(file, kind)) for kind in LISTS_WITH_OUTAGES}, {}
+    for kind, members in changes.items():
+        for name, item in members.items():
+            out = out_periods(file, area, name)
+            if isinstance(item, Store):
+                update = {"p_set": np.where(out, 0, item.p_set)}
+            elif isinstance(item, StorageUnit):
+                update = _idle(item, out)
+            elif isinstance(item, Generator) and item.committable:
+                courses[name] = _course(name, item, history, out)
+                update = {"p_set": _set_points_kept(item, courses[name])}
+            else:
+                update = _idle(item, out) | _ramps(f"{kind}/{name}/p", item, history, out)
+            members[name] = item.model_copy(update=update)
+    return file.model_copy(update=changes), courses
 
 
-def _must_trip(name: str, generator: Generator, history: History, periods_left: int) -> bool:
-    """Whether a running unit cannot shut down in good order in the periods that are left."""
-    if (held := history.periods_on(name, generator)) < 0:
-        return False
-    fall_pu = np.nan_to_num(generator.ramps_pu()[1][:periods_left], nan=_ANY_STEP_PU).sum()
-    before_pu = history.output_before(f"generators/{name}/p", generator) / (generator.p_nom or 1)
-    last_pu, stop_pu = (
-        np.fmax(before_pu - fall_pu, generator.p_min_pu[0]),
-        generator.ramp_limit_shut_down,
+def _idle(item: Generator | Link | StorageUnit, out: Bools) -> dict[str, Any]:
+    limits = {"p_min_pu": item.p_min_pu * ~out, "p_max_pu": item.p_max_pu * ~out}
+    return limits | {"p_set": np.where(out, np.nan, item.p_set)}
+
+
+def _course(name: str, generator: Generator, history: History, out: Bools) -> Course:
+    held = history.periods_on(name, generator)
+    before_mw = history.output_before(f"generators/{name}/p", generator)
+    return course(
+        out,
+        running=held > 0,
+        can_shut_down=partial(_can_shut_down, generator, before_mw),
+        periods_to_run=generator.min_up_time - held,
+        min_down_periods=generator.min_down_time,
     )
-    too_soon = periods_left == 0 or held + periods_left < generator.min_up_time
-    return too_soon or bool(stop_pu is not None and last_pu > stop_pu)
 
 
-def _without_ramps(item: Generator | Link, out: Bools) -> dict[str, Floats]:
-    """It trips, and returns within its ramp unless it has a minimum to jump to."""
-    jumps = out | (np.append(False, out[:-1]) & (item.p_min_pu > 0))
-    return {
-        field: np.where(jumps & ~np.isnan(ramp_pu), _ANY_STEP_PU, ramp_pu)
-        for field, ramp_pu in zip(
-            ("ramp_limit_up", "ramp_limit_down"), item.ramps_pu(), strict=True
-        )
-    }
+def _can_shut_down(generator: Generator, before_mw: float, stops: range) -> bool:
+    reach = _reach_mw(generator, range(stops[-1]), before_mw)
+    is_set_to_run = np.nan_to_num(generator.p_set[: stops[-1]]) != 0
+    return any(
+        stop in stops and not is_set_to_run[stop:].any() and _may_stop(generator, stop, *range_mw)
+        for stop, range_mw in enumerate([(before_mw, before_mw), *reach])
+    )
 
 
-def _reachable_set_points(name: str, unit: StorageUnit, history: History, hours: float) -> Floats:
-    """It comes as near to them as it can. One that is still cyclic chooses its first level."""
-    set_mwh = unit.state_of_charge_set.copy()
-    low = high = history.level_before(f"storage_units/{name}/state_of_charge", unit)
-    rises_mwh = hours * (unit.inflow - unit.p_nom * unit.p_min_pu * unit.efficiency_store)
-    falls_mwh = hours * unit.p_nom * unit.p_max_pu / unit.efficiency_dispatch
-    kept = (1 - unit.standing_loss) ** hours
-    kept[0] = kept[0] if f"storage_units/{name}/state_of_charge" in history.latest else 1
-    for period in range(0 if unit.is_cyclic else len(set_mwh)):
-        low = max(kept[period] * low - falls_mwh[period], 0)
-        high = min(kept[period] * high + rises_mwh[period], unit.p_nom * unit.max_hours)
-        if not np.isnan(set_mwh[period]):
-            low = high = set_mwh[period] = np.clip(set_mwh[period], low, high)
-    return set_mwh
+def _may_stop(generator: Generator, period: int, low_mw: float, high_mw: float) -> bool:
+    """From some output in this range. PyPSA's ramp up binds a stop too, and asks a least output."""
+    up, down = (ramp_pu[period] for ramp_pu in generator.ramps_pu())
+    start, stop = generator.switching_limits_pu()
+    least_mw = np.fmax(low_mw, generator.p_nom * (start - up))
+    most_mw = high_mw if np.isnan(down) else np.fmin(high_mw, generator.p_nom * stop)
+    return not least_mw > most_mw + _EXACT_MW
+
+
+def _set_points_kept(generator: Generator, outage: Course) -> Floats:
+    """After an outage, set points lapse until the unit has rested and can ramp up to them. So do
+    those from which it could not stop for the next."""
+    set_mw, off = np.where(outage.must_be_off, np.nan, generator.p_set), outage.must_be_off
+    up_mw, down_mw = (
+        generator.p_nom * np.nan_to_num(pu, nan=np.inf) for pu in generator.ramps_pu()
+    )
+    start_mw, stop_mw = (generator.p_nom * pu for pu in generator.switching_limits_pu())
+    stopped = 0
+    for service in windows(~off) if off.any() else ():
+        most_mw = np.full(len(off), np.inf)
+        if service.start > 0:
+            ready = min(max(service.start, stopped + generator.min_down_time), len(off))
+            if service.stop < min(ready + generator.min_up_time, len(off)):
+                ready = len(off)
+            most_mw[:ready], most_mw[ready:] = 0, start_mw
+            most_mw[ready + 1 :] += up_mw[ready + 1 :].cumsum()
+        if (stopped := service.stop) not in (len(off), outage.trips_at):
+            falls_mw = np.append(down_mw[1:stopped][::-1].cumsum()[::-1], 0)
+            most_mw[:stopped] = np.minimum(most_mw[:stopped], stop_mw + falls_mw)
+        set_mw[service] = np.where(set_mw > most_mw + _EXACT_MW, np.nan, set_mw)[service]
+    return set_mw
+
+
+def _ramps(series: str, item: Generator | Link, history: History, out: Bools) -> dict[str, Floats]:
+    """For what has no status, and so runs whenever it is in service.
+
+    Its steps to and from zero keep its ramps, unless its own range or a trip needs larger ones.
+    """
+    up, down = (ramp_pu.copy() for ramp_pu in item.ramps_pu())
+    was_stopped = abs(history.latest.get(series, np.inf)) <= NOISE_MW  # Its outage may be erased.
+    if not (item.p_nom and (out.any() or was_stopped)) or np.isnan([up, down]).all():
+        return {}
+
+    def allow(period: int, *steps_mw: float) -> None:
+        up[period] = np.maximum(up[period], max(steps_mw) / item.p_nom)
+        down[period] = np.maximum(down[period], -min(steps_mw) / item.p_nom)
+
+    before_mw, (low_mw, high_mw) = history.output_before(series, item), _range_mw(item)
+    if out[0]:
+        allow(0, -np.nan_to_num(before_mw))
+    for service in windows(~out):
+        periods, last = range(service.start, service.stop), service.stop - 1
+        from_mw = 0 if service.start else before_mw
+        if service.start or was_stopped:
+            allow(service.start, _least_start_mw(item, periods) - from_mw)
+        if service.stop < len(out):
+            allow(service.stop, -np.clip(0, low_mw[last], high_mw[last]))
+            eased = item.model_copy(update={"ramp_limit_up": up, "ramp_limit_down": down})
+            can_stop = partial(_can_ramp_to_zero, eased, service.start, from_mw)
+            if course(out[service.start :], running=True, can_shut_down=can_stop).trips_at:
+                allow(service.stop, -low_mw[last], -high_mw[last])
+    return {"ramp_limit_up": up, "ramp_limit_down": down}
+
+
+def _can_ramp_to_zero(item: Generator | Link, first: int, before_mw: float, stops: range) -> bool:
+    stop = first + stops[-1]
+    *_, (low_mw, high_mw) = _reach_mw(item, range(first, stop), before_mw)
+    up_mw, down_mw = (item.p_nom * ramp_pu[stop] for ramp_pu in item.ramps_pu())
+    return not (low_mw > down_mw + _EXACT_MW or high_mw < -up_mw - _EXACT_MW)
+
+
+def _least_start_mw(item: Generator | Link, periods: range) -> float:
+    """The first output nearest to zero from which its ramps keep it in range in all these."""
+    (low_mw, high_mw), (up, down) = _range_mw(item), item.ramps_pu()
+    low, high = low_mw[periods[-1]], high_mw[periods[-1]]
+    for period in reversed(periods[:-1]):
+        low = np.fmax(low - item.p_nom * up[period + 1], low_mw[period])
+        high = np.fmin(high + item.p_nom * down[period + 1], high_mw[period])
+    return float(np.clip(0, low, high))
+
+
+def _reach_mw(
+    item: Generator | Link, periods: range, before_mw: float
+) -> Iterator[tuple[float, float]]:
+    """The outputs that it can have in each, if it runs throughout. NaN is no limit."""
+    (low_mw, high_mw), (up, down) = _range_mw(item), item.ramps_pu()
+    low = high = before_mw
+    for period in periods:
+        low = np.fmax(low - item.p_nom * down[period], low_mw[period])
+        high = np.fmin(high + item.p_nom * up[period], high_mw[period])
+        yield low, high
+
+
+def _range_mw(item: Generator | Link) -> tuple[Floats, Floats]:
+    low_mw, high_mw = item.p_nom * item.p_min_pu, item.p_nom * item.p_max_pu
+    return np.fmax(low_mw, item.p_set), np.fmin(high_mw, item.p_set)

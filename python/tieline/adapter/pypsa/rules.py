@@ -9,6 +9,7 @@ from itertools import pairwise
 import numpy as np
 
 from tieline.adapter import Area, Dispatch
+from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import (
     COMPONENTS,
     Generator,
@@ -18,7 +19,9 @@ from tieline.adapter.pypsa.file import (
     StorageUnit,
     Store,
 )
-from tieline.adapter.pypsa.history import PLANNED, History
+from tieline.adapter.pypsa.history import PLANNED, History, counter_name
+from tieline.adapter.pypsa.levels import set_levels
+from tieline.area.model.level_price import Miss
 from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.common.arrays import Floats
 
@@ -29,9 +32,17 @@ Excesses = Iterator[tuple[str, Floats]]
 class Rules:
     """Checks and prices one dispatch."""
 
-    def __init__(self, area: Area, file: NetworkFile, history: History, dispatch: Dispatch) -> None:
+    def __init__(
+        self,
+        area: Area,
+        file: NetworkFile,
+        history: History,
+        allowances: Allowances,
+        dispatch: Dispatch,
+    ) -> None:
         self._area, self._file, self._history, self._dispatch = area, file, history, dispatch
         self._plan, self._hours = dispatch.plan, file.snapshot_hours
+        self._courses, self._level_prices = allowances.courses, allowances.level_prices
 
     def violations(self) -> Iterator[str]:
         for fault, excess in self._excesses():
@@ -63,7 +74,19 @@ class Rules:
             hourly = hourly + store.marginal_cost_storage * plan[f"stores/{name}/e"]
         for name, link in file.links.items():
             hourly = hourly + link.marginal_cost * plan[f"links/{name}/p"]
-        return float((self._hours * hourly + once).sum())
+        penalty = sum(miss.penalty for miss in self.missed_levels().values())
+        return float((self._hours * hourly + once).sum()) + penalty
+
+    def missed_levels(self) -> dict[str, Miss]:
+        return {
+            series.rpartition("/")[0]: Miss(float(off_mwh.max()), price * float(off_mwh.sum()))
+            for series, off_mwh in self._off_set_points()
+            if (price := self._level_prices.get(series))
+        }
+
+    def _off_set_points(self) -> Iterator[tuple[str, Floats]]:
+        for series, set_mwh in set_levels(self._file):
+            yield series, np.nan_to_num(np.abs(self._plan[series] - set_mwh))
 
     def _excesses(self) -> Excesses:
         for series, values in self._plan.items():  # The plan may have been made for another file.
@@ -78,11 +101,24 @@ class Rules:
             yield from self._store(f"stores/{name}", store)
         for name, link in self._file.links.items():
             yield from self._link(f"links/{name}", link)
+        for series, off_mwh in self._off_set_points():
+            if series not in self._level_prices:
+                yield f"{series} misses its set point", off_mwh
         yield from self._balances()
         yield from self._power_flow()
-        if PLANNED in self._plan:  # Later runs rely on the counters, so none may be out of date.
-            for name, counter in self._history.counters(self._plan).items():
-                yield f"the counter {name} is wrong", np.abs(self._plan.get(name, 0) - counter)
+        if PLANNED in self._plan:
+            yield from self._counters()
+
+    def _counters(self) -> Excesses:
+        """Later runs rely on them, so none may be out of date.
+
+        A stored plan may count a trip in its first open period from the period before.
+        """
+        tripped = (name for name, outage in self._courses.items() if outage.trips_at == 0)
+        slack = {counter_name("periods_on", f"generators/{name}") for name in tripped}
+        for name, counter in self._history.counters(self._plan).items():
+            error = np.abs(self._plan.get(name, 0) - counter)
+            yield f"the counter {name} is wrong", error - (name in slack)
 
     def _over_budget(self, name: str, constraint: GlobalConstraint) -> float:
         """Zero if it is kept."""
@@ -111,6 +147,12 @@ class Rules:
         rise_mw = self._plan[f"{item}/p"] - self._previous(
             f"{item}/p", first_mw if was_on[0] else 0
         )
+        trips = np.zeros(periods, bool)
+        if outage := self._courses.get(name):
+            trips = np.arange(periods) == outage.trips_at
+            yield f"{item} is on during an outage, or too soon after it,", on * outage.must_be_off
+            yield f"{item} stops before it trips", (1 - on) * outage.must_be_on
+        rise_mw[trips] = np.nan
         up = _ramp(generator.ramp_limit_up, generator.ramp_limit_start_up, was_on, on)
         down = _ramp(generator.ramp_limit_down, generator.ramp_limit_shut_down, on, was_on)
         yield f"{item} exceeds its ramp up", rise_mw - up * generator.p_nom
@@ -121,7 +163,7 @@ class Rules:
         for began, ended in pairwise(switches):
             least = generator.min_up_time if status[began] else generator.min_down_time
             early[ended] = least - (ended - began)
-        yield f"{item} cuts its minimum up or down time short", early[-periods:]
+        yield f"{item} cuts its minimum up or down time short", early[-periods:] * ~trips
 
     def _status(self, name: str, generator: Generator) -> Floats:
         """From its last switch before the open periods, as far as that matters, to the end."""
@@ -155,14 +197,12 @@ class Rules:
         yield from self._energy(level, unit, unit.state_of_charge_initial, gain_mw)
         net_mw = self._plan[f"{item}/p_dispatch"] - self._plan[f"{item}/p_store"]
         yield f"{item} misses its p_set", np.abs(net_mw - unit.p_set)
-        yield f"{level} misses its set point", np.abs(self._plan[level] - unit.state_of_charge_set)
 
     def _store(self, item: str, store: Store) -> Excesses:
         level, gain_mw = f"{item}/e", -self._plan[f"{item}/p"]
         yield from self._within(level, store.e_min_pu, store.e_max_pu, store.e_nom)
         yield from self._energy(level, store, store.e_initial, gain_mw)
         yield f"{item} misses its p_set", np.abs(gain_mw + store.p_set)
-        yield f"{level} misses its set point", np.abs(self._plan[level] - store.e_set)
 
     def _energy(
         self, level: str, store: Store | StorageUnit, initial_mwh: float, gain_mw: Floats

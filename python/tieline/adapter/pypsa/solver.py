@@ -9,11 +9,14 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from tieline.adapter import Area, Dispatch, Line, Network, Request, Solution, Solver
+from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.file import NetworkFile
 from tieline.adapter.pypsa.history import History
+from tieline.adapter.pypsa.levels import level_prices, within_reach
 from tieline.adapter.pypsa.outages import taken_out
 from tieline.adapter.pypsa.rules import Rules
 from tieline.adapter.pypsa.translation import PypsaTranslation
+from tieline.area.model.level_price import Miss
 from tieline.study.errors import FieldError
 
 if TYPE_CHECKING:
@@ -32,10 +35,9 @@ class PypsaSolver(Solver):
         if not find_spec("pypsa"):
             raise FieldError("needs PyPSA: install tieline[pypsa]", "solver")
         self._history = History(NetworkFile.read(area), area)
-        self._area, self._file = (
-            area,
-            taken_out(self._history.with_cycles_closed(), area, self._history),
-        )
+        self._stated, courses = taken_out(self._history.with_cycles_closed(), area, self._history)
+        self._area, self._allowances = area, Allowances(courses)
+        self._file = within_reach(self._stated, area, self._history)
         self.has_network = len(self._file.buses) > 1
         self.search_limit_s = self._file.time_limit_s
         self.time_limit_s = max(self.time_limit_s, self.search_limit_s)
@@ -53,7 +55,9 @@ class PypsaSolver(Solver):
             from tieline.adapter.matrix import MatrixModel
             from tieline.adapter.pypsa.model import matrix_area
 
-            area = matrix_area(self._area, self._file, self._history, self.typical_price)
+            area = matrix_area(
+                self._area, self._file, self._history, self._allowances, self.typical_price
+            )
             self._model = MatrixModel(area)
         if (solution := self._model.solve(request)) is None:
             return None
@@ -63,7 +67,7 @@ class PypsaSolver(Solver):
         return self._model.conflict(first_period) if self._model else ""
 
     def translation(self) -> PypsaTranslation:
-        return PypsaTranslation(self._area, self._file, self._history)
+        return PypsaTranslation(self._area, self._file, self._history, self._allowances)
 
     def network(self) -> Network:
         file, area = self._file, self._area
@@ -84,10 +88,21 @@ class PypsaSolver(Solver):
         return Network(lines, buses)
 
     def violations(self, dispatch: Dispatch) -> Iterable[str]:
-        return Rules(self._area, self._file, self._history, dispatch).violations()
+        return self._rules(dispatch).violations()
 
     def cost(self, dispatch: Dispatch) -> float:
-        return Rules(self._area, self._file, self._history, dispatch).cost()
+        return self._rules(dispatch).cost()
+
+    def let_levels_give_way(self, typical_per_mwh: float | None) -> None:
+        if prices := level_prices(self._stated, typical_per_mwh):
+            self._file = self._stated
+            self._allowances = replace(self._allowances, level_prices=prices)
+
+    def missed_levels(self, dispatch: Dispatch) -> dict[str, Miss]:
+        return self._rules(dispatch).missed_levels()
+
+    def _rules(self, dispatch: Dispatch) -> Rules:
+        return Rules(self._area, self._file, self._history, self._allowances, dispatch)
 
     @classmethod
     def warm_up(cls) -> None:

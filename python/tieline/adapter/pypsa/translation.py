@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from tieline.adapter import Area
+from tieline.adapter.pypsa.allowances import Allowances
 from tieline.adapter.pypsa.as_component import ComponentDraft
 from tieline.adapter.pypsa.as_unit import as_unit
 from tieline.adapter.pypsa.file import PLANNED_SERIES, Generator, NetworkFile
@@ -20,7 +21,9 @@ from tieline.solvers.relaxation import Solution
 class PypsaTranslation:
     """It is exact, or raises UntranslatableError. The *grid* is all that lines join to the ties."""
 
-    def __init__(self, area: Area, file: NetworkFile, history: History) -> None:
+    def __init__(
+        self, area: Area, file: NetworkFile, history: History, allowances: Allowances
+    ) -> None:
         self._area, self._file, self._history = area, file, history
         self.buses = bus = _grid_buses(area, file)
         self._loads_mw = {name: np.zeros(area.periods) for name in file.buses}
@@ -32,7 +35,14 @@ class PypsaTranslation:
         }
         self.lines = list(self._lines)
         self._units = tuple(
-            as_unit(name, generator, bus[generator.bus], history, file.snapshot_hours)
+            as_unit(
+                name,
+                generator,
+                bus[generator.bus],
+                history,
+                allowances.courses[name],
+                file.snapshot_hours,
+            )
             for name, generator in file.generators.items()
             if generator.committable
         )
@@ -44,7 +54,7 @@ class PypsaTranslation:
             for name, g in file.generators.items()
             if _is_free(g) and g.bus in bus and f"generators/{name}/p" not in counted
         }
-        self._rest = self._component()
+        self._rest = self._component(allowances)
 
     def problem(self, ties: Sequence[TieEnd]) -> AreaProblem:
         loads_mw = np.array([self._loads_mw[bus] for bus in self.buses])
@@ -97,9 +107,11 @@ class PypsaTranslation:
     def _tie_bus(self, tie: str) -> int:
         return self.buses.get(self._file.tie_bus[tie], 0)  # A closed tie may be anywhere.
 
-    def _component(self) -> Component:
+    def _component(self, allowances: Allowances) -> Component:
         file = self._file
-        draft = ComponentDraft(file, self._history, self.buses, self._area.periods)
+        draft = ComponentDraft(
+            file, self._history, allowances.level_prices, self.buses, self._area.periods
+        )
         for name, generator in file.generators.items():
             if not generator.committable and name not in self._farms:
                 draft.add_generator(f"generators/{name}/p", generator)

@@ -15,7 +15,7 @@ import numpy as np
 from tieline.area.alone import Alone, go_alone
 from tieline.area.explain.congestion import congestion
 from tieline.area.explain.published import Border, Published
-from tieline.area.validator import validate
+from tieline.area.validator import Verdict, validate
 
 
 @dataclass(frozen=True)
@@ -47,7 +47,7 @@ class Account:
     @cached_property
     def cost(self) -> float:
         """Production, start-ups, stores and priced shortages, as the validator prices them."""
-        cost = validate(self._inputs, self.plan).cost
+        cost = self._verdict.paid_cost
         return math.nan if cost is None else cost
 
     @cached_property
@@ -77,6 +77,10 @@ class Account:
     def least_gain(self) -> float | None:
         """Against any plan for going alone. None if it is proven that there is none."""
         return None if self.alone.least_cost is None else self.alone.least_cost - self.net_cost
+
+    @cached_property
+    def _verdict(self) -> Verdict:
+        return validate(self._inputs, self.plan)
 
     def _trade(self, border: Border) -> Trade:
         name, hours, start = border.tie.name, self._published.period_hours, self.from_period

@@ -58,6 +58,7 @@ def assemble_plan(inputs: AreaInputs, problem: AreaProblem, dispatch: Dispatch) 
         initial=inputs.initial,
         shortage_mw=join_series(inputs.brief, inputs.past.shortage_mw, reliefs),
         storage=join_stores(inputs, components),
+        typical_per_mwh=inputs.past.typical_per_mwh,
     )
 
 

@@ -13,6 +13,8 @@ from tieline.study.series import at_periods
 from tieline.study.times import hours
 
 CHARGE, DISCHARGE, RESERVE, LEVEL = StorePlan._fields
+# What the final level lacks. A solver's LEVEL includes it, so that it needs no rule of its own.
+MISSED = "missed_mwh"
 
 
 def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
@@ -40,13 +42,15 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
     }
     if most_in.any():
         quantities[CHARGE] = Quantity(zeros, most_in, supply_mw=-1, bus=bus)
+    if (price := inputs.level_prices.get(name)) and least_mwh[-1] > store.minimum_mwh[-1]:
+        quantities[MISSED] = Quantity(zeros, least_mwh - store.minimum_mwh, price)
 
     def present(weights: dict[str, float]) -> dict[str, float]:
         return {key: weight for key, weight in weights.items() if key in quantities}
 
     # In MW, like the balance. Its range is the inflow that need not be spilled.
     carried_mw = np.append(store.initial_mwh / h, zeros[1:])
-    change = present({LEVEL: 1 / h, DISCHARGE: drain / h, CHARGE: -gain / h})
+    change = present({LEVEL: 1 / h, MISSED: -1 / h, DISCHARGE: drain / h, CHARGE: -gain / h})
     rules = [Rule(change, {LEVEL: -1 / h}, carried_mw, carried_mw + store.inflow_mw)]
     if most_in.any():
         larger = np.maximum(most_in, most_out).clip(min=1e-9)
@@ -55,7 +59,8 @@ def build_store(inputs: AreaInputs, name: str, bus: int) -> Component:
     if store.holds_reserve:
         quantities[RESERVE] = Quantity(zeros, most_in + most_out, reserve_mw=1)
         rules.append(Rule(present({RESERVE: 1, DISCHARGE: 1, CHARGE: -1}), maximum=most_out))
-        rules.append(Rule({LEVEL: 1 / drain, RESERVE: -1}, minimum=store.minimum_mwh / drain))
+        backing = present({LEVEL: 1 / drain, MISSED: -1 / drain, RESERVE: -1})
+        rules.append(Rule(backing, minimum=store.minimum_mwh / drain))
     return Component(name, quantities, tuple(rules))
 
 
@@ -76,6 +81,7 @@ def join_stores(
         if name in inputs.file.storage or has_moved:
             plans[name] = plan
     for name in inputs.file.storage:
-        for key, series in ahead[name].items():
-            getattr(plans[name], key)[start:] = series
+        for key, row in plans[name]._asdict().items():
+            row[start:] = ahead[name].get(key, 0)
+        plans[name].level_mwh[start:] -= ahead[name].get(MISSED, 0)
     return plans

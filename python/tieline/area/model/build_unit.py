@@ -4,11 +4,13 @@ Numbers such as (15) are equations of pglib-uc's MODEL.pdf.
 """
 
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.outage_rules import course
 from tieline.area.model.plan import IDLE_MW, UnitPlan
 from tieline.area.model.stretch import windows
 from tieline.common.arrays import Bools, Floats, Ints
@@ -41,20 +43,27 @@ def build_unit(inputs: AreaInputs, name: str, bus: int, past: UnitPlan) -> Unit 
             return None
         state = _within_reach(generator, state)
     out, past_on = inputs.file.out(name)[from_period:], past.on[:from_period]
-    trips_at = None
-    if out.any() and state.on:
-        state, trips_at = _before_outage(generator, state, int(out.argmax()))
+    outage = course(
+        out,
+        running=state.on,
+        can_shut_down=partial(_can_shut_down, generator, state),
+        periods_to_run=generator.time_up_minimum - state.held_periods,
+        min_down_periods=generator.time_down_minimum,
+    )
+    if (trips_at := outage.trips_at) == 0:
+        state = _State(False, 0, 0.0, 0.0)
+    elif trips_at is None and out.any():  # Rounding must not keep it from stopping in time.
+        highest_mw = _highest_to_stop_mw(generator, int(out.argmax()))
+        state = replace(state, output_mw=min(state.output_mw, highest_mw))
 
     must_be_on, must_be_off = _obligations(generator, state, periods)
+    must_be_off = must_be_off | outage.must_be_off
     if trips_at is not None:
-        must_be_on = np.arange(periods) < trips_at
-        must_be_off = ~must_be_on & (np.arange(periods) < trips_at + _rest_periods(generator))
+        must_be_on = outage.must_be_on
         # A trip is a stop, after which starts are hot.
         past_on = np.append(past_on, must_be_on[: trips_at + 1])
-    if out.any():
-        must_be_off = must_be_off | out
-        if generator.must_run:
-            must_be_on = _between_outages(generator, state, out)
+    if generator.must_run and out.any():
+        must_be_on = _between_outages(generator, state, out)
     elif generator.must_run:
         # (11). In mid-horizon a unit that has only just become must-run first rests out its time.
         must_be_on |= ~must_be_off if inputs.follows_on else True
@@ -203,22 +212,17 @@ def _rest_periods(generator: ThermalGenerator) -> int:
     return max(generator.time_down_minimum, 1)
 
 
-def _before_outage(
-    generator: ThermalGenerator, state: _State, periods_left: int
-) -> tuple[_State, int | None]:
-    """Return a running unit's state, and the period in which it trips, if it does.
+def _can_shut_down(generator: ThermalGenerator, state: _State, stops: range) -> bool:
+    """The later it stops, the further it can ramp down."""
+    return (
+        generator.ramp_shutdown_limit >= generator.power_output_minimum
+        and state.output_mw <= _highest_to_stop_mw(generator, stops[-1]) + NOISE_MW
+    )
 
-    It trips as its outage begins, unless it can shut down in the periods that are left.
-    """
-    if periods_left == 0:
-        return _State(False, 0, 0.0, 0.0), 0
+
+def _highest_to_stop_mw(generator: ThermalGenerator, periods_left: int) -> float:
     low, ramp = generator.power_output_minimum, generator.ramp_down_limit
-    last_mw = min(generator.ramp_shutdown_limit, low + ramp)
-    highest_mw = last_mw + periods_left * ramp
-    too_soon = periods_left < generator.time_up_minimum - state.held_periods
-    if too_soon or last_mw < low or state.output_mw > highest_mw + NOISE_MW:
-        return state, periods_left
-    return replace(state, output_mw=min(state.output_mw, highest_mw)), None
+    return min(generator.ramp_shutdown_limit, low + ramp) + periods_left * ramp
 
 
 def _between_outages(generator: ThermalGenerator, state: _State, out: Bools) -> Bools:

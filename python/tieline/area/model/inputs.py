@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import Self
 
+from tieline.area.model.level_price import HasLevels
 from tieline.area.model.mesh import Mesh
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Initial, Plan
@@ -18,7 +19,7 @@ from tieline.area.model.rolling import (
     series_before,
 )
 from tieline.area.model.store_account import with_accounts, with_readings
-from tieline.area.model.store_levels import carry_stores, check_levels_known
+from tieline.area.model.store_levels import carry_stores, check_levels_known, final_level_prices
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
@@ -45,6 +46,7 @@ class AreaInputs:
     initial: Initial | None = None  # the true record
     program: ExternalProgram | None = None  # the area's engine, if its operator has named one
     keeps_own_ramps: bool = True  # see `as_published`
+    insists_on_levels: bool = False  # even if the run continues a version
 
     def __post_init__(self) -> None:
         if self.brief.from_period > 0 and self.base is None:
@@ -148,9 +150,23 @@ class AreaInputs:
         """Have the area's own solver read its file for this run, or raise InputError."""
         assert isinstance(self.content, OwnFile)
         file, past = self.content, self.own_past()
-        return validated(
+        engine = validated(
             lambda _: file.open(self.brief, past, self.program), {}, f"areas/{self.name}.json"
         )
+        if self._levels_give_way and isinstance(engine, HasLevels):
+            engine.let_levels_give_way(self.past.typical_per_mwh)
+        return engine
+
+    @cached_property
+    def level_prices(self) -> dict[str, float]:
+        """For each built-in store whose final level may give way, the price of a missing MWh."""
+        if not (self._levels_give_way and self.file.storage):
+            return {}
+        return final_level_prices(self.file, self.brief, self.past.typical_per_mwh)
+
+    @property
+    def _levels_give_way(self) -> bool:
+        return self.follows_on and not self.insists_on_levels
 
     def own_past(self) -> dict[str, Floats]:
         """What was committed of each of the own solver's series, up to the first open period."""

@@ -130,6 +130,8 @@ class Plan:
     initial: Initial | None = None  # a stored plan without times may lack it
     shortage_mw: Mapping[str, Floats] = field(default_factory=dict)  # by those three names
     storage: Mapping[str, StorePlan] = field(default_factory=dict)
+    # The scale of border prices, by which the next run prices a final level. See level_price.py.
+    typical_per_mwh: float | None = None
 
     def shortage(self, name: str) -> Floats | float:
         """A shortage that the plan does not list is zero."""
@@ -160,6 +162,8 @@ class Plan:
             document["series"] = {name: row.tolist() for name, row in self.series.items()}
         if self.start:
             document["start"] = time_text(self.start)
+        if self.typical_per_mwh:
+            document["x-typical_per_mwh"] = self.typical_per_mwh
         if self.initial:
             initial = self.initial.model_dump(exclude=None if self.initial.storage else {"storage"})
             for name, note in _NOTES.items():
@@ -197,6 +201,7 @@ class Plan:
                 read.initial,
                 {name: mw for name, mw in shortage_mw.items() if mw is not None},
                 {name: StorePlan(**dict(store)) for name, store in read.storage.items()},
+                read.typical_per_mwh,
             )
 
         return parse(validate, Source(f"dispatch/{area}.json", plan_json))
@@ -228,4 +233,5 @@ class _Dispatch(Model):
     # Earlier builds published larger numbers than a plan may have now.
     series: dict[str, FiniteSeries] = Field(default_factory=dict)
     start: Time | None = None
+    typical_per_mwh: float | None = Field(default=None, gt=0, alias="x-typical_per_mwh")
     initial: Initial | None = None

@@ -4,8 +4,10 @@ The first comes from its account. The final level always comes from the file, so
 down as the horizon rolls.
 """
 
+import math
 from collections.abc import Collection
 
+from tieline.area.model.level_price import level_price
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.store_account import Ledger
 from tieline.study import AreaFile, InputError
@@ -54,6 +56,21 @@ def carry_stores(
         if ledger.account.readings or (is_credible and has_events):
             stores[name] = _within_reach(stores[name], brief)
     return file.model_copy(update={"storage": stores})
+
+
+def final_level_prices(
+    file: AreaFile, brief: Brief, typical_per_mwh: float | None
+) -> dict[str, float]:
+    """By store, for a MWh of its level."""
+    costs, h = [], hours(brief)
+    for unit in file.thermal_generators.values():
+        full = max(unit.piecewise_production, key=lambda point: point.mw)
+        factor = 1.0 if unit.cost_factor is None else float(unit.cost_factor.max())
+        costs.append(factor * full.cost / (h * full.mw) if full.mw > 0 else 0)
+    shedding = math.inf if file.shedding_price is None else file.shedding_price / h
+    if (price := level_price(costs, typical_per_mwh, shedding)) is None:
+        return {}
+    return {name: price * store.discharge_efficiency for name, store in file.storage.items()}
 
 
 def _within_reach(store: Store, brief: Brief) -> Store:

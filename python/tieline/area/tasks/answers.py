@@ -18,9 +18,10 @@ from tieline.area.model.plan import Plan
 from tieline.area.tasks.standing import standing_json, standing_plan
 from tieline.area.tasks.state import NO_PLAN, NO_PRICES, State
 from tieline.area.tasks.transit import with_transit
-from tieline.area.validator import validate
+from tieline.area.validator import Verdict, validate
 from tieline.common.arrays import Bools, Floats
 from tieline.solvers.relaxation import FREE, Fixings, ImpossibleFixingsError, Terms, prices_only
+from tieline.study.times import hours
 from tieline.v1.border_pb2 import Answer, FixTask, KeepTask, Task
 from tieline.v1.worker_pb2 import FinishJobRequest, Job
 
@@ -268,6 +269,7 @@ class Tasks:
         state = replace(state, cost=verdict.cost, planned_mw=optimum.exports_mw)
         state = self._appraised(task, state, otherwise=optimum.end_prices)
         after = replace(state, confirmed_residual=state.residual())
+        plan = with_typical_price(self._inputs, plan, verdict, task)
         reply = confirmed(after, _answer(optimum), plan, remember=remember)
         change = state.residual() - state.confirmed_residual
         if self._engine.makes_offers and np.isfinite(change):  # Its offers reveal far more anyway.
@@ -315,6 +317,13 @@ class Tasks:
             state = self._with_bound(task, self._terms.table(bound_multipliers), state)
         on = self._engine.base_commitment()
         return state if on is None else replace(state, on=on)
+
+
+def with_typical_price(inputs: AreaInputs, plan: Plan, verdict: Verdict, task: Task) -> Plan:
+    """Note the run's scale of money, unless a missed level's own price may have raised it."""
+    if not task.typical_price or not (plan.storage or plan.series) or verdict.misses_a_level:
+        return plan
+    return replace(plan, typical_per_mwh=task.typical_price / hours(inputs.brief))
 
 
 def confirmed(state: State, answer: Answer, plan: Plan, *, remember: bool) -> FinishJobRequest:

@@ -13,7 +13,14 @@ from tieline.area.engines.planner import Bids, Planner, WholePlan
 from tieline.area.engines.search_settings import SearchSettings
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import Plan
-from tieline.area.tasks.answers import confirmed, kept, round_up, solved, with_end_prices
+from tieline.area.tasks.answers import (
+    confirmed,
+    kept,
+    round_up,
+    solved,
+    with_end_prices,
+    with_typical_price,
+)
 from tieline.area.tasks.engine_prices import EnginePrices
 from tieline.area.tasks.standing import standing_plan
 from tieline.area.tasks.state import State
@@ -122,7 +129,8 @@ class PlansOnlyTasks:
         if verdict.valid:
             state = with_end_prices(state, self._prices.of_new_plan(task, bids, found))
             state = replace(state, planned_mw=found.exports_mw)
-            return confirmed(state, answer, found.plan, remember=not task.plan.exploring)
+            plan = with_typical_price(self._inputs, found.plan, verdict, task)
+            return confirmed(state, answer, plan, remember=not task.plan.exploring)
         if task.HasField("confirm"):  # Its unit commitment may yet be redispatched.
             state = replace(state, plan=np.frombuffer(found.plan.to_json(), np.uint8))
         reply = solved(state, answer)

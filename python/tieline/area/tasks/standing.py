@@ -31,6 +31,8 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
     verdict = verdict_on_old_plan(inputs, inputs.base)
     if not verdict or verdict.violations or verdict.cost is None:
         return None
+    if verdict.misses_a_level and inputs.name not in inputs.brief.held:
+        return None  # Another plan may reach it.
     flows, start = inputs.base.flows_mw, inputs.brief.from_period
     exports_mw = np.reshape(
         [

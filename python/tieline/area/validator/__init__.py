@@ -4,16 +4,18 @@ It works from the area's file and shares no code with the solvers or with `build
 mistake there cannot hide here.
 """
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.level_price import Miss
 from tieline.area.model.overhead import overhead
 from tieline.area.model.plan import Plan
 from tieline.area.validator.cost import plan_cost
-from tieline.area.validator.findings import Findings, Violation
+from tieline.area.validator.findings import TOLERANCE_MW, Findings, Violation
 from tieline.area.validator.own import check_own
 from tieline.area.validator.shape import check_past, check_shape
-from tieline.area.validator.stores import check_stores
+from tieline.area.validator.stores import check_stores, missed_levels
 from tieline.area.validator.system import check_system
 from tieline.area.validator.units import check_units
 
@@ -26,6 +28,17 @@ class Verdict:
 
     violations: tuple[Violation, ...]
     cost: float | None  # of the periods from `from_period` on; None if the plan is malformed
+    missed: Mapping[str, Miss] = field(default_factory=dict)  # `cost` includes their penalties
+
+    @property
+    def paid_cost(self) -> float | None:
+        """What people are shown: the cost without the penalties, which nobody pays."""
+        penalty = sum(miss.penalty for miss in self.missed.values())
+        return None if self.cost is None else self.cost - penalty
+
+    @property
+    def misses_a_level(self) -> bool:
+        return any(miss.mwh > TOLERANCE_MW for miss in self.missed.values())
 
     @property
     def valid(self) -> bool:
@@ -41,9 +54,11 @@ def validate(inputs: AreaInputs, plan: Plan) -> Verdict:
         return Verdict(tuple(findings.violations), None)
     check_past(findings, inputs, plan)
     if inputs.own:
-        cost = check_own(findings, inputs, plan)
-        return Verdict(tuple(findings.violations), cost)
+        cost, missed = check_own(findings, inputs, plan)
+        return Verdict(tuple(findings.violations), cost, missed)
     check_units(findings, inputs, plan)
     check_stores(findings, inputs, plan)
     check_system(findings, inputs, plan)
-    return Verdict(tuple(findings.violations), plan_cost(inputs, plan))
+    missed = missed_levels(inputs, plan)
+    cost = plan_cost(inputs, plan) + sum(miss.penalty for miss in missed.values())
+    return Verdict(tuple(findings.violations), cost, missed)

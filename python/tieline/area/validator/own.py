@@ -3,11 +3,13 @@
 The ties and the past are checked here, and the area's own rules by the operator's `violations`.
 """
 
+from collections.abc import Mapping
 from copy import deepcopy
 
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.level_price import HasLevels, Miss
 from tieline.area.model.plan import Plan
 from tieline.area.validator.findings import Findings
 from tieline.area.validator.system import check_flows
@@ -16,8 +18,10 @@ from tieline.common.time_limit import interrupted_if_hung
 from tieline.external.engine import NoProgramError
 
 
-def check_own(findings: Findings, inputs: AreaInputs, plan: Plan) -> float | None:
-    """Return the plan's cost, unless it is not a plan for this file at all."""
+def check_own(
+    findings: Findings, inputs: AreaInputs, plan: Plan
+) -> tuple[float | None, Mapping[str, Miss]]:
+    """Return the plan's cost, unless it is not a plan for this file at all, and its misses."""
     solver, start = inputs.own_solver(), inputs.brief.from_period
     check_flows(findings, inputs, plan)
     exports_mw = {}
@@ -37,10 +41,10 @@ def check_own(findings: Findings, inputs: AreaInputs, plan: Plan) -> float | Non
             cost = float(solver.cost(deepcopy(dispatch)))
         if not np.isfinite(cost):
             findings.add("own", "", f"its cost is {cost}")
-        return cost
+        return cost, solver.missed_levels(dispatch) if isinstance(solver, HasLevels) else {}
     except NoProgramError:
         findings.add("own", "", "only its external program can check this plan")
-        return None
+        return None, {}
     except KeyError as error:  # as when the file has gained a unit since the plan was made
         findings.add("missing", f"series/{error.args[0]}", "is missing")
-        return None
+        return None, {}

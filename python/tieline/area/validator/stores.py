@@ -3,6 +3,7 @@
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
+from tieline.area.model.level_price import Miss
 from tieline.area.model.plan import Plan, StorePlan
 from tieline.area.validator.findings import Findings
 from tieline.common.arrays import Floats
@@ -16,7 +17,16 @@ def check_stores(findings: Findings, inputs: AreaInputs, plan: Plan) -> None:
         for rule, excess_mw, message in _powers(store, done):
             findings.limit(rule, item, excess_mw, message)
         for rule, excess_mwh, message in _levels(inputs, store, done):
-            findings.limit(rule, item, excess_mwh, message, "MWh")
+            if rule != "storage_final" or name not in inputs.level_prices:
+                findings.limit(rule, item, excess_mwh, message, "MWh")
+
+
+def missed_levels(inputs: AreaInputs, plan: Plan) -> dict[str, Miss]:
+    missed = {}
+    for name, price in inputs.level_prices.items():
+        mwh = inputs.file.storage[name].least_final_mwh - float(plan.storage[name].level_mwh[-1])
+        missed[name] = Miss(max(mwh, 0), price * max(mwh, 0))
+    return missed
 
 
 def storage_cost(inputs: AreaInputs, plan: Plan) -> float:

@@ -161,6 +161,7 @@ def plan_of_series(inputs: AreaInputs, exports_mw: Floats, series: Mapping[str, 
         series=join_series(inputs.brief, inputs.past.series, series, _DECIMALS),
         start=start_of(inputs.brief),
         initial=inputs.initial,
+        typical_per_mwh=inputs.past.typical_per_mwh,
     )
 
 

@@ -1,0 +1,60 @@
+"""When a store's final level gives way. journal/final-levels.md has the reasons.
+
+Whether a level can still be reached depends on the neighbours, which no area can see. So in a run
+that continues a version, missing it has a price: above what generation costs, and below shedding.
+Nobody pays that price. Solvers and the gap count it, and reports of cost leave it out.
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+from statistics import median
+from typing import NamedTuple, Protocol, runtime_checkable
+
+from tieline.common.solver_interface import Dispatch
+
+# A neighbour's peaking units are to run first, but it is to shed no load. In euros or dollars this
+# price lies between the two. For other money it is kept within these multiples of a typical price.
+_USUAL_PER_MWH, _IN_TYPICAL_PRICES = 900, (10, 50)
+_IN_DEAREST_COSTS = 4  # so that the area's own units run, despite starts and the store's losses
+_IN_SHEDDING_PRICES = 0.9
+# Many models write load shedding as a generator. It costs this much a MWh at least, and over so
+# many times as much as anything below it.
+_LEAST_SHEDDING_PER_MWH, _SHEDDING_STEP = 1000, 10
+
+
+def level_price(
+    costs: Iterable[float], typical: float | None, shedding: float = math.inf
+) -> float | None:
+    """The price of a missing MWh at the grid, or None if nothing tells the scale of money.
+
+    All are for a MWh: the generators' `costs`, the run's `typical` price, and that of `shedding`.
+    """
+    ordinary: list[float] = []
+    for cost in sorted(abs(cost) for cost in costs if cost):
+        below = max([typical or 0, *ordinary[-1:]])
+        if cost >= _LEAST_SHEDDING_PER_MWH and 0 < _SHEDDING_STEP * below < cost:
+            shedding = min(shedding, cost)
+        if cost < shedding:
+            ordinary.append(cost)
+    low, high = (times * (typical or median(ordinary or [0])) for times in _IN_TYPICAL_PRICES)
+    price = max(low, min(_USUAL_PER_MWH, high), _IN_DEAREST_COSTS * max(ordinary, default=0))
+    price = min(price or math.inf, _IN_SHEDDING_PRICES * shedding)
+    return price if 0 < price < math.inf else None
+
+
+class Miss(NamedTuple):
+    """How far a plan leaves a store from a level that may give way, and the price of all that."""
+
+    mwh: float
+    penalty: float
+
+
+@runtime_checkable
+class HasLevels(Protocol):
+    """What an own solver offers if its stores' levels can give way."""
+
+    def let_levels_give_way(self, typical_per_mwh: float | None) -> None:
+        """Called before anything is solved or checked. `cost` then includes the penalties."""
+        ...
+
+    def missed_levels(self, dispatch: Dispatch) -> Mapping[str, Miss]: ...

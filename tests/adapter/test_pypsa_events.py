@@ -1,0 +1,152 @@
+"""Outages, and levels that go out of reach, in a PyPSA network."""
+
+import json
+from unittest.mock import MagicMock
+
+from tieline.client.outages import Change, change_unit
+from tieline.v1.coordinator_pb2 import Schedule
+import numpy as np
+import pytest
+from tieline.area.validator import validate
+from tieline.client import unit_outages
+from tieline.client.errors import BadRequestError
+from tieline.study import InputError
+
+from tests.adapter.price_taker import by_built_in_solver, by_own_model, inputs
+
+pytest.importorskip("pypsa", reason="`make test` installs it")
+pytestmark = pytest.mark.xdist_group("pypsa")
+
+ROUTES = pytest.mark.parametrize("solve", [by_built_in_solver, by_own_model])
+COAL = {"bus": "x", "p_nom": 200, "p_min_pu": 0.3, "marginal_cost": 10, "committable": True}
+GAS = {"bus": "x", "p_nom": 500, "marginal_cost": [90] * 4 + [20] * 4}
+LAKE = {"bus": "x", "p_nom": 100, "max_hours": 4, "cyclic_state_of_charge": True}
+
+
+def network(generators=None, **more):
+    return {
+        "solver": "pypsa",
+        "tie_bus": {"t": "x"},
+        "buses": {"x": {}, "cells": {}},
+        "loads": {"town": {"bus": "x", "p_set": 200}},
+        "generators": {"gas": GAS} | (generators or {}),
+    } | more
+
+
+def out(file, name, since, until=None):
+    return file | {"recorded_outages": {name: {"from": since, "until": until}}}
+
+
+def mw(plan, name="g"):
+    return plan.series[f"generators/{name}/p"].round(3).tolist()
+
+
+@ROUTES
+@pytest.mark.parametrize("obstacle", [{"min_up_time": 10}, {"ramp_limit_shut_down": 0.25}], ids=str)
+def test_a_unit_that_cannot_stop_in_time_runs_until_its_outage(solve, obstacle):
+    file = network({"g": COAL | {"p_init": 200} | obstacle})
+    plan = solve(inputs(out(file, "g", 6), solve(inputs(file)), 2))
+    assert mw(plan) == [200] * 6 + [0] * 2
+
+
+def test_a_unit_trips_if_pypsas_ramps_let_it_stop_only_from_a_higher_output():
+    slow = {"marginal_cost": 91, "p_init": 60, "ramp_limit_up": 0.2, "ramp_limit_down": 0.2}
+    file = network({"g": COAL | slow | {"shut_down_cost": 1e5}})
+    plan = by_own_model(inputs(out(file, "g", 3), by_own_model(inputs(file)), 2))
+    assert mw(plan) == [60] * 3 + [0] * 5
+
+
+@ROUTES
+@pytest.mark.parametrize("first", [1, 2])
+def test_a_unit_without_a_minimum_is_off_and_keeps_its_minimum_down_time(solve, first):
+    file = network({"g": COAL | {"p_min_pu": 0, "min_down_time": 4}})
+    base = solve(inputs(file))
+    plan = solve(inputs(out(file, "g", 2, 3), base, first))
+    assert plan.series["generators/g/status"].tolist() == [1, 1, 0, 0, 0, 0, 1, 1]
+    assert "on during an outage" in str(validate(inputs(out(file, "g", 2, 3), base, first), base))
+
+
+@ROUTES
+@pytest.mark.parametrize("until", [None, 4])
+def test_a_unit_that_is_not_committable_returns_at_its_minimum(solve, until):
+    ramps = {"ramp_limit_up": 0.2, "ramp_limit_down": 0.2}
+    file = network({"g": COAL | ramps | {"committable": False, "p_min_pu": 0.5}})
+    tripped = solve(inputs(broken := out(file, "g", 2, until), solve(inputs(file)), 2))
+    plan = solve(inputs(broken if until else file, tripped, 4))
+    assert mw(plan) == [200, 200, 0, 0, 100, 140, 180, 200]
+
+
+def test_set_points_lapse_while_a_unit_returns():
+    slow = {"p_set": 200, "min_down_time": 2, "ramp_limit_start_up": 0.5, "ramp_limit_up": 0.3}
+    file = network({"g": COAL | slow | {"ramp_limit_shut_down": 0.5}})
+    assert mw(by_own_model(inputs(out(file, "g", 2, 3)))) == [200, 200, 0, 0, 100, 160, 200, 200]
+
+
+@ROUTES
+def test_a_budget_leaves_out_cyclic_storage(solve):
+    limit = {"type": "operational_limit", "carrier_attribute": "hydro", "sense": "<="}
+    file = network(
+        {"g": {"bus": "x", "p_nom": 50, "marginal_cost": 5, "carrier": "hydro"}},
+        storage_units={"lake": LAKE | {"carrier": "hydro"}},
+        global_constraints={"water": limit | {"constant": 250}},
+    )
+    plan = solve(inputs(file))
+    assert sum(mw(plan)) == sum(mw(solve(inputs(file, plan, 4)))) == pytest.approx(250)
+
+
+@ROUTES
+def test_a_cycle_gives_way_while_its_charger_is_out_and_keeps_its_aim(solve):
+    file = network(
+        stores={"battery": {"bus": "cells", "e_nom": 200, "e_cyclic": True}},
+        links={
+            "charger": {"bus0": "x", "bus1": "cells", "p_nom": 100},
+            "discharger": {"bus0": "cells", "bus1": "x", "p_nom": 100, "efficiency": 0.9},
+        },
+    )
+    plan = solve(given := inputs(out(file, "charger", 4), solve(inputs(file)), 4))
+    verdict = validate(given, plan)
+    assert verdict.missed["stores/battery"].mwh == pytest.approx(200)
+    assert verdict.paid_cost == pytest.approx(4 * 200 * 20)
+    assert solve(inputs(file, plan, 5)).series["stores/battery/e"][-1] == pytest.approx(200)
+
+
+@ROUTES
+@pytest.mark.parametrize(("name", "price"), [("x load shedding", 300), ("slack", 3000)])
+def test_no_load_is_shed_to_close_a_cycle(solve, name, price):
+    shedding = {"bus": "x", "p_nom": 1000, "marginal_cost": price}
+    small = {"bus": "x", "p_nom": 250, "marginal_cost": 100}
+    file = network({name: shedding, "small": small}, storage_units={"lake": LAKE})
+    plan = solve(inputs(out(file, "gas", 4), solve(inputs(file)), 4))
+    assert not any(mw(plan, name))
+    assert plan.series["storage_units/lake/state_of_charge"][-1] == pytest.approx(4 * 50)
+
+
+@ROUTES
+def test_a_recorded_outage_reaches_every_component_of_that_name(solve):
+    file = network(
+        {"site": {"bus": "x", "p_nom": 20}},
+        storage_units={"site": LAKE},
+        stores={"site": {"bus": "x", "e_nom": 50, "e_cyclic": True}},
+    )
+    series = solve(inputs(out(file, "site", 3))).series
+    powers = "generators/site/p", "storage_units/site/p_store", "stores/site/p"
+    assert not np.any([series[name][3:] for name in powers])
+
+
+def test_an_outage_of_a_shared_name_is_refused():
+    gateway = MagicMock()
+    gateway.schedule.return_value = Schedule(version=1, flows=[{"mw": [0] * 8}])
+    gateway.area.return_value.json = json.dumps(network(storage_units={"gas": LAKE})).encode()
+    with pytest.raises(BadRequestError, match="gas: is the name of 2 components"):
+        change_unit(gateway, "gas", Change(3), None)
+    gateway.load_area.assert_not_called()
+
+
+def test_a_network_is_refused_while_one_of_its_lines_is_out():
+    file = network(lines={"l": {"bus0": "x", "bus1": "cells", "x": 1, "s_nom": 9}})
+    with pytest.raises(BadRequestError, match=r"recorded_outages\.l: is a line"):
+        unit_outages.carried_over(out({}, "l", 0), file)
+    with pytest.raises(InputError, match=r"recorded_outages\.l: is a line"):
+        inputs(out(file, "l", 0))
+    over = out(file, "l", "2020-01-01T00:00Z", "2020-01-02T00:00Z")
+    assert mw(by_built_in_solver(inputs(over)), "gas") == [200] * 8

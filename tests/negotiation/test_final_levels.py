@@ -1,0 +1,62 @@
+"""A final level gives way before load is shed or a run is refused, and no sooner."""
+
+import json
+
+import pytest
+from tieline.reference.audit import audit
+from tieline.reference.prices import wrong_prices
+from tieline.study import load_study
+
+from bench.rehearsal import Setting, rehearse
+from tests.catalogue.handmade import unit_document
+from tests.cluster.rig import write_json
+
+PUMP = {"discharge_mw": 100, "charge_mw": 100, "capacity_mwh": 400, "initial_mwh": 400}
+TRIP = {"outages": {"large": {"from": 4}}}
+
+
+def area(demand, scale=1, **units):
+    thermal = {name: unit_document(0, mw, scale * price) for name, (mw, price) in units.items()}
+    return {"time_periods": 8, "demand": demand, "reserves": 0, "thermal_generators": thermal}
+
+
+@pytest.fixture
+def run(negotiator, tmp_path):
+    def one(a, b, base=None, first=0):
+        """Returns the run, its audit and the final level of a's store."""
+        ties = {"t": {"from": "b", "to": "a", "limit_mw": 200}}
+        write_json(tmp_path / "grid.json", {"periods": 8, "areas": ["a", "b"], "ties": ties})
+        write_json(tmp_path / "areas/a.json", a | {"storage": {"s": PUMP}})
+        write_json(tmp_path / "areas/b.json", b)
+        setting = Setting(negotiator, base=base, from_period=first, processor_limit_s=60)
+        done = rehearse(study := load_study(tmp_path), setting)
+        assert done.result, done.reason
+        checked = audit(study, done.result, first, base and base.result, also=wrong_prices)
+        assert checked.violations == ()
+        return (
+            done,
+            checked,
+            json.loads(done.result.plan_json["a"])["storage"]["s"]["level_mwh"][-1],
+        )
+
+    return one
+
+
+@pytest.mark.parametrize(
+    "shedding", [{}, {"shedding_price": 500}, {"shedding_price": 1e4}], ids=str
+)
+def test_after_a_trip_a_store_gets_what_is_spare_and_after_the_repair_the_rest(run, shedding):
+    a = area([450] * 4 + [100] * 4, large=(200, 20), small=(100, 90)) | shedding
+    b = area(100, g=(150, 30))
+    tripped, checked, level_mwh = run(a | TRIP, b, run(a, b)[0], 4)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
+    assert checked.cost == pytest.approx(4 * (100 * 90 + 150 * 30), rel=0.01)
+    assert run(a, b, tripped, 4)[2] == pytest.approx(400, abs=0.01)
+
+
+@pytest.mark.parametrize("scale", [1e-3, 1, 1e3])
+def test_an_area_without_costs_buys_dear_power_to_pump_but_has_no_neighbour_shed_load(run, scale):
+    a = area([300] * 4 + [0] * 4)
+    b = area(100, scale, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 3000 * scale}
+    _, checked, level_mwh = run(a, b | TRIP, run(a, b)[0], 4)
+    assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
