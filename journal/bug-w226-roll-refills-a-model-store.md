@@ -11,4 +11,5 @@ it.
 cycle's last level. A constant in the first row cannot be told from inflow. If it contradicts the published level, the run is
 refused and asks for a `start`. Constants for ramps and minimum times are not examined.
 
-**Test.** `tests/adapter/test_openings.py`.
+**Test.** `tests/adapter/test_openings.py`. The original script expected a refusal to exit with status 3. This one is bad input,
+which exits with 2, so a copy of it that accepts that was run.

@@ -46,7 +46,7 @@ def by_built_in_solver(given, prices=0):
     terms, problem = _terms(given, prices), engine._problem
     on = np.full((engine.decisions, problem.periods), FREE, np.int8)
     if on.size:
-        on = PlainRelaxation(problem).commit(terms, on, 60, gap=0).on.round().astype(np.int8)
+        on = np.array(PlainRelaxation(problem).commit(terms, on, 60, gap=0).on, np.int8)
     return _published(given, engine.solve(terms, on).plan())
 
 

@@ -3,14 +3,15 @@
 import json
 from unittest.mock import MagicMock
 
-from tieline.client.outages import Change, change_unit
-from tieline.v1.coordinator_pb2 import Schedule
 import numpy as np
 import pytest
 from tieline.area.validator import validate
 from tieline.client import unit_outages
 from tieline.client.errors import BadRequestError
+from tieline.client.outages import Change, change_unit
 from tieline.study import InputError
+from tieline.v1.border_pb2 import Flow
+from tieline.v1.coordinator_pb2 import Schedule
 
 from tests.adapter.price_taker import by_built_in_solver, by_own_model, inputs
 
@@ -76,6 +77,14 @@ def test_a_unit_that_is_not_committable_returns_at_its_minimum(solve, until):
     assert mw(plan) == [200, 200, 0, 0, 100, 140, 180, 200]
 
 
+@ROUTES
+@pytest.mark.parametrize(("since", "last_mw"), [(6, [120, 80, 40]), (4, [200] * 3)])
+def test_a_unit_that_is_not_committable_ramps_down_if_there_is_time(solve, since, last_mw):
+    file = network({"g": COAL | {"committable": False, "p_min_pu": 0, "ramp_limit_down": 0.2}})
+    plan = solve(inputs(out(file, "g", since), solve(inputs(file)), 1))
+    assert mw(plan)[since - 3 : since + 1] == [*last_mw, 0]
+
+
 def test_set_points_lapse_while_a_unit_returns():
     slow = {"p_set": 200, "min_down_time": 2, "ramp_limit_start_up": 0.5, "ramp_limit_up": 0.3}
     file = network({"g": COAL | slow | {"ramp_limit_shut_down": 0.5}})
@@ -135,7 +144,7 @@ def test_a_recorded_outage_reaches_every_component_of_that_name(solve):
 
 def test_an_outage_of_a_shared_name_is_refused():
     gateway = MagicMock()
-    gateway.schedule.return_value = Schedule(version=1, flows=[{"mw": [0] * 8}])
+    gateway.schedule.return_value = Schedule(version=1, flows=[Flow(mw=[0] * 8)])
     gateway.area.return_value.json = json.dumps(network(storage_units={"gas": LAKE})).encode()
     with pytest.raises(BadRequestError, match="gas: is the name of 2 components"):
         change_unit(gateway, "gas", Change(3), None)

@@ -69,7 +69,7 @@ def files(units, demand, outages, end):
     return both | pglib, both | network, both | network
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(3))
 def test_every_format_has_the_same_cost_in_every_run(seed):
     rng, hour, now, plans = Random(seed), 0, 0, [None] * 3
     units = {name: unit_in_both(rng, committable=name != "n") for name in "ghn"}

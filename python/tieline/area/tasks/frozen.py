@@ -170,7 +170,8 @@ def _periods_of_trips(area_json: bytes, brief: Brief) -> set[int]:
 
 
 def _if_checkable(inputs: AreaInputs, old: Plan) -> Iterator[_Candidate]:
-    if not inputs.own or verdict_on_old_plan(inputs, old):
+    """Nor does a plan serve again if it misses a final level, which a new one may reach."""
+    if (verdict := verdict_on_old_plan(inputs, old)) and not verdict.misses_a_level:
         yield inputs, old
 
 

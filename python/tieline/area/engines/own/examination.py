@@ -171,7 +171,7 @@ class Examination(ABC):
                 continue  # there is no past, or another check has found it wrong
             brief = deepcopy(self._inputs.brief)
             brief.from_period = start
-            later = replace(self._inputs, brief=brief, base=base)
+            later = replace(self._inputs, brief=brief, base=base, insists_on_levels=True)
             for fault in validate(later, base).violations:
                 yield f"From period {start} it rejects the rest of its own plan: {fault}. {advice}"
             plan = self._plan_at(asked, later)
