@@ -9,8 +9,8 @@ import (
 // Go says how deep a goroutine's stack is only in its trace, which leaves out all but a hundred frames.
 var thousandsOfFrames = regexp.MustCompile(`(?m)^\.\.\.\d{4,} frames elided\.\.\.$`)
 
-// mostTraceBytes is enough for the traces of over ten thousand goroutines.
-const mostTraceBytes = 64 << 20
+// traceBytes is several times the usual size of a goroutine's trace.
+const traceBytes = 8 << 10
 
 func ownGoroutine() string {
 	var heading [32]byte
@@ -23,16 +23,19 @@ func goroutineOf(trace []byte) string {
 	return string(name)
 }
 
-// traceBuffer is made when it is first needed, and then kept, since memory is short by then.
-type traceBuffer []byte
-
-// recursingGoroutines stops the whole process while it looks, so it is only for stacks that have run away.
-func (b *traceBuffer) recursingGoroutines() map[string]bool {
-	if *b == nil {
-		*b = make([]byte, mostTraceBytes)
+// traces stops the whole process while it looks, so it is only for memory that may have run away.
+func traces() [][]byte {
+	for size := runtime.NumGoroutine() * traceBytes; ; size *= 2 {
+		all := make([]byte, size)
+		if n := runtime.Stack(all, true); n < size {
+			return bytes.Split(all[:n], []byte("\n\n"))
+		}
 	}
-	traces, found := *b, map[string]bool{}
-	for trace := range bytes.SplitSeq(traces[:runtime.Stack(traces, true)], []byte("\n\n")) {
+}
+
+func recursingGoroutines() map[string]bool {
+	found := map[string]bool{}
+	for _, trace := range traces() {
 		if thousandsOfFrames.Match(trace) {
 			found[goroutineOf(trace)] = true
 		}

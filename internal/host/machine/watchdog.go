@@ -52,7 +52,6 @@ type watchdog struct {
 	mu       sync.Mutex
 	works    map[*work]struct{}
 	suspects []string
-	traces   traceBuffer
 }
 
 type work struct {
@@ -139,7 +138,7 @@ func (w *watchdog) glance(inUse func() memory) *Stuck {
 	if !deep {
 		return nil
 	}
-	recursing := w.traces.recursingGoroutines()
+	recursing := recursingGoroutines()
 	for _, each := range works {
 		if recursing[each.goroutine] {
 			return &Stuck{Subject: each.subject}

@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"tieline/internal/platform/config"
 	"tieline/internal/platform/identity"
@@ -137,4 +138,11 @@ func Reveal(made **Replica) Option {
 	return func(s *settings) {
 		*made = (*Replica)(unsafe.Add(unsafe.Pointer(s), -int(unsafe.Offsetof(Replica{}.settings))))
 	}
+}
+
+// WalkRecords goes down to the first record in a loop, where a look-up would recurse.
+func (r *Replica) WalkRecords() error {
+	tx := r.etcd.Load().server.Backend().ConcurrentReadTx()
+	defer tx.RUnlock()
+	return tx.UnsafeForEach(schema.Key, func(_, _ []byte) error { return nil })
 }

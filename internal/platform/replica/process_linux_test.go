@@ -135,6 +135,12 @@ func serve(file string) error {
 	handle("/flip/{key...}", func(_ context.Context, key string, part []byte) ([]byte, error) {
 		return nil, r.BetweenCommits(func() error { return disktest.Flip(node.DataDir, key, disktest.Part(part)) })
 	})
+	handle("/make-cycle/{key}", func(_ context.Context, child string, _ []byte) ([]byte, error) {
+		r.Commit()
+		index, _ := strconv.Atoi(child)
+		return nil, r.BetweenCommits(func() error { return disktest.MakeCycle(node.DataDir, index) })
+	})
+	handle("/walk", func(context.Context, string, []byte) ([]byte, error) { return nil, r.WalkRecords() })
 	handle("/stored/{key...}", func(_ context.Context, key string, _ []byte) (record []byte, err error) {
 		err = r.BetweenCommits(func() error {
 			records, err := disktest.Records(node.DataDir)

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -43,7 +44,7 @@ func (r *Replica) keepUp(ctx context.Context, e *etcd) {
 			r.probeDisk()
 		}
 		if tick%flushesPerUpkeep == 0 {
-			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e), r.liftAlarms(ctx, e), r.recordGrowth(ctx, e))
+			err = errors.Join(err, compact(ctx, e, earlier), r.defragment(e, flushed), r.liftAlarms(ctx, e), r.recordGrowth(ctx, e))
 			r.noteDamage(scrubber.Scrub(e.server.Backend(), flushed, scrubBytes))
 		}
 		pin.Extend(e.server)
@@ -70,7 +71,7 @@ func compact(ctx context.Context, e *etcd, revision int64) error {
 // defragment returns free pages to the file system. Meanwhile the member goes on
 // acknowledging entries but applies none, which a run would notice only on the
 // leader. So the leader just reuses its free pages, unless writes have stopped anyway.
-func (r *Replica) defragment(e *etcd) error {
+func (r *Replica) defragment(e *etcd, flushed int64) error {
 	database := e.server.Backend()
 	if database.Size() <= r.settings.slackBytes && !r.Usage().Filling() {
 		return nil
@@ -79,7 +80,11 @@ func (r *Replica) defragment(e *etcd) error {
 	size, used := database.Size(), database.SizeInUse()
 	wasteful := size-used > max(used, r.settings.slackBytes) && !e.leads()
 	curesAlarm := len(e.server.Alarms()) > 0 && !r.hasRoom(e, size) && r.hasRoom(e, used)
-	if !wasteful && !curesAlarm {
+	if !wasteful && !curesAlarm || r.Damage() != nil {
+		return nil
+	}
+	// etcd would go round a cycle of pages for ever, with the database locked.
+	if r.noteDamage(new(disk.Scrubber).Scrub(database, flushed, math.MaxInt)); r.Damage() != nil {
 		return nil
 	}
 	r.log.Info("defragmenting", "bytes", size, "bytes_in_use", used)

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"errors"
 
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -28,6 +29,9 @@ func (s *Scrubber) Scrub(database backend.Backend, flushed int64, budgetBytes in
 			return nil
 		}
 		for i := 0; i < len(records) && budgetBytes > 0; i++ {
+			if bytes.Compare(revisions[i], s.next) <= 0 {
+				return errors.New("its records are out of order")
+			}
 			if err := checkRecord(revisions[i], records[i]); err != nil {
 				return err
 			}
