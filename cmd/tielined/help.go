@@ -19,8 +19,9 @@ says so, and takes the latest state among the replicas that answer. It is not
 encrypted: a gateway's has the area's private data, and the coordinator's has
 the key that signs versions.
 
-FILE is always the newest, and may be a link but not a pipe or a device. The
-earlier ones are named by their times. If you use --keep, keep older backups
+FILE is always the newest, and may be a link but not a pipe or a device. If it
+exists, it must be a backup of the same group. The earlier ones are named by
+their times. --keep deletes only this group's. If you use it, keep older backups
 elsewhere, since one may have a plan that the archive has lost. The command
 fails if it would take the space that the store needs.`
 

@@ -81,12 +81,19 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 	if err != nil {
 		return err
 	}
+	own, err := replica.BackupsOf(command.Context(), node)
+	if err == nil {
+		err = own.CheckPlace(path)
+	}
+	if err != nil {
+		return err
+	}
 	var source rejoin.Report
 	generations := archive.Generations(path)
 	kept, _ := command.Flags().GetUint16(keep) // The flag exists.
 	bounded := command.Flags().Changed(keep)
 	if bounded { // This frees a disk that has filled before the flag was given.
-		if err := generations.Prune(int(kept)); err != nil {
+		if err := generations.Prune(int(kept), own.Has); err != nil {
 			return err
 		}
 	}
@@ -110,7 +117,10 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 		command.Println("The group has no leader, so this may lack its latest writes.")
 	}
 	if bounded {
-		return generations.Prune(int(kept))
+		if previous != "" && !own.Has(previous) {
+			command.Printf("The backup before it does not say whose it is, so it is kept as %s.\n", previous)
+		}
+		return generations.Prune(int(kept), own.Has)
 	}
 	if earlier, _ := generations.Earlier(); previous != "" {
 		command.Printf("The backup before it is now %s. Earlier backups kept: %d. To limit them, add --%s.\n", previous, len(earlier), keep)

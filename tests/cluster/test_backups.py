@@ -65,14 +65,16 @@ def test_a_backup_has_the_archived_versions_and_a_restore_keeps_the_documents(ri
 
 
 def test_a_backup_goes_through_a_link_and_replaces_nothing_but_a_file(tmp_path: Path) -> None:
-    (stored := tmp_path / "stored").write_text("last week's backup")
+    (stored := tmp_path / "stored").touch()
     (link := tmp_path / "link").symlink_to(stored)
     (dangling := tmp_path / "dangling").symlink_to(tmp_path / "unmounted/backup")
     os.mkfifo(pipe := tmp_path / "pipe")
     with Rig(tmp_path, 1, "--replicas", 1).running() as rig:
         replica = Cluster.open(rig.folder).replicas(None)[0]
         nodes.back_up(replica, link)
-        assert [file.read_text() for file in tmp_path.glob("stored.*")] == ["last week's backup"]
+        first = stored.read_bytes()
+        nodes.back_up(replica, link)
+        assert [file.read_bytes() for file in tmp_path.glob("stored.*")] == [first]
         tielined, before = program("tielined"), stored.read_bytes()
         subprocess.run([tielined, "backup", "--keep", "1", replica.config, link], check=True)
         assert [file.read_bytes() for file in tmp_path.glob("stored.*")] == [before]
@@ -82,7 +84,26 @@ def test_a_backup_goes_through_a_link_and_replaces_nothing_but_a_file(tmp_path: 
             assert done.returncode
             assert str(path) in done.stderr
     assert (link.is_symlink(), dangling.is_symlink(), pipe.is_fifo()) == (True, True, True)
-    assert stored.read_bytes() != b"last week's backup"
+    assert stored.read_bytes()
+
+
+def test_a_backup_destroys_nothing_but_the_groups_own_backups(rig: Rig, tmp_path: Path) -> None:
+    cluster = Cluster.open(rig.folder)
+    ours, theirs, key = (tmp_path / name for name in ("ours", "theirs", "ca.key"))
+    nodes.back_up(cluster.replicas(NORTH)[0], theirs)
+    key.write_text("a private key")
+    shutil.copy(key, tmp_path / "ours.20200101T000000.000Z")
+    shutil.copy(theirs, tmp_path / "ours.20200102T000000.000Z")
+    shutil.copy(theirs, tmp_path / "theirs.20200102T000000.000Z")
+    before = {file: file.read_bytes() for file in tmp_path.iterdir()}
+    command = [program("tielined"), "backup", "--keep", "0", cluster.replicas(BASIN)[0].config]
+    for path, reason in ((key, "not a backup"), (theirs, "a backup of another group")):
+        done = subprocess.run([*command, path], capture_output=True, text=True, check=False)
+        assert done.returncode
+        assert f"{path} will not be replaced: it is {reason}" in done.stderr
+    for _ in range(2):
+        subprocess.run([*command, ours], check=True)
+    assert {file: file.read_bytes() for file in tmp_path.iterdir() if file != ours} == before
 
 
 @pytest.mark.parametrize("was_archived", [True, False])
@@ -151,7 +172,8 @@ def test_a_system_without_versions_refuses_another_systems_backups(
         rig.commit()
     with Rig(tmp_path, 1, "--replicas", 1).running() as new:
         for area in (None, NORTH):
-            nodes.back_up(Cluster.open(rig.folder).replicas(area)[0], backup := tmp_path / "backup")
+            backup = tmp_path / f"{area}.backup"
+            nodes.back_up(Cluster.open(rig.folder).replicas(area)[0], backup)
             replica = Cluster.open(new.folder).replicas(area)[0]
             nodes.stop(replica)
             shutil.rmtree(replica.data_dir)

@@ -116,9 +116,10 @@ func (g Generations) Earlier() (paths []string, err error) {
 	return paths, err
 }
 
-// Prune deletes the earlier backups but for the newest `keep`.
-func (g Generations) Prune(keep int) error {
+// Prune deletes the earlier backups but for the newest `keep`. A file that is not `ours` neither counts nor goes, whatever its name.
+func (g Generations) Prune(keep int, ours func(path string) bool) error {
 	earlier, err := g.Earlier()
+	earlier = slices.DeleteFunc(earlier, func(path string) bool { return !ours(path) })
 	// Those that are dated in the future were written by a fast clock, before it was set right.
 	future, _ := slices.BinarySearch(earlier, string(g)+g.now().Add(time.Minute).UTC().Format(generationSuffix))
 	earlier = slices.Concat(earlier[future:], earlier[:future])

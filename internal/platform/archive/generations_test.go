@@ -20,6 +20,8 @@ func add(g Generations, dataDir, text string, failure error) error {
 	return err
 }
 
+func anyFile(string) bool { return true }
+
 // contents returns those of every file in the backups' folder, by name.
 func contents(g Generations) (texts []string) {
 	files, _ := os.ReadDir(filepath.Dir(string(g)))
@@ -84,14 +86,14 @@ func TestPruningTakesOnlyTheOldestOfItsOwnGenerations(t *testing.T) {
 	for _, text := range []string{"first", "second", "third"} {
 		err = errors.Join(err, add(g, "", text, nil))
 	}
-	expectContents(t, g, errors.Join(err, g.Prune(5), g.Prune(1)), "third", "second", "sum", "another")
+	expectContents(t, g, errors.Join(err, g.Prune(5, anyFile), g.Prune(1, anyFile)), "third", "second", "sum", "another")
 }
 
 func TestABackupFromAFastClockDoesNotOutliveLaterOnes(t *testing.T) {
 	g, nextMonth := Generations(filepath.Join(t.TempDir(), "backup")), time.Now().AddDate(0, 1, 0)
 	err := errors.Join(add(g, "", "first", nil), os.Chtimes(string(g), nextMonth, nextMonth))
 	for _, text := range []string{"second", "third"} {
-		err = errors.Join(err, add(g, "", text, nil), g.Prune(1))
+		err = errors.Join(err, add(g, "", text, nil), g.Prune(1, anyFile))
 	}
 	expectContents(t, g, err, "third", "second")
 }

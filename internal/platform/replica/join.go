@@ -73,9 +73,25 @@ func (r *Replica) tryToJoin(ctx context.Context, evidence *rejoin.Evidence) (*et
 		r.peers.complain(ctx, plan.Source, err)
 		return nil, r.wait(fmt.Errorf("copying from %s: %w", plan.Source, err))
 	}
+	if err := r.keepIfReplaced(evidence.Self, own, plan); err != nil {
+		return nil, r.wait(err)
+	}
 	r.log.Info("joining the group", "state_from", plan.Source,
 		"had_entry", own.Log.Last().Index, "has_entry", image.Log.Last().Index, "override", evidence.Override)
 	return r.installAndStart(ctx, plan.Source, image)
+}
+
+// keepIfReplaced keeps a state that is about to give way to another generation's, which may lack some of its writes.
+func (r *Replica) keepIfReplaced(self rejoin.Report, own disk.Image, plan rejoin.Plan) error {
+	if self.State == rejoin.Blank || self.Newborn() || self.Generation == plan.Generation {
+		return nil
+	}
+	folder := disk.BeforeRestore(own.Log)
+	if err := r.dir.Keep(folder); err != nil {
+		return fmt.Errorf("keeping a copy of the store that a restore replaces: %w", err)
+	}
+	r.log.Warn("a restore replaces this replica's store, which may have later writes, so a copy of it is kept", "folder", folder)
+	return nil
 }
 
 // mismatchAmong says who must upgrade, if members gave no report because they have another protocol.
@@ -124,10 +140,15 @@ func (r *Replica) inspectDisk() error {
 		return errors.Join(err, dir.Close())
 	}
 	stored, err := image.StoredIdentity()
+	var landmarks *rejoin.Landmarks
+	if err == nil {
+		landmarks, err = image.Landmarks()
+	}
 	if err != nil {
 		return errors.Join(err, dir.Close())
 	}
 	r.identity.Store(&stored)
+	r.landmarks.Store(landmarks)
 	r.dir, r.inspected, r.foreign = dir, time.Now(), checkOwnDisk(r.node, image, stored)
 	r.held.Store(&image)
 	return nil
@@ -178,6 +199,10 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	if err == nil {
 		err = r.dir.Prepare(image)
 	}
+	var landmarks *rejoin.Landmarks
+	if err == nil {
+		landmarks, err = image.Landmarks()
+	}
 	if errors.Is(err, disk.ErrUnusable) && source == r.node.Name {
 		r.fail(err) // as in inspectAgain
 	} else if err != nil {
@@ -195,6 +220,7 @@ func (r *Replica) installAndStart(ctx context.Context, source string, image disk
 	// gives no reports until etcd is running.
 	r.held.Store(nil)
 	r.identity.Store(nil)
+	r.landmarks.Store(landmarks)
 	r.beginMark(image.Log)
 	e, err := r.startEtcd(database.Size(), opened)
 	if err != nil {

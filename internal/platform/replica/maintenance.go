@@ -38,22 +38,9 @@ func Found(node *config.Node) error {
 // of `then` may read that state once it has been written and checked.
 func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(store.Store) error) (rejoin.Report, error) {
 	group := newPeers(node)
-	var source rejoin.Report
-	survey, failedCalls := group.survey(ctx, reportPath, group.all(), rejoin.Survey.HasLeader)
-	strangers, err := rejoin.Strangers(slices.Collect(maps.Values(survey)), len(node.Group()))
+	source, err := backupSource(ctx, node, group)
 	if err != nil {
 		return source, err
-	}
-	for _, name := range strangers {
-		delete(survey, name)
-	}
-	for _, report := range survey {
-		if source.State != rejoin.Leading && (report.State == rejoin.Leading || report.Last.Compare(source.Last) > 0) {
-			source = report
-		}
-	}
-	if source.Member == "" {
-		return source, errors.Join(errors.New("no member with a readable disk answers"), errors.Join(failedCalls...))
 	}
 	transfer, err := group.post(ctx, source.Member, transferPath)
 	if err != nil {
@@ -72,6 +59,27 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(st
 		return source, fmt.Errorf("copying from %s: %w", source.Member, err)
 	}
 	return source, afterwards
+}
+
+func backupSource(ctx context.Context, node *config.Node, group peers) (rejoin.Report, error) {
+	var source rejoin.Report
+	survey, failedCalls := group.survey(ctx, reportPath, group.all(), rejoin.Survey.HasLeader)
+	strangers, err := rejoin.Strangers(slices.Collect(maps.Values(survey)), len(node.Group()))
+	if err != nil {
+		return source, err
+	}
+	for _, name := range strangers {
+		delete(survey, name)
+	}
+	for _, report := range survey {
+		if source.State != rejoin.Leading && (report.State == rejoin.Leading || report.Last.Compare(source.Last) > 0) {
+			source = report
+		}
+	}
+	if source.Member == "" {
+		return source, errors.Join(errors.New("no member with a readable disk answers"), errors.Join(failedCalls...))
+	}
+	return source, rejoin.CheckRestored(source, slices.Collect(maps.Values(survey)), len(node.Group()))
 }
 
 // Restore writes a backup to the empty data directory of one member of a stopped

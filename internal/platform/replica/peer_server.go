@@ -171,7 +171,7 @@ func (r *Replica) report(state rejoin.State, log disk.Log) rejoin.Report {
 		Member: r.node.Name, Life: r.life, State: state, Generation: log.Generation, Term: log.Term, Last: log.Last(),
 	}
 	if state != rejoin.Blank && r.closed.Err() == nil { // A member that is stopping must not read its database any more.
-		report.Identity = log.Identity(r.storedIdentity())
+		report.Identity, report.Landmarks = log.Identity(r.storedIdentity()), r.landmarks.Load()
 	}
 	return report
 }

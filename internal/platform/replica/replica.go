@@ -7,7 +7,7 @@
 // A replica that reads a damaged record stops answering, restarts within its process, and copies its group's state.
 // Damage that the background scan finds is less urgent: the replica reports it, hands over, and repairs itself once the
 // group has a majority without it. Damage does not spread, because a replica rewrites and inspects each database that
-// it takes over, and its own at every start. Damage to the database's structure can still end the process.
+// it takes over, and its own at every start.
 //
 // # A disk that hangs
 //
@@ -66,7 +66,8 @@ type Replica struct {
 	witness      witness
 	marker       marker
 	identity     atomic.Pointer[[]byte] // see storedIdentity
-	foreign      error                  // what checkOwnDisk said, which is set before held
+	landmarks    atomic.Pointer[rejoin.Landmarks]
+	foreign      error // what checkOwnDisk said, which is set before held
 	usage        atomic.Pointer[store.Usage]
 	damage       atomic.Pointer[error]
 	suspected    atomic.Bool  // another member has had trouble with a copy of the database
@@ -149,6 +150,7 @@ func (r *Replica) run(ctx context.Context) {
 	background.Go(func() { r.keepTrust(ctx) })
 	background.Go(func() { r.keepPlacement(ctx) })
 	background.Go(func() { r.watchForHangs(ctx) })
+	background.Go(func() { r.outrunCycles(ctx) })
 	e := r.join(ctx)
 	if e == nil {
 		return

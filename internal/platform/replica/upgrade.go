@@ -18,7 +18,7 @@ func (r *Replica) keepIfOld(dir *disk.Dir, image disk.Image) error {
 	if err := image.View(func(s store.Store) error { return migration.Check(context.Background(), s, r.node) }); err != nil {
 		return err
 	}
-	if err := dir.KeepBeforeUpgrade(); err != nil {
+	if err := dir.Keep(disk.BeforeUpgrade); err != nil {
 		return fmt.Errorf("keeping a copy of the store from before the upgrade: %w", err)
 	}
 	r.log.Info("this store has an earlier format, so a copy of it is kept", "folder", disk.BeforeUpgrade)

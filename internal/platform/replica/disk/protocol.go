@@ -1,15 +1,11 @@
 package disk
 
 import (
-	"cmp"
 	"errors"
-	"io/fs"
-	"os"
 	"strconv"
 
 	bolt "go.etcd.io/bbolt"
 
-	"tieline/internal/platform/durable"
 	"tieline/internal/platform/release"
 )
 
@@ -19,9 +15,6 @@ var ownBucket, protocolKey = []byte("tieline"), []byte("protocol")
 
 // unnamedFormat is that of a database without the record.
 const unnamedFormat = 1
-
-// BeforeUpgrade is the folder, in a data directory, that keeps the member's last state of an earlier format.
-const BeforeUpgrade = "before-upgrade"
 
 // ErrOtherRelease means that a state may be sound, but is not for this build. Unlike a damaged one, it must be kept.
 var ErrOtherRelease = errors.New("this release cannot open the store")
@@ -74,26 +67,4 @@ func (i Image) IsOld() (old bool, err error) {
 		return err
 	})
 	return old, err
-}
-
-// KeepBeforeUpgrade makes BeforeUpgrade a copy of the member's state. Hard links will do, and need no room,
-// because this build changes only files that it has written itself: see rebuild.
-func (d *Dir) KeepBeforeUpgrade() error {
-	if err := os.RemoveAll(d.path(BeforeUpgrade)); err != nil { // It is partial, or the upgrade was undone.
-		return err
-	}
-	folders := []string{d.path()}
-	err := fs.WalkDir(os.DirFS(d.path(live)), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		} else if !entry.IsDir() {
-			return os.Link(d.path(live, name), d.path(BeforeUpgrade, name))
-		}
-		folders = append(folders, d.path(BeforeUpgrade, name))
-		return os.Mkdir(d.path(BeforeUpgrade, name), 0o700)
-	})
-	for _, folder := range folders {
-		err = cmp.Or(err, durable.SyncFolder(folder))
-	}
-	return err
 }

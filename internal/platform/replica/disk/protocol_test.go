@@ -48,7 +48,7 @@ func TestAnOldStoreIsKeptAsItWasAndItsReplacementHasTodaysFormat(t *testing.T) {
 	}
 	must(t, os.MkdirAll(d.path(BeforeUpgrade, "left-by-a-crash"), 0o700))
 
-	must(t, d.KeepBeforeUpgrade())
+	must(t, d.Keep(BeforeUpgrade))
 	must(t, d.Install(image))
 
 	if old, err := image.IsOld(); err != nil || old {

@@ -32,18 +32,24 @@ func Send(w io.Writer, log Log, database io.WriterTo) error {
 	return stream.Close()
 }
 
+// openTransfer returns a transfer's log, and a reader of its database.
+func openTransfer(r io.Reader) (log Log, database *bufio.Reader, err error) {
+	stream, err := gzip.NewReader(r)
+	if err != nil {
+		return Log{}, nil, err
+	}
+	database = bufio.NewReader(stream) // shared, or the decoder would buffer some of the database
+	err = gob.NewDecoder(database).Decode(&log)
+	return log, database, err
+}
+
 // readTransfer returns a transfer's log, and copies its database.
 func readTransfer(r io.Reader, database io.Writer) (Log, error) {
-	stream, err := gzip.NewReader(r)
+	log, rest, err := openTransfer(r)
 	if err != nil {
 		return Log{}, err
 	}
-	var log Log
-	buffered := bufio.NewReader(stream) // shared, or the decoder would buffer some of the database
-	if err := gob.NewDecoder(buffered).Decode(&log); err != nil {
-		return Log{}, err
-	}
-	_, err = io.Copy(database, buffered)
+	_, err = io.Copy(database, rest)
 	return log, err
 }
 

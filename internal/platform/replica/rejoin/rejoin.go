@@ -54,6 +54,8 @@ type Report struct {
 	State  State
 	// Identity is that of the group to which its disk belongs: see Unnamed.
 	Identity string `json:",omitempty"`
+	// Landmarks are those of the state that it has or that it joined with, if that had no identity.
+	Landmarks *Landmarks `json:",omitempty"`
 	// Generation is the term in which the group was founded or last restored.
 	// Terms leap at a restore, so a later generation has the later log.
 	Generation uint64
@@ -141,6 +143,9 @@ func Decide(e Evidence) (Plan, error) {
 	if err := checkSurvivors(best, heard, len(silent), minority); err != nil {
 		return Plan{}, err
 	}
+	if err := CheckRestored(best, heard, len(e.Others)+1); err != nil {
+		return Plan{}, err
+	}
 
 	// One survey is not an instant. A leader could commit with this member's old
 	// acknowledgement after the first reply, and lose its disk before the last.
@@ -167,7 +172,7 @@ func checkSurvivors(best Report, heard []Report, silent, minority int) error {
 		}
 		lost = append(lost, report.Member)
 	}
-	if len(lost)+silent > minority && !best.newborn() {
+	if len(lost)+silent > minority && !best.Newborn() {
 		return fmt.Errorf("with the disk of %s lost, too few remain to hold every write: restore a backup",
 			strings.Join(lost, " and "))
 	}
