@@ -30,8 +30,8 @@ fails if it would take the space that the store needs.`
 It refuses a backup of another party or another founding, and one that
 contradicts the archive. If a message asks for one of the options, restore the
 same backup again with it. Before --give-up, restore any gateway whose backup
-has the missing flows. Before --believe, compare the version with what was
-published.`
+has the missing flows. Before --believe or --ahead, compare the version with
+what was published.`
 
 	overrideHelp = `Let waiting replicas continue without members that are permanently lost.
 

@@ -96,7 +96,8 @@ def test_a_backup_destroys_nothing_but_the_groups_own_backups(rig: Rig, tmp_path
     shutil.copy(theirs, tmp_path / "ours.20200102T000000.000Z")
     shutil.copy(theirs, tmp_path / "theirs.20200102T000000.000Z")
     before = {file: file.read_bytes() for file in tmp_path.iterdir()}
-    command = [program("tielined"), "backup", "--keep", "0", cluster.replicas(BASIN)[0].config]
+    config = cluster.replicas(BASIN)[0].config
+    command = [str(program("tielined")), "backup", "--keep", "0", str(config)]
     for path, reason in ((key, "not a backup"), (theirs, "a backup of another group")):
         done = subprocess.run([*command, path], capture_output=True, text=True, check=False)
         assert done.returncode

@@ -13,6 +13,7 @@ from tieline.operations.cluster import Cluster, processes
 from tieline.operations.programs import program
 from tieline.v1.coordinator_pb2 import Run
 
+from tests.cluster.rig import tieline
 from tests.privacy import nodes
 from tests.waiting import PATIENCE_S, eventually
 
@@ -88,3 +89,4 @@ def test_only_a_person_gives_up_a_version_whose_tie_has_two_new_stores(cluster):
     for party in (None, *ENDS):
         with group_client(party, cluster.endpoint(party)) as group:
             assert next(following.versions(group, 1, PATIENCE_S)).version == 4
+    assert tieline("diff", "--json", "--dir", cluster.folder).json()["from"]["version"] == 1

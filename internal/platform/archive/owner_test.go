@@ -152,3 +152,16 @@ func TestLeadersThatTakeTurnsDoNotMakeTheirOwnDisksPassForASharedFolder(t *testi
 		}
 	}
 }
+
+func TestAVersionThatWasArchivedUnreadDoesNotStopTheArchiving(t *testing.T) {
+	folder := Folder(t.TempDir())
+	first, unread := gateway(t, "ours", "north", folder), store.Record("version/000000000002", &pb.Version{Number: 2, Unread: true})
+	first.Store.(storetest.Memory)[unread.Key] = unread
+	archiveTwo(t, first, byService)
+	if err := moveAll(t, gateway(t, "ours", "north", folder), 1); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := folder.Get("version/000000000004"); err != nil {
+		t.Error(err)
+	}
+}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	acceptanceKey = "acceptance"
+	acceptanceKey = publish.AcceptanceKey
 	editsKey      = acceptanceKey + "-edits"
 )
 

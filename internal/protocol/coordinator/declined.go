@@ -4,11 +4,13 @@ import (
 	"fmt"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
 )
 
 // declineReason says why an area will not answer a run, and what can be done about it.
 func declineReason(area string, brief *pb.Brief, decline *pb.Decline) string {
 	const load = "its operator must run `tieline load` on the public files of this run"
+	const afterRestore = ". A restore sets that cap to 0"
 	tie := "a tie"
 	if int(decline.Tie) < len(brief.Ties) {
 		tie = "tie " + brief.Ties[decline.Tie].Name
@@ -31,12 +33,14 @@ func declineReason(area string, brief *pb.Brief, decline *pb.Decline) string {
 		return fmt.Sprintf("areas/%s.json: share_market_flows: must be true, because %s has a reactance", area, tie)
 	case pb.Decline_CAUSE_STORE_FULL:
 		return "the store of " + area + " is full: its operator must raise store.quota_mib, or archive more versions"
+	case pb.Decline_CAUSE_NO_PAST:
+		return area + " " + publish.HasNoPast
 	case pb.Decline_CAUSE_NO_PATCH:
 		return area + " has no patch for the run's scenario: its operator must load one with `tieline revise --scenario`"
 	case pb.Decline_CAUSE_OPERATORS_CAP:
-		return area + " answers no more of other operators' what-ifs for now: try later, or ask a dispatcher to submit it"
+		return area + " answers no more of other operators' what-ifs for now: try later, or ask a dispatcher to submit it" + afterRestore
 	case pb.Decline_CAUSE_WHAT_IF_CAP:
-		return area + " answers no more what-ifs for now: try later, or ask its operator to raise its cap with `tieline what-ifs`"
+		return area + " answers no more what-ifs for now: try later, or ask its operator to raise its cap with `tieline what-ifs`" + afterRestore
 	}
 	return area + " declined an order that it found malformed: its operator can see why with `tieline answered`"
 }

@@ -46,6 +46,7 @@ func nextGrid(grid *pb.Grid, latest publish.Base, now time.Time) *pb.Grid {
 		clear(tie.ReverseLimitMw[:from])
 	}
 	if grid = withOutages(grid, from, latest); kept > 0 && kept < h.Periods {
+		grid.KeptVersion = latest.Version.GetNumber()
 		for _, tie := range grid.Ties {
 			if onlyKept(tie, latest) {
 				grid.KeptTies = append(grid.KeptTies, tie.Name)
@@ -57,7 +58,7 @@ func nextGrid(grid *pb.Grid, latest publish.Base, now time.Time) *pb.Grid {
 
 // QuestionOn returns an area's part of the next grid.
 func QuestionOn(grid *pb.Grid, area string) *pb.GridQuestion {
-	question := &pb.GridQuestion{Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Ties: publish.TiesOf(area, grid)}
+	question := &pb.GridQuestion{Periods: grid.Periods, PeriodMinutes: grid.PeriodMinutes, Ties: publish.TiesOf(area, grid), KeptVersion: grid.KeptVersion}
 	for i, tie := range question.Ties {
 		if slices.Contains(grid.KeptTies, tie.Name) {
 			question.KeptTies = append(question.KeptTies, uint32(i))

@@ -22,7 +22,7 @@ import (
 // An area's operator may submit what-ifs. Each shows it a point on its neighbours' supply curves, so it has only as many as
 // a dispatcher has granted. See journal/operators-what-ifs.md.
 const (
-	quotaPrefix     = "quota/"
+	quotaPrefix     = publish.QuotaPrefix
 	quotaUsedPrefix = "quota-used/"
 
 	// longestOperatorsDeadline bounds how long one of them can hold a place among the running what-ifs.

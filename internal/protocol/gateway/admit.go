@@ -76,18 +76,18 @@ func (l *Leader) declineTask(r *run, b *branch, objection *acceptance.Objection)
 }
 
 // VerdictOn answers the coordinator's question. The objection's text stays in the area.
-func VerdictOn(ctx context.Context, s store.Store, area string, question *pb.GridQuestion) (*pb.GridVerdict, error) {
-	grid := &pb.Grid{Periods: question.Periods, PeriodMinutes: question.PeriodMinutes, Areas: []string{area}, Ties: question.Ties}
+func VerdictOn(ctx context.Context, area publish.Area, question *pb.GridQuestion) (*pb.GridVerdict, error) {
+	grid := &pb.Grid{Periods: question.Periods, PeriodMinutes: question.PeriodMinutes, Areas: []string{area.Name}, Ties: question.Ties, KeptVersion: question.KeptVersion}
 	for _, i := range question.KeptTies {
 		if int(i) < len(grid.Ties) {
 			grid.KeptTies = append(grid.KeptTies, grid.Ties[i].Name)
 		}
 	}
-	accepted, err := acceptance.Read(ctx, s)
+	accepted, err := acceptance.Read(ctx, area.Store)
 	if err != nil {
 		return nil, err
 	}
-	objection, err := ObjectionTo(ctx, s, area, grid, accepted)
+	objection, err := ObjectionTo(ctx, area, grid, accepted)
 	if errors.As(err, &machine.InputError{}) {
 		return &pb.GridVerdict{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_MALFORMED}}, nil
 	} else if objection == nil {
@@ -97,13 +97,23 @@ func VerdictOn(ctx context.Context, s store.Store, area string, question *pb.Gri
 }
 
 // ObjectionTo says why the area would decline a run on a grid without a scenario, or returns nil.
-func ObjectionTo(ctx context.Context, s store.Store, area string, grid *pb.Grid, accepted *pb.Acceptance) (*acceptance.Objection, error) {
+func ObjectionTo(ctx context.Context, area publish.Area, grid *pb.Grid, accepted *pb.Acceptance) (*acceptance.Objection, error) {
 	var given consent
 	var err error
-	if hasReactance := func(tie *pb.Tie) bool { return tie.Reactance != nil }; slices.ContainsFunc(publish.TiesOf(area, grid), hasReactance) {
-		if given, err = (consent{marketFlows: true}).stillGiven(ctx, s, ""); err != nil {
+	if hasReactance := func(tie *pb.Tie) bool { return tie.Reactance != nil }; slices.ContainsFunc(publish.TiesOf(area.Name, grid), hasReactance) {
+		if given, err = (consent{marketFlows: true}).stillGiven(ctx, area.Store, ""); err != nil {
 			return nil, err
 		}
 	}
-	return acceptance.CheckGrid(grid, area, accepted, given.marketFlows)
+	objection, err := acceptance.CheckGrid(grid, area.Name, accepted, given.marketFlows)
+	if err != nil || objection != nil || grid.KeptVersion == 0 {
+		return objection, err
+	}
+	if installed, err := area.Installed(ctx); err != nil || installed < grid.KeptVersion { // It has yet to hear of it.
+		return nil, err
+	}
+	if _, _, err = area.Plan(ctx, grid.KeptVersion); errors.Is(err, publish.ErrNotFound) {
+		return &acceptance.Objection{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_NO_PAST}, Text: "it " + publish.HasNoPast}, nil
+	}
+	return nil, err
 }

@@ -157,9 +157,13 @@ func (l *Leader) join(r *run, b *branch) {
 			l.respond(b, instruction, &pb.Report{Body: &pb.Report_Decline{Decline: &pb.Decline{Cause: cause}}})
 		}
 	}
+	// Even a what-if would use consents that may have been withdrawn since a backup. It is spared the read once that is settled.
+	confirmed := brief.GetWhatIf() && l.confirmation.given
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
-		if unconfirmed, err := l.cannotPublish(ctx, brief); err != nil || unconfirmed {
-			return decline(pb.Decline_CAUSE_FILES_UNCONFIRMED), err
+		if !confirmed {
+			if unconfirmed, err := publish.FilesUnconfirmed(ctx, l.Area.Store); err != nil || unconfirmed {
+				return decline(pb.Decline_CAUSE_FILES_UNCONFIRMED), err
+			}
 		}
 		results, err := joinRun(ctx, l.Area.Store, instruction.GetOrder())
 		if errors.Is(err, store.ErrFull) {

@@ -149,8 +149,8 @@ func (a Archive) existing(version *pb.Version, gone extent) (File, error) {
 	if err == nil {
 		err = proto.Unmarshal(file.Value, &other)
 	}
-	// A void version gives way to the original, on a shelf that has the group's earlier ones. So does an unread one.
-	if err == nil && !sameVersion(&other, version) && !version.Unread && !(version.Void && gone.versions > 0) {
+	// A void version gives way to the original, on a shelf that has the group's earlier ones. An unread one contradicts none.
+	if err == nil && !sameVersion(&other, version) && !version.Unread && !other.Unread && !(version.Void && gone.versions > 0) {
 		err = fmt.Errorf("it already has another version %d", version.Number)
 	}
 	return file, err

@@ -102,15 +102,18 @@ func (r *recovery) checkVersions(ctx context.Context, base Base, ours bool) erro
 			return fmt.Errorf("%w: it has version %d, and %s only %d", errOtherHistory, latest, area, has)
 		}
 	}
-	if !disowned {
-		return nil
-	}
 	unheard, err := r.Unheard(ctx) // A version that an area had acknowledged has committed, whatever they say now.
 	if err != nil {
 		return err
 	}
+	if !disowned {
+		return r.checkLatestWitnessed(base, unheard)
+	}
 	if unheard == latest && ours || sharesPrevious && (unheard == latest || base.Version.Certificate == nil) {
 		return cmp.Or(r.withdraw(ctx, base), errAskAgain)
+	}
+	if r.areas.neverSaw(base) {
+		return r.unlessVouchedFor(base, "The backup")
 	}
 	return fmt.Errorf("%w: no area has its version %d", errOtherHistory, latest)
 }

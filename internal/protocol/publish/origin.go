@@ -22,12 +22,16 @@ import (
 // recoveredKeyPrefix is keyPrefix for the keys of which a restore has recovered only the digest.
 const recoveredKeyPrefix = "recovered-key/"
 
-const lostInRestore = "it was lost when the coordinator was restored from a backup"
+const (
+	lostInRestore    = "it was lost when the coordinator was restored from a backup"
+	rebuiltInRestore = "this run was rebuilt after a restore of the coordinator, so its rounds, some of its options and any shadow prices are not known"
+)
 
 func originOf(run *pb.Run) *pb.Origin {
 	origin := keyed(run.Request.GetKey())
 	origin.FromPeriod, origin.DecidedUnixMs = run.Request.GetFromPeriod(), run.Decided.AsTime().UnixMilli()
 	origin.SubmittedUnixMs, origin.DeadlineUnixMs = run.Submitted.AsTime().UnixMilli(), run.Deadline.AsTime().UnixMilli()
+	origin.AllowHold = run.Request.GetAllowHold()
 	if run.Slot != nil {
 		origin.SlotUnixMs, origin.DayAheadSlot = run.Slot.Opens.AsTime().UnixMilli(), run.Slot.Kind == pb.Slot_KIND_DAY_AHEAD
 	}
@@ -57,13 +61,19 @@ func hasValidTimes(origin *pb.Origin) bool {
 func standIn(version *pb.Version) *pb.Run {
 	run, origin := &pb.Run{Version: version.Number, Held: version.Key.GetHeld(), Absent: version.Key.GetAbsent()}, version.Origin
 	run.GapBound, run.NoGapBound = math.Inf(1), lostInRestore
+	if origin == nil && version.Key.GetBackToVersion() == 0 {
+		return run
+	}
+	run.Request = &pb.SubmitRunRequest{
+		FromPeriod: origin.GetFromPeriod(), Scenario: version.Certificate.GetScenario(),
+		BackToVersion: version.Key.GetBackToVersion(), AllowHold: origin.GetAllowHold() || len(run.Held)+len(run.Absent) > 0,
+	}
 	if origin == nil {
 		return run
 	}
-	run.Request = &pb.SubmitRunRequest{FromPeriod: origin.FromPeriod, Scenario: version.Certificate.GetScenario()}
 	run.Submitted, run.Deadline, run.Decided = fromUnixMS(origin.SubmittedUnixMs), fromUnixMS(origin.DeadlineUnixMs), fromUnixMS(origin.DecidedUnixMs)
 	if origin.SlotUnixMs != 0 {
-		run.Slot = &pb.Slot{Kind: pb.Slot_KIND_INTRADAY, Opens: fromUnixMS(origin.SlotUnixMs), Closes: run.Deadline}
+		run.Slot = &pb.Slot{Kind: pb.Slot_KIND_INTRADAY, Opens: fromUnixMS(origin.SlotUnixMs), Closes: run.Deadline, Run: version.Key.GetRun()}
 		if origin.DayAheadSlot {
 			run.Slot.Kind = pb.Slot_KIND_DAY_AHEAD
 		}
@@ -81,8 +91,9 @@ func rebuiltRun(base Base) []store.Entry {
 	run.Id, run.Outcome, run.LatestVersion = version.Key.Run, pb.Run_OUTCOME_COMMITTED, version.Number
 	run.Flows, run.Start, run.PeriodMinutes = WithoutTails(version.Flows), base.Basis.Grid.Start, base.Basis.Grid.PeriodMinutes
 	run.Progress = &pb.Progress{Stage: pb.Progress_STAGE_PUBLISH}
-	run.Warnings = []string{"this run was rebuilt after a restore of the coordinator, so its options and rounds are not known"}
+	run.Warnings = []string{rebuiltInRestore}
 	entries := []store.Entry{store.Record(runPrefix+run.Id, &records.Run{Run: run, Key: version.Key})}
+	entries = append(entries, slotOutcome(run)...)
 	if version.Origin.KeyDigestHigh|version.Origin.KeyDigestLow != 0 {
 		entries = append(entries, store.Entry{Key: recoveredKey(version.Origin), Value: []byte(run.Id)})
 	}

@@ -42,8 +42,7 @@ func (a Area) reconcile(ctx context.Context, s position) error {
 	change.If = append(change.If, store.CounterAt(installedKey, decisions.LatestVersion))
 	change.Put = append(change.Put, store.Entry{Key: founderInDoubtKey})
 	change.Delete = append(change.Delete, store.Key(standingPlanKey)) // It may have been revoked since the backup.
-	_, err = a.Store.Write(ctx, change)
-	return err
+	return writeRefusingWhatIfs(ctx, a.Store, change)
 }
 
 // blank is a prepared plan with no content. It stops the area from answering alone.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -94,8 +95,7 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	if change.Delete = append(change.Delete, store.Key(latestVotesKey)); latest > 0 {
 		change.Put = append(change.Put, store.Counter(allRevokedKey, latest))
 	}
-	_, err = r.Store.Write(ctx, change)
-	return err
+	return writeWithdrawingQuotas(ctx, r.Store, change)
 }
 
 // next appends the version with a number and returns it, or returns none if nobody knows of one. The archive can know
@@ -115,6 +115,9 @@ func (r *recovery) next(ctx context.Context, number uint64, known Base) (Base, e
 
 // appendRebuilt also gives the version's run its outcome, or a record if the backup is older than the run.
 func (r *recovery) appendRebuilt(ctx context.Context, base, known Base) error {
+	if err := r.checkWitnessed(base, "The backup of a gateway"); err != nil {
+		return err
+	}
 	version := base.Version
 	open, err := r.Resume(ctx, version.Key.GetRun())
 	if err != nil {
@@ -136,6 +139,7 @@ func (r *recovery) appendRebuilt(ctx context.Context, base, known Base) error {
 	run := open[0].Run
 	run.Decided, run.Flows, run.GapBound = timestamppb.New(read.Latest), WithoutTails(version.Flows), math.Inf(1)
 	run.Held, run.Absent, run.NoGapBound = version.Key.Held, version.Key.Absent, lostInRestore
+	run.Warnings = append(run.Warnings, rebuiltInRestore)
 	if version.Origin != nil {
 		run.Decided = fromUnixMS(version.Origin.DecidedUnixMs)
 	}
@@ -153,6 +157,9 @@ func appending(bases ...Base) store.Change {
 	for _, base := range bases {
 		number := base.Version.Number
 		change.Put = append(change.Put, store.Record(versionKey(number), base.Version), store.Record(basisKey(number), base.Basis))
+	}
+	if slices.ContainsFunc(bases, func(base Base) bool { return len(base.Basis.GetShadowPrices()) > 0 }) {
+		change.Put = append(change.Put, store.Entry{Key: shadowPricedKey})
 	}
 	return change
 }

@@ -47,6 +47,16 @@ func (s *sources) readInputs(ctx context.Context, from store.Store) error {
 	return store.Read(ctx, from, store.One(InputsKey(s.brief), &s.inputs))
 }
 
+// readFor is readInputs for a version that is being installed. A repeat has those of the version that it repeats.
+func (s *sources) readFor(ctx context.Context, from store.Store, version *pb.Version) error {
+	if version.Repeats == 0 {
+		return s.readInputs(ctx, from)
+	}
+	err := store.Read(ctx, from, store.One(sourcesKey(version.Repeats), &s.inputs))
+	s.brief = s.inputs.GetBrief()
+	return err
+}
+
 // mostSourcesBytes leaves room for the plan in the one write that installs both, which must not fail.
 const mostSourcesBytes = store.MaxChangeBytes * 3 / 8
 

@@ -47,6 +47,9 @@ func (r *recovery) fromArchive(ctx context.Context, number uint64, known Base) (
 		!sharesHistory(read, known.Version) || !r.allows(base, known) {
 		return Base{}, err
 	}
+	if err := r.checkWitnessed(base, "That part of the archive"); err != nil {
+		return Base{}, err
+	}
 	change := appending(base)
 	change.Put = append(change.Put, abandoning(known.Version, base.Version)...)
 	var record records.Run

@@ -6,9 +6,9 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
-	"tieline/internal/host/store"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/gateway"
+	"tieline/internal/protocol/publish"
 )
 
 func (s *Service) GetAcceptance(ctx context.Context, request *pb.GetAcceptanceRequest) (*pb.GetAcceptanceResponse, error) {
@@ -16,7 +16,7 @@ func (s *Service) GetAcceptance(ctx context.Context, request *pb.GetAcceptanceRe
 	response := &pb.GetAcceptanceResponse{Acceptance: accepted}
 	if err == nil && slices.Contains(request.Grid.GetAreas(), s.node.Area) {
 		var objection *acceptance.Objection
-		if objection, err = gateway.ObjectionTo(ctx, s.area.Store, s.node.Area, request.Grid, accepted); objection != nil {
+		if objection, err = gateway.ObjectionTo(ctx, s.area, request.Grid, accepted); objection != nil {
 			response.Objection = objection.Text
 		}
 	}
@@ -32,7 +32,7 @@ func (s *Service) ListAnswered(ctx context.Context, request *pb.ListAnsweredRequ
 const mostQuestions = 8
 
 // questioned returns a receiver that answers the questions about the grid, and passes on every other instruction.
-func questioned(ctx context.Context, s store.Store, area string, send func(*pb.Report), receive func(*pb.Instruction)) func(*pb.Instruction) {
+func questioned(ctx context.Context, area publish.Area, send func(*pb.Report), receive func(*pb.Instruction)) func(*pb.Instruction) {
 	answering := make(chan struct{}, mostQuestions)
 	return func(instruction *pb.Instruction) {
 		if instruction.GetGridQuestion() == nil {
@@ -48,7 +48,7 @@ func questioned(ctx context.Context, s store.Store, area string, send func(*pb.R
 			defer func() { <-answering }()
 			ctx, cancel := context.WithTimeout(ctx, machine.EffectTimeout)
 			defer cancel()
-			if verdict, err := gateway.VerdictOn(ctx, s, area, instruction.GetGridQuestion()); err == nil {
+			if verdict, err := gateway.VerdictOn(ctx, area, instruction.GetGridQuestion()); err == nil {
 				send(&pb.Report{Epoch: instruction.Epoch, Sequence: instruction.Sequence, Body: &pb.Report_GridVerdict{GridVerdict: verdict}})
 			}
 		}()

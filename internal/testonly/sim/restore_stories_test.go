@@ -210,7 +210,9 @@ func TestARestoredGroupPublishesNothingUntilItsFilesAreConfirmed(t *testing.T) {
 				t.Errorf("a slot ended as %v", last)
 			}
 			s.wantRefused(s.submit(dayAhead(time.Minute)), pb.Run_REFUSAL_FILES_UNCONFIRMED, 1)
-			if run := s.await(s.submit(whatIf(time.Minute))); run.Outcome != pb.Run_OUTCOME_EVALUATED {
+			if lost != s.coordinator {
+				s.wantRefused(s.submit(whatIf(time.Minute)), pb.Run_REFUSAL_FILES_UNCONFIRMED, 1)
+			} else if run := s.await(s.submit(whatIf(time.Minute))); run.Outcome != pb.Run_OUTCOME_EVALUATED {
 				t.Errorf("a what-if publishes nothing anyway, but ended as %v", run)
 			}
 

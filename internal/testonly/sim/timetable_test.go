@@ -266,7 +266,7 @@ func TestARestoredCoordinatorDoesNotStartASlotAgain(t *testing.T) {
 	s.runTo(2*day - 500*ms)
 	s.do(func() {
 		s.setTimetable(nil)
-		if slots, _ := s.ledger().Slots(ctx, "", 0); states(slots) != "M" || !strings.Contains(slots[0].Reason, "backup") {
+		if slots, _ := s.ledger().Slots(ctx, "", 0); states(slots) != "C" || slots[0].Version != 1 || slots[0].Run != s.promises.slotRuns[0].Id {
 			t.Errorf("the slots are %v", slots)
 		}
 	})

@@ -46,6 +46,7 @@ class ScheduleData:
     frozen_gap_bound: float | None = None
     day: date | None = None  # if it is one local delivery day
     revision: int = 1  # counts the versions that have planned that day
+    limits_lost: bool = False  # a restore has lost any shared limits and their shadow prices
 
     @classmethod
     def from_message(cls, detail: GetDetailResponse) -> Self:
@@ -62,6 +63,7 @@ class ScheduleData:
             decided=run.decided.ToDatetime(UTC),
             gap_bound=gap_bound_of(run),
             gap_note=gap_note_of(run),
+            limits_lost=detail.limits_lost,
             held=tuple(run.held),
             absent=tuple(run.absent),
             frozen_gap_bound=frozen_gap_bound_of(run),

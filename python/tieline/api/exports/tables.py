@@ -8,6 +8,8 @@ from collections.abc import Iterable, Iterator, Mapping
 from itertools import chain
 from typing import TYPE_CHECKING
 
+from tieline.client import BadRequestError
+
 if TYPE_CHECKING:
     from tieline.api.schedule_data import ScheduleData
     from tieline.area.explain.congestion import Congestion
@@ -41,6 +43,9 @@ def schedule_csv(schedule: ScheduleData) -> str:
 
 
 def limits_csv(schedule: ScheduleData) -> str:
+    if schedule.limits_lost and not schedule.shadow_prices_per_mwh:
+        lost = f"the shadow prices of version {schedule.version} were lost in a restore"
+        raise BadRequestError(f"{lost}: not found")
     starts, prices = _starts(schedule), schedule.shadow_prices_per_mwh
     rows = (
         (schedule.version, limit, period, starts[period], price)
