@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/protocol/publish"
 )
@@ -12,7 +11,7 @@ import (
 const confirmationInterval = 200 * time.Millisecond
 
 // confirmation is what a leader knows of whether the area's files await confirmation after a restore.
-// It may lag, and so serves only to tell the coordinator. A run goes by cannotPublish.
+// It may lag, and so serves only to tell the coordinator. A run reads the store.
 type confirmation struct {
 	awaited, given bool
 	reading        machine.Periodic
@@ -32,12 +31,4 @@ func (l *Leader) watchConfirmation() {
 			}
 		}
 	})
-}
-
-// cannotPublish reports whether a run would publish on files that await confirmation. It reads the store.
-func (l *Leader) cannotPublish(ctx context.Context, brief *pb.Brief) (bool, error) {
-	if brief.GetWhatIf() {
-		return false, nil
-	}
-	return publish.FilesUnconfirmed(ctx, l.Area.Store)
 }

@@ -176,7 +176,7 @@ func (a Area) install(ctx context.Context, version *pb.Version, latest uint64) e
 	}
 	// Otherwise an earlier store of the area may have voted, and then agreed to leave.
 	ownVote := plan != nil || restored
-	if err := made.readInputs(ctx, a.Store); err != nil {
+	if err := made.readFor(ctx, a.Store, version); err != nil {
 		return err
 	}
 	change := store.Change{

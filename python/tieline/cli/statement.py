@@ -35,6 +35,8 @@ def show(report: Report, *, with_alone: bool) -> None:
         ],
     )
     screen.show_shadow_prices({n: p[start:] for n, p in schedule.shadow_prices_per_mwh.items()})
+    if schedule.limits_lost:
+        print("Any shadow prices of shared limits were lost in a restore.")
     _line("Production and start-ups", report.cost - report.shortage_cost)
     if report.shortage_cost:
         _line("Shortages and overloads", report.shortage_cost)

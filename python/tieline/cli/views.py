@@ -16,7 +16,7 @@ from tieline.api import Client, Schedule
 from tieline.api.difference import UNCHANGED_MW, compare
 from tieline.cli import options
 from tieline.cli.exits import tell
-from tieline.client import BadRequestError
+from tieline.client import BadRequestError, ControlRoom
 
 if TYPE_CHECKING:
     from tieline.api.report import Report
@@ -60,9 +60,7 @@ def diff(
     """
     client = Client(folder)
     after = _fetch(client, second)
-    if first is None and after.version == 1:
-        raise BadRequestError("there is only one version")
-    before = _fetch(client, first or str((after.version or 0) - 1))
+    before = _fetch(client, first) if first else _version_before(client, after)
     if second is None and before.version is None:
         before, after = after, before  # a lone what-if is a change to the schedule in force
     found = compare(before, after)
@@ -196,6 +194,15 @@ def _fetch(client: Client, which: str | None) -> Schedule:
     return client.schedule(version, run=run)
 
 
+def _version_before(client: Client, schedule: Schedule) -> Schedule:
+    """Passes over the numbers that a restore has made void."""
+    with ControlRoom(client.access.endpoint()) as room:
+        for number in range(schedule.version or 0, 1, -1):
+            if runs := room.versions(before=number, limit=1):
+                return client.schedule(runs[0].version)
+    raise BadRequestError("there is only one version")
+
+
 def _name(schedule: Schedule) -> dict[str, object]:
     return {"version": schedule.version, "run": schedule.run}
 
@@ -222,6 +229,8 @@ def _facts(found: Report, *, with_alone: bool) -> dict[str, object]:
     }
     if shadow := found.schedule.shadow_prices_per_mwh:
         facts["shadow_prices"] = {limit: [*map(_known, prices)] for limit, prices in shadow.items()}
+    elif found.schedule.limits_lost:
+        facts["limits_lost"] = True
     if with_alone:
         gains = {"gain": _known(found.gain), "least_gain": _known(found.least_gain)}
         facts |= {"alone": asdict(found.alone), **gains}

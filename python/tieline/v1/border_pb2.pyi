@@ -1296,8 +1296,11 @@ class GridQuestion(_message.Message):
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
     KEPT_TIES_FIELD_NUMBER: _builtins.int
+    KEPT_VERSION_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
+    kept_version: _builtins.int
+    """The version of which the run would keep some periods, or 0."""
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own, sorted by name."""
@@ -1313,10 +1316,11 @@ class GridQuestion(_message.Message):
         period_minutes: _builtins.float = ...,
         ties: _abc.Iterable[Global___Tie] | None = ...,
         kept_ties: _abc.Iterable[_builtins.int] | None = ...,
+        kept_version: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["kept_ties", b"kept_ties", "period_minutes", b"period_minutes", "periods", b"periods", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["kept_ties", b"kept_ties", "kept_version", b"kept_version", "period_minutes", b"period_minutes", "periods", b"periods", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1642,7 +1646,7 @@ class Decline(_message.Message):
         CAUSE_WHAT_IF_CAP: Decline._Cause.ValueType  # 6
         """The area answers no what-ifs, or has answered as many as its cap allows."""
         CAUSE_FILES_UNCONFIRMED: Decline._Cause.ValueType  # 7
-        """The run would publish, but the area was restored from a backup and its files await confirmation."""
+        """The area was restored from a backup, and its files await confirmation."""
         CAUSE_STORE_FULL: Decline._Cause.ValueType  # 10
         """The area's store has reached its quota."""
         CAUSE_NO_CONSENT: Decline._Cause.ValueType  # 30
@@ -1651,6 +1655,8 @@ class Decline(_message.Message):
         """As CAUSE_WHAT_IF_CAP, for the cap on other operators' what-ifs."""
         CAUSE_NO_PATCH: Decline._Cause.ValueType  # 111
         """The Brief needs a patch that the area does not have."""
+        CAUSE_NO_PAST: Decline._Cause.ValueType  # 130
+        """Only in a GridVerdict: the area lacks its plan of `kept_version`, as after a restore."""
 
     class Cause(_Cause, metaclass=_CauseEnumTypeWrapper): ...
     CAUSE_UNSPECIFIED: Decline.Cause.ValueType  # 0
@@ -1666,7 +1672,7 @@ class Decline(_message.Message):
     CAUSE_WHAT_IF_CAP: Decline.Cause.ValueType  # 6
     """The area answers no what-ifs, or has answered as many as its cap allows."""
     CAUSE_FILES_UNCONFIRMED: Decline.Cause.ValueType  # 7
-    """The run would publish, but the area was restored from a backup and its files await confirmation."""
+    """The area was restored from a backup, and its files await confirmation."""
     CAUSE_STORE_FULL: Decline.Cause.ValueType  # 10
     """The area's store has reached its quota."""
     CAUSE_NO_CONSENT: Decline.Cause.ValueType  # 30
@@ -1675,6 +1681,8 @@ class Decline(_message.Message):
     """As CAUSE_WHAT_IF_CAP, for the cap on other operators' what-ifs."""
     CAUSE_NO_PATCH: Decline.Cause.ValueType  # 111
     """The Brief needs a patch that the area does not have."""
+    CAUSE_NO_PAST: Decline.Cause.ValueType  # 130
+    """Only in a GridVerdict: the area lacks its plan of `kept_version`, as after a restore."""
 
     CAUSE_FIELD_NUMBER: _builtins.int
     TIE_FIELD_NUMBER: _builtins.int
@@ -2126,6 +2134,7 @@ class Origin(_message.Message):
     DECIDED_UNIX_MS_FIELD_NUMBER: _builtins.int
     SLOT_UNIX_MS_FIELD_NUMBER: _builtins.int
     DAY_AHEAD_SLOT_FIELD_NUMBER: _builtins.int
+    ALLOW_HOLD_FIELD_NUMBER: _builtins.int
     key_digest_high: _builtins.int
     """The first 128 bits of the SHA-256 of the run's idempotency key, or 0 if it had none."""
     key_digest_low: _builtins.int
@@ -2136,6 +2145,8 @@ class Origin(_message.Message):
     slot_unix_ms: _builtins.int
     """When its slot opened, or 0 if the timetable did not start it."""
     day_ahead_slot: _builtins.bool
+    allow_hold: _builtins.bool
+    """As in the request. It depends on no area."""
     def __init__(
         self,
         *,
@@ -2147,10 +2158,11 @@ class Origin(_message.Message):
         decided_unix_ms: _builtins.int = ...,
         slot_unix_ms: _builtins.int = ...,
         day_ahead_slot: _builtins.bool = ...,
+        allow_hold: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["day_ahead_slot", b"day_ahead_slot", "deadline_unix_ms", b"deadline_unix_ms", "decided_unix_ms", b"decided_unix_ms", "from_period", b"from_period", "key_digest_high", b"key_digest_high", "key_digest_low", b"key_digest_low", "slot_unix_ms", b"slot_unix_ms", "submitted_unix_ms", b"submitted_unix_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["allow_hold", b"allow_hold", "day_ahead_slot", b"day_ahead_slot", "deadline_unix_ms", b"deadline_unix_ms", "decided_unix_ms", b"decided_unix_ms", "from_period", b"from_period", "key_digest_high", b"key_digest_high", "key_digest_low", b"key_digest_low", "slot_unix_ms", b"slot_unix_ms", "submitted_unix_ms", b"submitted_unix_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -268,6 +268,9 @@ class GetDetailResponse(_message.Message):
     FLOWS_FIELD_NUMBER: _builtins.int
     PRICES_FIELD_NUMBER: _builtins.int
     PHYSICAL_FLOWS_FIELD_NUMBER: _builtins.int
+    LIMITS_LOST_FIELD_NUMBER: _builtins.int
+    limits_lost: _builtins.bool
+    """A restore has rebuilt the version from the areas, so any shared limits and their shadow prices are lost."""
     @_builtins.property
     def run(self) -> _coordinator_pb2.Run:
         """With its history, and without its flows."""
@@ -298,10 +301,11 @@ class GetDetailResponse(_message.Message):
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         prices: _abc.Iterable[Global___Price] | None = ...,
         physical_flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
+        limits_lost: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "run", b"run"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "grid", b"grid", "physical_flows", b"physical_flows", "prices", b"prices", "run", b"run"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "grid", b"grid", "limits_lost", b"limits_lost", "physical_flows", b"physical_flows", "prices", b"prices", "run", b"run"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

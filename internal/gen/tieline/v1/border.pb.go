@@ -356,7 +356,7 @@ const (
 	Decline_CAUSE_WIDER_LIMIT Decline_Cause = 5
 	// The area answers no what-ifs, or has answered as many as its cap allows.
 	Decline_CAUSE_WHAT_IF_CAP Decline_Cause = 6
-	// The run would publish, but the area was restored from a backup and its files await confirmation.
+	// The area was restored from a backup, and its files await confirmation.
 	Decline_CAUSE_FILES_UNCONFIRMED Decline_Cause = 7
 	// The area's store has reached its quota.
 	Decline_CAUSE_STORE_FULL Decline_Cause = 10
@@ -366,6 +366,8 @@ const (
 	Decline_CAUSE_OPERATORS_CAP Decline_Cause = 110
 	// The Brief needs a patch that the area does not have.
 	Decline_CAUSE_NO_PATCH Decline_Cause = 111
+	// Only in a GridVerdict: the area lacks its plan of `kept_version`, as after a restore.
+	Decline_CAUSE_NO_PAST Decline_Cause = 130
 )
 
 // Enum value maps for Decline_Cause.
@@ -383,6 +385,7 @@ var (
 		30:  "CAUSE_NO_CONSENT",
 		110: "CAUSE_OPERATORS_CAP",
 		111: "CAUSE_NO_PATCH",
+		130: "CAUSE_NO_PAST",
 	}
 	Decline_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -397,6 +400,7 @@ var (
 		"CAUSE_NO_CONSENT":        30,
 		"CAUSE_OPERATORS_CAP":     110,
 		"CAUSE_NO_PATCH":          111,
+		"CAUSE_NO_PAST":           130,
 	}
 )
 
@@ -2798,7 +2802,9 @@ type GridQuestion struct {
 	// The area's own, sorted by name.
 	Ties []*Tie `protobuf:"bytes,3,rep,name=ties,proto3" json:"ties,omitempty"`
 	// The positions of those that the run lists only for the periods that it keeps.
-	KeptTies      []uint32 `protobuf:"varint,4,rep,packed,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
+	KeptTies []uint32 `protobuf:"varint,4,rep,packed,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
+	// The version of which the run would keep some periods, or 0.
+	KeptVersion   uint64 `protobuf:"varint,30,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2859,6 +2865,13 @@ func (x *GridQuestion) GetKeptTies() []uint32 {
 		return x.KeptTies
 	}
 	return nil
+}
+
+func (x *GridQuestion) GetKeptVersion() uint64 {
+	if x != nil {
+		return x.KeptVersion
+	}
+	return 0
 }
 
 // GridVerdict says no more than the reply to that run's first Order would.
@@ -4255,8 +4268,10 @@ type Origin struct {
 	DeadlineUnixMs  int64  `protobuf:"varint,5,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
 	DecidedUnixMs   int64  `protobuf:"varint,6,opt,name=decided_unix_ms,json=decidedUnixMs,proto3" json:"decided_unix_ms,omitempty"`
 	// When its slot opened, or 0 if the timetable did not start it.
-	SlotUnixMs    int64 `protobuf:"varint,7,opt,name=slot_unix_ms,json=slotUnixMs,proto3" json:"slot_unix_ms,omitempty"`
-	DayAheadSlot  bool  `protobuf:"varint,8,opt,name=day_ahead_slot,json=dayAheadSlot,proto3" json:"day_ahead_slot,omitempty"`
+	SlotUnixMs   int64 `protobuf:"varint,7,opt,name=slot_unix_ms,json=slotUnixMs,proto3" json:"slot_unix_ms,omitempty"`
+	DayAheadSlot bool  `protobuf:"varint,8,opt,name=day_ahead_slot,json=dayAheadSlot,proto3" json:"day_ahead_slot,omitempty"`
+	// As in the request. It depends on no area.
+	AllowHold     bool `protobuf:"varint,9,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4343,6 +4358,13 @@ func (x *Origin) GetSlotUnixMs() int64 {
 func (x *Origin) GetDayAheadSlot() bool {
 	if x != nil {
 		return x.DayAheadSlot
+	}
+	return false
+}
+
+func (x *Origin) GetAllowHold() bool {
+	if x != nil {
+		return x.AllowHold
 	}
 	return false
 }
@@ -4899,12 +4921,13 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tdecisions\x18\x05 \x01(\v2\x15.tieline.v1.DecisionsH\x00R\tdecisions\x12,\n" +
 	"\x06recall\x18\x06 \x01(\v2\x12.tieline.v1.RecallH\x00R\x06recall\x12?\n" +
 	"\rgrid_question\x18\x1e \x01(\v2\x18.tieline.v1.GridQuestionH\x00R\fgridQuestionB\x06\n" +
-	"\x04body\"\x91\x01\n" +
+	"\x04body\"\xb4\x01\n" +
 	"\fGridQuestion\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12#\n" +
 	"\x04ties\x18\x03 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x1b\n" +
-	"\tkept_ties\x18\x04 \x03(\rR\bkeptTies\"<\n" +
+	"\tkept_ties\x18\x04 \x03(\rR\bkeptTies\x12!\n" +
+	"\fkept_version\x18\x1e \x01(\x04R\vkeptVersion\"<\n" +
 	"\vGridVerdict\x12-\n" +
 	"\adecline\x18\x01 \x01(\v2\x13.tieline.v1.DeclineR\adecline\"\x8e\x02\n" +
 	"\x06Agenda\x12%\n" +
@@ -4950,10 +4973,10 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
 	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adecline\x12<\n" +
 	"\fgrid_verdict\x18\x1e \x01(\v2\x17.tieline.v1.GridVerdictH\x00R\vgridVerdictB\x06\n" +
-	"\x04body\"\xf2\x02\n" +
+	"\x04body\"\x86\x03\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
-	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xa3\x02\n" +
+	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xb7\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_NOTHING_ACCEPTED\x10\x01\x12\x13\n" +
@@ -4967,7 +4990,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12\x14\n" +
 	"\x10CAUSE_NO_CONSENT\x10\x1e\x12\x17\n" +
 	"\x13CAUSE_OPERATORS_CAP\x10n\x12\x12\n" +
-	"\x0eCAUSE_NO_PATCH\x10o\"\xea\x02\n" +
+	"\x0eCAUSE_NO_PATCH\x10o\x12\x12\n" +
+	"\rCAUSE_NO_PAST\x10\x82\x01\"\xea\x02\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
@@ -5040,7 +5064,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"tie_hashes\x18\x06 \x03(\v2\x11.tieline.v1.TokenR\ttieHashes\x12'\n" +
 	"\x05nonce\x18\a \x01(\v2\x11.tieline.v1.TokenR\x05nonce\x12\x16\n" +
 	"\x06signer\x18\b \x03(\x06R\x06signer\x12\x1c\n" +
-	"\tsignature\x18\t \x03(\x06R\tsignature\"\xbd\x02\n" +
+	"\tsignature\x18\t \x03(\x06R\tsignature\"\xdc\x02\n" +
 	"\x06Origin\x12&\n" +
 	"\x0fkey_digest_high\x18\x01 \x01(\x06R\rkeyDigestHigh\x12$\n" +
 	"\x0ekey_digest_low\x18\x02 \x01(\x06R\fkeyDigestLow\x12\x1f\n" +
@@ -5051,7 +5075,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0fdecided_unix_ms\x18\x06 \x01(\x03R\rdecidedUnixMs\x12 \n" +
 	"\fslot_unix_ms\x18\a \x01(\x03R\n" +
 	"slotUnixMs\x12$\n" +
-	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\"-\n" +
+	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\x12\x1d\n" +
+	"\n" +
+	"allow_hold\x18\t \x01(\bR\tallowHold\"-\n" +
 	"\x06Recall\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xaa\x03\n" +
 	"\fRecollection\x12#\n" +

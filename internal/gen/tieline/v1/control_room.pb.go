@@ -646,6 +646,8 @@ type GetDetailResponse struct {
 	// What the areas' dispatch would really drive through the ties that have a reactance, or NaN where
 	// that is not known. An area gets those of its own ties only.
 	PhysicalFlows []*Flow `protobuf:"bytes,5,rep,name=physical_flows,json=physicalFlows,proto3" json:"physical_flows,omitempty"`
+	// A restore has rebuilt the version from the areas, so any shared limits and their shadow prices are lost.
+	LimitsLost    bool `protobuf:"varint,30,opt,name=limits_lost,json=limitsLost,proto3" json:"limits_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +715,13 @@ func (x *GetDetailResponse) GetPhysicalFlows() []*Flow {
 		return x.PhysicalFlows
 	}
 	return nil
+}
+
+func (x *GetDetailResponse) GetLimitsLost() bool {
+	if x != nil {
+		return x.LimitsLost
+	}
+	return false
 }
 
 type GetChangesRequest struct {
@@ -1488,13 +1497,15 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x10GetDetailRequest\x12\x1a\n" +
 	"\aversion\x18\x01 \x01(\x04H\x00R\aversion\x12\x12\n" +
 	"\x03run\x18\x02 \x01(\tH\x00R\x03runB\x04\n" +
-	"\x02of\"\xe8\x01\n" +
+	"\x02of\"\x89\x02\n" +
 	"\x11GetDetailResponse\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12$\n" +
 	"\x04grid\x18\x02 \x01(\v2\x10.tieline.v1.GridR\x04grid\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12)\n" +
 	"\x06prices\x18\x04 \x03(\v2\x11.tieline.v1.PriceR\x06prices\x127\n" +
-	"\x0ephysical_flows\x18\x05 \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\"\x13\n" +
+	"\x0ephysical_flows\x18\x05 \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x12\x1f\n" +
+	"\vlimits_lost\x18\x1e \x01(\bR\n" +
+	"limitsLost\"\x13\n" +
 	"\x11GetChangesRequest\"\xc5\x03\n" +
 	"\x12GetChangesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +

@@ -359,6 +359,8 @@ type Grid struct {
 	Rolled *Grid `protobuf:"bytes,72,opt,name=rolled,proto3" json:"rolled,omitempty"`
 	// Only in `next_grid`: the closed ties that the run lists only for the periods that it keeps. An area need not accept them.
 	KeptTies []string `protobuf:"bytes,80,rep,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
+	// Only in `next_grid`: the version of which the run would keep some periods, or 0.
+	KeptVersion uint64 `protobuf:"varint,81,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
 	// Sorted by name.
 	Limits        []*Limit `protobuf:"bytes,90,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -505,6 +507,13 @@ func (x *Grid) GetKeptTies() []string {
 		return x.KeptTies
 	}
 	return nil
+}
+
+func (x *Grid) GetKeptVersion() uint64 {
+	if x != nil {
+		return x.KeptVersion
+	}
+	return 0
 }
 
 func (x *Grid) GetLimits() []*Limit {
@@ -4713,7 +4722,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xf6\x05\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\x99\x06\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -4732,7 +4741,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\rlisted_series\x18F \x03(\v2\x15.tieline.v1.TieSeriesR\flistedSeries\x12+\n" +
 	"\x03day\x18G \x01(\v2\x19.google.protobuf.DurationR\x03day\x12(\n" +
 	"\x06rolled\x18H \x01(\v2\x10.tieline.v1.GridR\x06rolled\x12\x1b\n" +
-	"\tkept_ties\x18P \x03(\tR\bkeptTies\x12)\n" +
+	"\tkept_ties\x18P \x03(\tR\bkeptTies\x12!\n" +
+	"\fkept_version\x18Q \x01(\x04R\vkeptVersion\x12)\n" +
 	"\x06limits\x18Z \x03(\v2\x11.tieline.v1.LimitR\x06limitsJ\x04\b4\x105\"\xd5\x01\n" +
 	"\x05Limit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +

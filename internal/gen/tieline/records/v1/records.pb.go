@@ -526,7 +526,9 @@ type RestoreOrders struct {
 	// This area's word is taken for versions that the backup cannot verify.
 	BelievedArea string `protobuf:"bytes,2,opt,name=believed_area,json=believedArea,proto3" json:"believed_area,omitempty"`
 	// The backup is the right one, although the other groups know another founding, of which they have no version.
-	Refounded     bool `protobuf:"varint,3,opt,name=refounded,proto3" json:"refounded,omitempty"`
+	Refounded bool `protobuf:"varint,3,opt,name=refounded,proto3" json:"refounded,omitempty"`
+	// The backups' versions were published, although areas that have kept their disks have no trace of them.
+	Ahead         bool `protobuf:"varint,4,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +580,13 @@ func (x *RestoreOrders) GetBelievedArea() string {
 func (x *RestoreOrders) GetRefounded() bool {
 	if x != nil {
 		return x.Refounded
+	}
+	return false
+}
+
+func (x *RestoreOrders) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
 	}
 	return false
 }
@@ -1329,11 +1338,12 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x10frozen_gap_bound\x18\f \x01(\x01H\x00R\x0efrozenGapBound\x88\x01\x01\x129\n" +
 	"\vcertificate\x18\x17 \x01(\v2\x17.tieline.v1.CertificateR\vcertificate\x12'\n" +
 	"\x05salts\x18\x18 \x03(\v2\x11.tieline.v1.TokenR\x05saltsB\x13\n" +
-	"\x11_frozen_gap_boundJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"z\n" +
+	"\x11_frozen_gap_boundJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17\"\x90\x01\n" +
 	"\rRestoreOrders\x12&\n" +
 	"\x0fgive_up_through\x18\x01 \x01(\x04R\rgiveUpThrough\x12#\n" +
 	"\rbelieved_area\x18\x02 \x01(\tR\fbelievedArea\x12\x1c\n" +
-	"\trefounded\x18\x03 \x01(\bR\trefounded\"\xce\x01\n" +
+	"\trefounded\x18\x03 \x01(\bR\trefounded\x12\x14\n" +
+	"\x05ahead\x18\x04 \x01(\bR\x05ahead\"\xce\x01\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
