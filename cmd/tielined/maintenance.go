@@ -81,12 +81,19 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 	if err != nil {
 		return err
 	}
+	own, err := replica.BackupsOf(command.Context(), node)
+	if err == nil {
+		err = own.CheckPlace(path)
+	}
+	if err != nil {
+		return err
+	}
 	var source rejoin.Report
 	generations := archive.Generations(path)
 	kept, _ := command.Flags().GetUint16(keep) // The flag exists.
 	bounded := command.Flags().Changed(keep)
 	if bounded { // This frees a disk that has filled before the flag was given.
-		if err := generations.Prune(int(kept)); err != nil {
+		if err := generations.Prune(int(kept), own.Has); err != nil {
 			return err
 		}
 	}
@@ -110,7 +117,10 @@ func backup(command *cobra.Command, node *config.Node, args []string) error {
 		command.Println("The group has no leader, so this may lack its latest writes.")
 	}
 	if bounded {
-		return generations.Prune(int(kept))
+		if previous != "" && !own.Has(previous) {
+			command.Printf("The backup before it does not say whose it is, so it is kept as %s.\n", previous)
+		}
+		return generations.Prune(int(kept), own.Has)
 	}
 	if earlier, _ := generations.Earlier(); previous != "" {
 		command.Printf("The backup before it is now %s. Earlier backups kept: %d. To limit them, add --%s.\n", previous, len(earlier), keep)
@@ -144,12 +154,13 @@ func restoreCommand() *cobra.Command {
 	command.Flags().BoolVar(&orders.Refounded, "refounded", false, "this is the right backup, although the group has been founded again since, by a mistaken init or with all new authorities")
 	command.Flags().Uint64Var(&orders.GiveUpThrough, "give-up", 0, "make the versions up to `N` void for good if they cannot be rebuilt (coordinator only)")
 	command.Flags().StringVar(&orders.BelievedArea, "believe", "", "take the word of `AREA` for versions that the backup cannot verify (coordinator only)")
+	command.Flags().BoolVar(&orders.Ahead, "ahead", false, "the backup's versions were published, although areas that were not restored lack them (coordinator only)")
 	return command
 }
 
 func checkOrders(node *config.Node, orders *records.RestoreOrders) error {
-	if node.Area != "" && (orders.GiveUpThrough > 0 || orders.BelievedArea != "") {
-		return errors.New("--give-up and --believe are only for the coordinator")
+	if node.Area != "" && (orders.GiveUpThrough > 0 || orders.BelievedArea != "" || orders.Ahead) {
+		return errors.New("--give-up, --believe and --ahead are only for the coordinator")
 	}
 	if areas := node.Credentials.Areas(); orders.BelievedArea != "" && !slices.Contains(areas, orders.BelievedArea) {
 		return fmt.Errorf("--believe: %q is not among the admitted areas, %s", orders.BelievedArea, strings.Join(areas, ", "))
