@@ -236,7 +236,11 @@ def change_unit(gateway: Gateway, unit: str, change: Change, coordinator: Endpoi
             raise BadRequestError(
                 f"{unit}: is not a generator, a store or a line{suggestion(unit, units)}"
             )
-        if not change.over and units.count(unit) == 1:
+        if not change.over:
+            if units.count(unit) > 1:
+                raise BadRequestError(
+                    f"{unit}: is the name of {units.count(unit)} components: rename all but one"
+                )
             _check_not_radial(file, unit)
         has_time = isinstance(change.since, datetime) or isinstance(change.until, datetime)
         # A date that was taken while nobody could check it must be named to be ended.

@@ -8,7 +8,9 @@ import logging
 from datetime import UTC, datetime
 from typing import Any
 
+from tieline.client.errors import BadRequestError
 from tieline.common.forgotten_outages import FORGOTTEN
+from tieline.common.pypsa_outages import CANNOT_HONOUR, LISTS_WITH_OUTAGES, without_outages
 
 log = logging.getLogger(__name__)
 
@@ -34,7 +36,7 @@ def listed(file: Document, key: str) -> dict[str, list[Outage]]:
 def equipment(file: Document) -> list[str]:
     """The names of all that can have an outage."""
     if "solver" in file:
-        kinds = ("generators", "storage_units", "links") if takes_outages(file) else ()
+        kinds = LISTS_WITH_OUTAGES if takes_outages(file) else ()
         return [name for kind in kinds for name in file.get(kind) or ()]
     tables = (file.get(key) for key in ("thermal_generators", "renewable_generators", "storage"))
     return [name for table in (*tables, lines(file)) for name in table or ()]
@@ -101,8 +103,14 @@ def with_dates(patched: Document, old: Document, patch: Document) -> Document:
 
 
 def warn_of_dropped(old: Document, new: Document) -> None:
-    """A file or a patch may end an outage by stating others, so warn of each that it ends."""
+    """A file or a patch may end an outage by stating others, so warn of each that it ends.
+
+    It is refused if it keeps one that it cannot honour.
+    """
     remaining = in_force(new)
+    for name in sorted(without_outages(new) & remaining.keys()):
+        if not all(map(is_over, remaining[name])):
+            raise BadRequestError(f"{RECORDED}.{name}: {CANNOT_HONOUR}")
     waiting = {} if takes_outages(new) else listed(old, RECORDED)  # The gateway sets these aside.
     for unit, outages in in_force(old).items():
         ends = [(outage["from"], outage.get("until")) for outage in remaining.get(unit, [])]
