@@ -19,8 +19,9 @@ says so, and takes the latest state among the replicas that answer. It is not
 encrypted: a gateway's has the area's private data, and the coordinator's has
 the key that signs versions.
 
-FILE is always the newest, and may be a link but not a pipe or a device. The
-earlier ones are named by their times. If you use --keep, keep older backups
+FILE is always the newest, and may be a link but not a pipe or a device. If it
+exists, it must be a backup of the same group. The earlier ones are named by
+their times. --keep deletes only this group's. If you use it, keep older backups
 elsewhere, since one may have a plan that the archive has lost. The command
 fails if it would take the space that the store needs.`
 
@@ -29,8 +30,8 @@ fails if it would take the space that the store needs.`
 It refuses a backup of another party or another founding, and one that
 contradicts the archive. If a message asks for one of the options, restore the
 same backup again with it. Before --give-up, restore any gateway whose backup
-has the missing flows. Before --believe, compare the version with what was
-published.`
+has the missing flows. Before --believe or --ahead, compare the version with
+what was published.`
 
 	overrideHelp = `Let waiting replicas continue without members that are permanently lost.
 

@@ -18,6 +18,9 @@ def show(report: Report, *, with_alone: bool) -> None:
         print(_plan_of(report))
     if report.plan.storage:
         _show_stores(report)
+    elif report.plan.series:
+        for name, mwh in report.missed_final_mwh.items():
+            print(f"{name} cannot reach a required level, and misses it by {mwh:,.1f} MWh.")
     screen.show_figures(
         ["tie", "neighbour"],
         ["exported MWh", "imported MWh", "income"],
@@ -35,6 +38,8 @@ def show(report: Report, *, with_alone: bool) -> None:
         ],
     )
     screen.show_shadow_prices({n: p[start:] for n, p in schedule.shadow_prices_per_mwh.items()})
+    if schedule.limits_lost:
+        print("Any shadow prices of shared limits were lost in a restore.")
     _line("Production and start-ups", report.cost - report.shortage_cost)
     if report.shortage_cost:
         _line("Shortages and overloads", report.shortage_cost)
