@@ -83,6 +83,9 @@ class LoadFolderRequest(_message.Message):
     FIRST_LOAD_FIELD_NUMBER: _builtins.int
     KEEP_EARLIER_FIELD_NUMBER: _builtins.int
     BRING_BACK_FIELD_NUMBER: _builtins.int
+    LINEAGE_FIELD_NUMBER: _builtins.int
+    ID_FIELD_NUMBER: _builtins.int
+    SHOW_FIELD_NUMBER: _builtins.int
     TICKET_FIELD_NUMBER: _builtins.int
     folder: _builtins.str
     """Names the folder among all that load this group, such as by its machine and its path."""
@@ -96,6 +99,10 @@ class LoadFolderRequest(_message.Message):
     """As in AcceptTiesRequest."""
     bring_back: _builtins.bool
     """Load each part that the group lacks, even if it was deleted there."""
+    id: _builtins.str
+    """A new random name for this load, which the caller has already added to the folder's lineage. Empty if it cannot."""
+    show: _builtins.str
+    """Return what is in force of this part. Only for a call that loads nothing."""
     @_builtins.property
     def grid(self) -> _coordinator_pb2.Grid:
         """A gateway needs only the ties that end in its area, in the grid or in any scenario."""
@@ -115,6 +122,12 @@ class LoadFolderRequest(_message.Message):
         """Settle a conflict in these by leaving what is in force."""
 
     @_builtins.property
+    def lineage(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """The `id` of each earlier load of this folder, or of one that it was copied from, oldest first. Without any that
+        the group knows, the folder descends from what this caller last loaded with the same `folder` and `loader`.
+        """
+
+    @_builtins.property
     def ticket(self) -> _ticket_pb2.Ticket: ...
     def __init__(
         self,
@@ -130,11 +143,14 @@ class LoadFolderRequest(_message.Message):
         first_load: _builtins.bool = ...,
         keep_earlier: _builtins.bool = ...,
         bring_back: _builtins.bool = ...,
+        lineage: _abc.Iterable[_builtins.str] | None = ...,
+        id: _builtins.str = ...,
+        show: _builtins.str = ...,
         ticket: _ticket_pb2.Ticket | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_gzip", b"area_gzip", "bring_back", b"bring_back", "first_load", b"first_load", "folder", b"folder", "grid", b"grid", "keep", b"keep", "keep_earlier", b"keep_earlier", "loader", b"loader", "parts", b"parts", "replace", b"replace", "scenarios", b"scenarios", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area_gzip", b"area_gzip", "bring_back", b"bring_back", "first_load", b"first_load", "folder", b"folder", "grid", b"grid", "id", b"id", "keep", b"keep", "keep_earlier", b"keep_earlier", "lineage", b"lineage", "loader", b"loader", "parts", b"parts", "replace", b"replace", "scenarios", b"scenarios", "show", b"show", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -180,14 +196,20 @@ class LoadFolderResponse(_message.Message):
         SETTLED_FIELD_NUMBER: _builtins.int
         FOREIGN_FIELD_NUMBER: _builtins.int
         LOADED_FROM_FIELD_NUMBER: _builtins.int
+        DIFFERENCE_FIELD_NUMBER: _builtins.int
+        IN_FORCE_JSON_FIELD_NUMBER: _builtins.int
         path: _builtins.str
         verdict: Global___LoadFolderResponse.Part.Verdict.ValueType
         settled: _builtins.bool
         """To load the part would store nothing, not even a note of what the folder has."""
         foreign: _builtins.bool
-        """What is in force did not come from this folder."""
+        """What is in force is not a load by this caller that the folder descends from."""
         loaded_from: _builtins.str
         """The folder whose load put it there, if one did."""
+        difference: _builtins.str
+        """At a conflict, how the folder's part differs from the one in force, for a person."""
+        in_force_json: _builtins.bytes
+        """If `show` asked for it. A grid, its patch and accepted ties are Grid, GridPatch and TieLimits."""
         def __init__(
             self,
             *,
@@ -196,10 +218,12 @@ class LoadFolderResponse(_message.Message):
             settled: _builtins.bool = ...,
             foreign: _builtins.bool = ...,
             loaded_from: _builtins.str = ...,
+            difference: _builtins.str = ...,
+            in_force_json: _builtins.bytes = ...,
         ) -> None: ...
         _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
         def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["foreign", b"foreign", "loaded_from", b"loaded_from", "path", b"path", "settled", b"settled", "verdict", b"verdict"]  # noqa: Y015
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["difference", b"difference", "foreign", b"foreign", "in_force_json", b"in_force_json", "loaded_from", b"loaded_from", "path", b"path", "settled", b"settled", "verdict", b"verdict"]  # noqa: Y015
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -207,7 +231,7 @@ class LoadFolderResponse(_message.Message):
     FIRST_LOAD_FIELD_NUMBER: _builtins.int
     MARK_FIELD_NUMBER: _builtins.int
     first_load: _builtins.bool
-    """The group has no record of this folder."""
+    """The group knows no load that this folder descends from."""
     mark: _builtins.str
     """For the Ticket of the next call."""
     @_builtins.property

@@ -47,9 +47,9 @@ class FolderServiceServicer:
     """
 
     def LoadFolder(self, request, context):
-        """LoadFolder loads the parts that have changed in a folder since that folder was last loaded. If one of them has
-        also changed at the group, it fails and changes nothing. A gateway changes all the parts together. The
-        coordinator changes one in each call.
+        """LoadFolder loads the parts that have changed in a folder since the last load that it descends from. If one of
+        them has also changed at the group, or may have, it fails and changes nothing. A gateway changes all the parts
+        together. The coordinator changes one in each call.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

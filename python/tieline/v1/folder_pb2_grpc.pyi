@@ -34,9 +34,9 @@ class FolderServiceStub:
     @_typing.overload
     def __new__(cls, channel: _aio.Channel) -> FolderServiceAsyncStub: ...
     LoadFolder: _grpc.UnaryUnaryMultiCallable[_folder_pb2.LoadFolderRequest, _folder_pb2.LoadFolderResponse]
-    """LoadFolder loads the parts that have changed in a folder since that folder was last loaded. If one of them has
-    also changed at the group, it fails and changes nothing. A gateway changes all the parts together. The
-    coordinator changes one in each call.
+    """LoadFolder loads the parts that have changed in a folder since the last load that it descends from. If one of
+    them has also changed at the group, or may have, it fails and changes nothing. A gateway changes all the parts
+    together. The coordinator changes one in each call.
     """
 
 @_typing.type_check_only
@@ -45,9 +45,9 @@ class FolderServiceAsyncStub(FolderServiceStub):
 
     def __init__(self, channel: _aio.Channel) -> None: ...
     LoadFolder: _aio.UnaryUnaryMultiCallable[_folder_pb2.LoadFolderRequest, _folder_pb2.LoadFolderResponse]  # type: ignore[assignment]
-    """LoadFolder loads the parts that have changed in a folder since that folder was last loaded. If one of them has
-    also changed at the group, it fails and changes nothing. A gateway changes all the parts together. The
-    coordinator changes one in each call.
+    """LoadFolder loads the parts that have changed in a folder since the last load that it descends from. If one of
+    them has also changed at the group, or may have, it fails and changes nothing. A gateway changes all the parts
+    together. The coordinator changes one in each call.
     """
 
 class FolderServiceServicer(metaclass=_abc_1.ABCMeta):
@@ -59,9 +59,9 @@ class FolderServiceServicer(metaclass=_abc_1.ABCMeta):
         request: _folder_pb2.LoadFolderRequest,
         context: _ServicerContext,
     ) -> _typing.Union[_folder_pb2.LoadFolderResponse, _abc.Awaitable[_folder_pb2.LoadFolderResponse]]:
-        """LoadFolder loads the parts that have changed in a folder since that folder was last loaded. If one of them has
-        also changed at the group, it fails and changes nothing. A gateway changes all the parts together. The
-        coordinator changes one in each call.
+        """LoadFolder loads the parts that have changed in a folder since the last load that it descends from. If one of
+        them has also changed at the group, or may have, it fails and changes nothing. A gateway changes all the parts
+        together. The coordinator changes one in each call.
         """
 
 def add_FolderServiceServicer_to_server(servicer: FolderServiceServicer, server: _typing.Union[_grpc.Server, _aio.Server]) -> None: ...

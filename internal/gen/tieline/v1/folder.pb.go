@@ -108,7 +108,14 @@ type LoadFolderRequest struct {
 	// As in AcceptTiesRequest.
 	KeepEarlier bool `protobuf:"varint,10,opt,name=keep_earlier,json=keepEarlier,proto3" json:"keep_earlier,omitempty"`
 	// Load each part that the group lacks, even if it was deleted there.
-	BringBack     bool    `protobuf:"varint,11,opt,name=bring_back,json=bringBack,proto3" json:"bring_back,omitempty"`
+	BringBack bool `protobuf:"varint,11,opt,name=bring_back,json=bringBack,proto3" json:"bring_back,omitempty"`
+	// The `id` of each earlier load of this folder, or of one that it was copied from, oldest first. Without any that
+	// the group knows, the folder descends from what this caller last loaded with the same `folder` and `loader`.
+	Lineage []string `protobuf:"bytes,12,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	// A new random name for this load, which the caller has already added to the folder's lineage. Empty if it cannot.
+	Id string `protobuf:"bytes,13,opt,name=id,proto3" json:"id,omitempty"`
+	// Return what is in force of this part. Only for a call that loads nothing.
+	Show          string  `protobuf:"bytes,14,opt,name=show,proto3" json:"show,omitempty"`
 	Ticket        *Ticket `protobuf:"bytes,60,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -221,6 +228,27 @@ func (x *LoadFolderRequest) GetBringBack() bool {
 	return false
 }
 
+func (x *LoadFolderRequest) GetLineage() []string {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *LoadFolderRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LoadFolderRequest) GetShow() string {
+	if x != nil {
+		return x.Show
+	}
+	return ""
+}
+
 func (x *LoadFolderRequest) GetTicket() *Ticket {
 	if x != nil {
 		return x.Ticket
@@ -232,7 +260,7 @@ type LoadFolderResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by path. Only a call that loads nothing returns them.
 	Parts []*LoadFolderResponse_Part `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
-	// The group has no record of this folder.
+	// The group knows no load that this folder descends from.
 	FirstLoad bool `protobuf:"varint,2,opt,name=first_load,json=firstLoad,proto3" json:"first_load,omitempty"`
 	// For the Ticket of the next call.
 	Mark          string `protobuf:"bytes,60,opt,name=mark,proto3" json:"mark,omitempty"`
@@ -350,10 +378,14 @@ type LoadFolderResponse_Part struct {
 	Verdict LoadFolderResponse_Part_Verdict `protobuf:"varint,2,opt,name=verdict,proto3,enum=tieline.v1.LoadFolderResponse_Part_Verdict" json:"verdict,omitempty"`
 	// To load the part would store nothing, not even a note of what the folder has.
 	Settled bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
-	// What is in force did not come from this folder.
+	// What is in force is not a load by this caller that the folder descends from.
 	Foreign bool `protobuf:"varint,4,opt,name=foreign,proto3" json:"foreign,omitempty"`
 	// The folder whose load put it there, if one did.
-	LoadedFrom    string `protobuf:"bytes,5,opt,name=loaded_from,json=loadedFrom,proto3" json:"loaded_from,omitempty"`
+	LoadedFrom string `protobuf:"bytes,5,opt,name=loaded_from,json=loadedFrom,proto3" json:"loaded_from,omitempty"`
+	// At a conflict, how the folder's part differs from the one in force, for a person.
+	Difference string `protobuf:"bytes,6,opt,name=difference,proto3" json:"difference,omitempty"`
+	// If `show` asked for it. A grid, its patch and accepted ties are Grid, GridPatch and TieLimits.
+	InForceJson   []byte `protobuf:"bytes,7,opt,name=in_force_json,json=inForceJson,proto3" json:"in_force_json,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,12 +455,26 @@ func (x *LoadFolderResponse_Part) GetLoadedFrom() string {
 	return ""
 }
 
+func (x *LoadFolderResponse_Part) GetDifference() string {
+	if x != nil {
+		return x.Difference
+	}
+	return ""
+}
+
+func (x *LoadFolderResponse_Part) GetInForceJson() []byte {
+	if x != nil {
+		return x.InForceJson
+	}
+	return nil
+}
+
 var File_tieline_v1_folder_proto protoreflect.FileDescriptor
 
 const file_tieline_v1_folder_proto_rawDesc = "" +
 	"\n" +
 	"\x17tieline/v1/folder.proto\x12\n" +
-	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\xf3\x04\n" +
+	"tieline.v1\x1a\x1ctieline/v1/coordinator.proto\x1a\x17tieline/v1/ticket.proto\"\xb1\x05\n" +
 	"\x11LoadFolderRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x16\n" +
 	"\x06loader\x18\x02 \x01(\tR\x06loader\x12$\n" +
@@ -443,7 +489,10 @@ const file_tieline_v1_folder_proto_rawDesc = "" +
 	"\fkeep_earlier\x18\n" +
 	" \x01(\bR\vkeepEarlier\x12\x1d\n" +
 	"\n" +
-	"bring_back\x18\v \x01(\bR\tbringBack\x12*\n" +
+	"bring_back\x18\v \x01(\bR\tbringBack\x12\x18\n" +
+	"\alineage\x18\f \x03(\tR\alineage\x12\x0e\n" +
+	"\x02id\x18\r \x01(\tR\x02id\x12\x12\n" +
+	"\x04show\x18\x0e \x01(\tR\x04show\x12*\n" +
 	"\x06ticket\x18< \x01(\v2\x12.tieline.v1.TicketR\x06ticket\x1ah\n" +
 	"\bScenario\x124\n" +
 	"\n" +
@@ -451,19 +500,23 @@ const file_tieline_v1_folder_proto_rawDesc = "" +
 	"\x0farea_patch_gzip\x18\x02 \x01(\fR\rareaPatchGzip\x1ad\n" +
 	"\x0eScenariosEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12<\n" +
-	"\x05value\x18\x02 \x01(\v2&.tieline.v1.LoadFolderRequest.ScenarioR\x05value:\x028\x01\"\xc2\x03\n" +
+	"\x05value\x18\x02 \x01(\v2&.tieline.v1.LoadFolderRequest.ScenarioR\x05value:\x028\x01\"\x86\x04\n" +
 	"\x12LoadFolderResponse\x129\n" +
 	"\x05parts\x18\x01 \x03(\v2#.tieline.v1.LoadFolderResponse.PartR\x05parts\x12\x1d\n" +
 	"\n" +
 	"first_load\x18\x02 \x01(\bR\tfirstLoad\x12\x12\n" +
-	"\x04mark\x18< \x01(\tR\x04mark\x1a\xbd\x02\n" +
+	"\x04mark\x18< \x01(\tR\x04mark\x1a\x81\x03\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12E\n" +
 	"\averdict\x18\x02 \x01(\x0e2+.tieline.v1.LoadFolderResponse.Part.VerdictR\averdict\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x12\x18\n" +
 	"\aforeign\x18\x04 \x01(\bR\aforeign\x12\x1f\n" +
 	"\vloaded_from\x18\x05 \x01(\tR\n" +
-	"loadedFrom\"\x84\x01\n" +
+	"loadedFrom\x12\x1e\n" +
+	"\n" +
+	"difference\x18\x06 \x01(\tR\n" +
+	"difference\x12\"\n" +
+	"\rin_force_json\x18\a \x01(\fR\vinForceJson\"\x84\x01\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vVERDICT_ADD\x10\x01\x12\x13\n" +

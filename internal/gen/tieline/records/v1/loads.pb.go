@@ -25,8 +25,19 @@ const (
 
 // FolderLoads has each part of one folder as it was last loaded, by its path.
 type FolderLoads struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	Parts         map[string]*FolderLoads_Load `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state protoimpl.MessageState       `protogen:"open.v1"`
+	Parts map[string]*FolderLoads_Load `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The oldest and the newest load that the folder then named.
+	FirstId string `protobuf:"bytes,2,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	LastId  string `protobuf:"bytes,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	// The folder could not note this load, so `last_id` is an earlier one's.
+	IsAhead bool `protobuf:"varint,4,opt,name=is_ahead,json=isAhead,proto3" json:"is_ahead,omitempty"`
+	// The highest serial in LatestLoads at the time.
+	Serial uint64 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
+	// As in LoadFolderRequest.
+	Folder string `protobuf:"bytes,6,opt,name=folder,proto3" json:"folder,omitempty"`
+	// The last load of the other folder that this one was copied from.
+	OriginId      string `protobuf:"bytes,7,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +77,48 @@ func (x *FolderLoads) GetParts() map[string]*FolderLoads_Load {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *FolderLoads) GetFirstId() string {
+	if x != nil {
+		return x.FirstId
+	}
+	return ""
+}
+
+func (x *FolderLoads) GetLastId() string {
+	if x != nil {
+		return x.LastId
+	}
+	return ""
+}
+
+func (x *FolderLoads) GetIsAhead() bool {
+	if x != nil {
+		return x.IsAhead
+	}
+	return false
+}
+
+func (x *FolderLoads) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *FolderLoads) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *FolderLoads) GetOriginId() string {
+	if x != nil {
+		return x.OriginId
+	}
+	return ""
 }
 
 // LatestLoads has the load that last changed each part, from whichever folder.
@@ -170,16 +223,17 @@ func (x *FolderLoads_Load) GetResult() []byte {
 
 type LatestLoads_Load struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The digests of the last few sources. The latest is last. An empty one stands for whatever
-	// was in force before the group kept this record.
+	// The digests of the last few contents, including those that other commands put in force. The latest is last.
 	Sources [][]byte `protobuf:"bytes,1,rep,name=sources,proto3" json:"sources,omitempty"`
-	Result  []byte   `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Folder  string   `protobuf:"bytes,3,opt,name=folder,proto3" json:"folder,omitempty"`
-	Loader  string   `protobuf:"bytes,4,opt,name=loader,proto3" json:"loader,omitempty"`
-	// The digests of the paths of some fields that this load changed.
-	Changed [][]byte `protobuf:"bytes,5,rep,name=changed,proto3" json:"changed,omitempty"`
-	// Those of the values that such fields have had, in this load and in earlier ones.
-	Values        [][]byte `protobuf:"bytes,6,rep,name=values,proto3" json:"values,omitempty"`
+	// Empty if the load deleted the part.
+	Result []byte `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Folder string `protobuf:"bytes,3,opt,name=folder,proto3" json:"folder,omitempty"`
+	Loader string `protobuf:"bytes,4,opt,name=loader,proto3" json:"loader,omitempty"`
+	Caller string `protobuf:"bytes,7,opt,name=caller,proto3" json:"caller,omitempty"`
+	// So many changes just before this one were the same person's loads.
+	Streak uint32 `protobuf:"varint,8,opt,name=streak,proto3" json:"streak,omitempty"`
+	// Orders the loads of all parts.
+	Serial        uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,43 +296,57 @@ func (x *LatestLoads_Load) GetLoader() string {
 	return ""
 }
 
-func (x *LatestLoads_Load) GetChanged() [][]byte {
+func (x *LatestLoads_Load) GetCaller() string {
 	if x != nil {
-		return x.Changed
+		return x.Caller
 	}
-	return nil
+	return ""
 }
 
-func (x *LatestLoads_Load) GetValues() [][]byte {
+func (x *LatestLoads_Load) GetStreak() uint32 {
 	if x != nil {
-		return x.Values
+		return x.Streak
 	}
-	return nil
+	return 0
+}
+
+func (x *LatestLoads_Load) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
 }
 
 var File_tieline_records_v1_loads_proto protoreflect.FileDescriptor
 
 const file_tieline_records_v1_loads_proto_rawDesc = "" +
 	"\n" +
-	"\x1etieline/records/v1/loads.proto\x12\x12tieline.records.v1\"\xe7\x01\n" +
+	"\x1etieline/records/v1/loads.proto\x12\x12tieline.records.v1\"\x83\x03\n" +
 	"\vFolderLoads\x12@\n" +
-	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.FolderLoads.PartsEntryR\x05parts\x1a6\n" +
+	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.FolderLoads.PartsEntryR\x05parts\x12\x19\n" +
+	"\bfirst_id\x18\x02 \x01(\tR\afirstId\x12\x17\n" +
+	"\alast_id\x18\x03 \x01(\tR\x06lastId\x12\x19\n" +
+	"\bis_ahead\x18\x04 \x01(\bR\aisAhead\x12\x16\n" +
+	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12\x16\n" +
+	"\x06folder\x18\x06 \x01(\tR\x06folder\x12\x1b\n" +
+	"\torigin_id\x18\a \x01(\tR\boriginId\x1a6\n" +
 	"\x04Load\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\fR\x06source\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x1a^\n" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12:\n" +
-	"\x05value\x18\x02 \x01(\v2$.tieline.records.v1.FolderLoads.LoadR\x05value:\x028\x01\"\xcc\x02\n" +
+	"\x05value\x18\x02 \x01(\v2$.tieline.records.v1.FolderLoads.LoadR\x05value:\x028\x01\"\xee\x02\n" +
 	"\vLatestLoads\x12@\n" +
-	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.LatestLoads.PartsEntryR\x05parts\x1a\x9a\x01\n" +
+	"\x05parts\x18\x01 \x03(\v2*.tieline.records.v1.LatestLoads.PartsEntryR\x05parts\x1a\xbc\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\asources\x18\x01 \x03(\fR\asources\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x16\n" +
 	"\x06folder\x18\x03 \x01(\tR\x06folder\x12\x16\n" +
-	"\x06loader\x18\x04 \x01(\tR\x06loader\x12\x18\n" +
-	"\achanged\x18\x05 \x03(\fR\achanged\x12\x16\n" +
-	"\x06values\x18\x06 \x03(\fR\x06values\x1a^\n" +
+	"\x06loader\x18\x04 \x01(\tR\x06loader\x12\x16\n" +
+	"\x06caller\x18\a \x01(\tR\x06caller\x12\x16\n" +
+	"\x06streak\x18\b \x01(\rR\x06streak\x12\x16\n" +
+	"\x06serial\x18\t \x01(\x04R\x06serialJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\x1a^\n" +
 	"\n" +
 	"PartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12:\n" +

@@ -42,9 +42,9 @@ const (
 
 // FolderServiceClient is a client for the tieline.v1.FolderService service.
 type FolderServiceClient interface {
-	// LoadFolder loads the parts that have changed in a folder since that folder was last loaded. If one of them has
-	// also changed at the group, it fails and changes nothing. A gateway changes all the parts together. The
-	// coordinator changes one in each call.
+	// LoadFolder loads the parts that have changed in a folder since the last load that it descends from. If one of
+	// them has also changed at the group, or may have, it fails and changes nothing. A gateway changes all the parts
+	// together. The coordinator changes one in each call.
 	LoadFolder(context.Context, *v1.LoadFolderRequest) (*v1.LoadFolderResponse, error)
 }
 
@@ -84,9 +84,9 @@ func (c *folderServiceClient) LoadFolder(ctx context.Context, req *v1.LoadFolder
 
 // FolderServiceHandler is an implementation of the tieline.v1.FolderService service.
 type FolderServiceHandler interface {
-	// LoadFolder loads the parts that have changed in a folder since that folder was last loaded. If one of them has
-	// also changed at the group, it fails and changes nothing. A gateway changes all the parts together. The
-	// coordinator changes one in each call.
+	// LoadFolder loads the parts that have changed in a folder since the last load that it descends from. If one of
+	// them has also changed at the group, or may have, it fails and changes nothing. A gateway changes all the parts
+	// together. The coordinator changes one in each call.
 	LoadFolder(context.Context, *v1.LoadFolderRequest) (*v1.LoadFolderResponse, error)
 }
 
