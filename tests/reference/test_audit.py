@@ -58,23 +58,32 @@ def test_an_intraday_result_keeps_the_past(study: Study) -> None:
         assert rules(audit(study, result, 2, WITNESS)) == {"past"}
 
 
-def test_an_absent_area_is_judged_from_where_it_planned_again(study: Study) -> None:
-    def replanned(**changes: float) -> Result:
+def test_an_absent_area_keeps_the_past_and_is_judged_from_what_it_followed(study: Study) -> None:
+    def south_with(followed=None, **changes: float) -> Result:
         south = json.loads(WITNESS.plan_json["south"])
         for series, mw in changes.items():
             south["thermal"]["unit-1"][series][1] += mw
+        south |= {"followed": {"thermal": {"unit-1": followed}}} if followed else {}
         plans = {**WITNESS.plan_json, "south": json.dumps(south).encode()}
         return replace(WITNESS, plan_json=plans, absent=("south",))
 
     file = study.areas["south"]
     assert isinstance(file, AreaFile)
-    voter = file.model_copy(update={"standing_vote": True})
-    voting, sound = replace(study, areas={**study.areas, "south": voter}), replanned(reserve_mw=1)
+    units = dict(file.thermal_generators)
+    units["unit-1"] = units["unit-1"].model_copy(update={"time_down_minimum": 2})
+    voter = file.model_copy(update={"standing_vote": True, "thermal_generators": units})
+    voting = replace(study, areas={**study.areas, "south": voter})
+    sound = south_with({"reserve_mw": [0, 1]})
     found = audit(voting, sound, 2, WITNESS)
     assert (found.violations, found.cost) == ((), audit(study, WITNESS, 2, WITNESS).cost)
-    assert rules(audit(voting, replanned(mw=1), 2, WITNESS)) == {"balance"}
-    assert rules(audit(study, sound, 2, WITNESS)) == {"past"}
-    assert rules(audit(voting, replace(sound, absent=()), 2, WITNESS)) == {"past"}
+    assert rules(audit(voting, south_with(reserve_mw=1), 2, WITNESS)) == {"past"}
+    assert "min_down" in rules(audit(voting, south_with({"on": [1, 0]}), 2, WITNESS))
+    assert rules(audit(study, replace(sound, absent=()), 2, WITNESS)) == {"past"}
+    assert rules(audit(voting, sound, 1, WITNESS)) == {"format"}
+    assert rules(audit(voting, south_with({"speed": [1]}), 2, WITNESS)) == {"format"}
+    # A later version may not forget what was followed.
+    assert audit(voting, replace(sound, absent=()), 3, sound).valid
+    assert rules(audit(voting, WITNESS, 3, sound)) == {"past"}
 
 
 def test_a_base_may_lack_an_area_only_if_no_past_is_kept(study: Study) -> None:

@@ -33,6 +33,9 @@ var errUnderWay = errors.New("this group's leader has yet to bring its store up 
 
 // Check returns an error if the migration of a store needs its archive and cannot read it. It only reads single keys.
 func Check(ctx context.Context, s store.Store, node *config.Node) error {
+	if format, err := formatOf(ctx, s); err != nil || format >= 6 {
+		return err
+	}
 	_, err := fromArchive(ctx, archive.Behind(s, node))
 	return err
 }
@@ -76,9 +79,23 @@ func Run(ctx context.Context, term store.Store, node *config.Node, now clock.Sou
 }
 
 func migrate(ctx context.Context, a publish.Archive, now clock.Source, log *slog.Logger) error {
-	if done, err := isDone(ctx, a.Store); err != nil || done {
+	format, err := formatOf(ctx, a.Store)
+	if err != nil || format >= release.Format {
 		return err
 	}
+	if format < 6 {
+		err = toFormat6(ctx, a, now, log)
+	}
+	if err == nil {
+		err = toFormat7(ctx, a, now)
+	}
+	if err == nil {
+		log.Info("the store has this release's format", "format", release.Format)
+	}
+	return err
+}
+
+func toFormat6(ctx context.Context, a publish.Archive, now clock.Source, log *slog.Logger) error {
 	found, err := fromArchive(ctx, a) // This comes before any write.
 	if err != nil {
 		return err
@@ -88,19 +105,27 @@ func migrate(ctx context.Context, a publish.Archive, now clock.Source, log *slog
 	} else {
 		err = migrateGateway(ctx, a.Store)
 	}
-	if err == nil {
-		err = write(ctx, a.Store, store.Change{Put: append(found, store.Counter(formatKey, release.Format))})
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		log.Info("the store has this release's format", "format", release.Format)
-	}
-	return err
+	return write(ctx, a.Store, store.Change{Put: append(found, store.Counter(formatKey, 6))})
 }
 
-func isDone(ctx context.Context, s store.Store) (bool, error) {
-	var format uint64
-	err := store.Read(ctx, s, store.Count(formatKey, &format))
-	return format >= release.Format, err
+func toFormat7(ctx context.Context, a publish.Archive, now clock.Source) (err error) {
+	if a.Area == "" {
+		err = errors.Join(refuseOpenRuns(ctx, a.Store, now), completeVotes(ctx, a))
+	} else {
+		err = errors.Join(completeOffers(ctx, a.Store), listReplans(ctx, a.Store))
+	}
+	if err != nil {
+		return err
+	}
+	return write(ctx, a.Store, store.Change{Put: []store.Entry{store.Counter(formatKey, 7)}})
+}
+
+func formatOf(ctx context.Context, s store.Store) (format uint64, err error) {
+	err = store.Read(ctx, s, store.Count(formatKey, &format))
+	return format, err
 }
 
 // write needs no conditions: a term's writes compare its epoch, and nobody else writes meanwhile.
@@ -125,9 +150,9 @@ func (a *awaited) check(ctx context.Context) error {
 	if a.passed.Load() {
 		return nil
 	}
-	if done, err := isDone(ctx, a.Store); err != nil {
+	if format, err := formatOf(ctx, a.Store); err != nil {
 		return err
-	} else if done {
+	} else if format >= release.Format {
 		a.passed.Store(true)
 		return nil
 	}

@@ -2,15 +2,14 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
-	"math"
 	"slices"
 	"time"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
-	"tieline/internal/method/coupling"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
 )
 
@@ -31,8 +30,8 @@ type attendance struct {
 	listened   time.Duration
 	tickedAt   time.Time
 	heardAfter map[string]time.Duration
-	// revoked has, for an area, a version up to which the ledger is known to have its votes as revoked.
-	revoked  map[string]uint64
+	// revoked has, for an area, the votes that the ledger is known to have as revoked.
+	revoked  map[string]*records.Revocation
 	revoking machine.Periodic
 }
 
@@ -50,88 +49,91 @@ func (l *Leader) isOutOfReach(area string) bool {
 	return l.silence(area) >= absentAfter || !heard && l.listened >= stillAbsentAfter && slices.Contains(l.latest.Version.Key.GetAbsent(), area)
 }
 
-// noteRevocation records an area's own. Receipts keep coming, so a write that fails is tried again.
+func (a *attendance) noteRevoked(area string, revocation *records.Revocation) {
+	a.revoked[area], _ = frozen.Joined(a.revoked[area], revocation)
+}
+
+// noteRevocation records an area's own, as far as it concerns votes that could count. Receipts keep coming, so a write that
+// fails is tried again.
 func (l *Leader) noteRevocation(area string, receipt *pb.Receipt) {
-	latest, vote := l.latest.Version.GetNumber(), l.latest.StandingVote(area)
-	through := min(receipt.RevokedThrough, latest+1)
-	if l.confirmed.IsZero() || through <= l.revoked[area] || through <= latest && (vote == nil || vote.Version > through) {
+	vote, revocation := l.latest.StandingVote(area), &records.Revocation{}
+	if vote != nil && frozen.Ends(&records.Revocation{ThroughVersion: receipt.RevokedThrough, Runs: receipt.RevokedRuns}, vote) {
+		revocation.ThroughVersion = vote.Version
+	}
+	for _, r := range l.runs {
+		if !isWhatIf(r) && slices.Contains(receipt.RevokedRuns, r.Id) {
+			revocation.Runs = append(revocation.Runs, r.Id)
+		}
+	}
+	if vote != nil && frozen.Ends(l.revoked[area], vote) {
+		revocation.ThroughVersion = 0
+	}
+	if _, adds := frozen.Joined(l.revoked[area], revocation); adds {
+		l.revoke(area, "the gateway of "+area, revocation, func(ctx context.Context) error { return l.Ledger.Revoke(ctx, area, revocation) })
+	}
+}
+
+// revokeForExpelled ends the votes of the areas that are no longer trusted, so that a new admission does not revive them.
+// A replica that has only just caught up may have yet to learn of an admission.
+func (l *Leader) revokeForExpelled() {
+	votes := l.latest.Basis.GetStandingVotes()
+	if len(votes) == 0 || l.listened < stillAbsentAfter {
 		return
 	}
-	caller := audit.Caller{Name: "the gateway of " + area, At: l.timeOfDay()}
+	trusted := l.TrustedAreas()
+	for _, vote := range votes {
+		if !slices.Contains(trusted, vote.Area) && !frozen.Ends(l.revoked[vote.Area], vote) {
+			l.revoke(vote.Area, "the expulsion of "+vote.Area, &records.Revocation{ThroughVersion: vote.Version},
+				func(ctx context.Context) error { return l.Ledger.RevokeFor(ctx, vote.Area) })
+		}
+	}
+}
+
+// revoke starts a write that records at least the given revocation.
+func (l *Leader) revoke(area, by string, revocation *records.Revocation, write func(context.Context) error) {
+	if l.confirmed.IsZero() {
+		return
+	}
+	caller := audit.Caller{Name: by, At: l.timeOfDay()}
 	l.revoking.Start(l.Host, 0, func(ctx context.Context) func() {
-		if err := l.Ledger.Revoke(audit.WithCaller(ctx, caller), area, through); err != nil {
+		if err := write(audit.WithCaller(ctx, caller)); err != nil {
 			return func() { l.warn("cannot record a revocation", err, "area", area) }
 		}
-		return func() { l.revoked[area] = max(l.revoked[area], through) }
+		return func() { l.noteRevoked(area, revocation) }
 	})
 }
 
 // needsEveryArea reports whether the run's version could be one that an older disk has lost, and only an absent area has.
 func (l *Leader) needsEveryArea(r *run) bool { return !isWhatIf(r) && l.isUnconfirmed() }
 
-// whyNotAbsent says why a run cannot go on without an area, or returns "".
-func (l *Leader) whyNotAbsent(r *run, area string) string {
-	past := l.pastOfProposal(r)
-	vote := past.StandingVote(area)
-	switch why := past.WhyNoVote(area, r.horizon().StartUnixMS()); {
-	case r.backTo.Version != nil:
-		return "no standing vote covers a run that goes back to an earlier version"
-	case why != "":
-		return why
-	case vote.Version <= l.revoked[area]:
-		return fmt.Sprintf("its standing vote of version %d has been revoked", vote.Version)
+// whyNotFrozen says why a run cannot publish an area's earlier plan, as far as the coordinator can tell, or returns "".
+func (l *Leader) whyNotFrozen(r *run, area string, absent bool) string {
+	if absent && !slices.Contains(l.TrustedAreas(), area) {
+		return "it has been expelled"
 	}
-	return r.whyUnfit(area, past)
-}
-
-// whyUnfit says why an area's flows of a version do not fit a run's ties, or returns "".
-func (r *run) whyUnfit(area string, past publish.Base) string {
-	shift, _ := past.Shift(r.horizon())
-	ties, confirmed := publish.TiesOf(area, r.grid), publish.TiesOf(area, past.Basis.GetGrid())
-	flows := publish.FrozenFlows(publish.FlowsOn(confirmed, past.Version.Flows), shift)
-	if len(flows) != len(ties) || !slices.EqualFunc(ties, confirmed, func(a, b *pb.Tie) bool {
-		return a.Name == b.Name && a.FromArea == b.FromArea && a.ToArea == b.ToArea && a.LossFactor == b.LossFactor
-	}) {
-		return fmt.Sprintf("its plan of version %d was confirmed for other ties", past.Version.Number)
+	run := frozen.Run{
+		Horizon:    &pb.PlanKey{StartUnixMs: r.horizon().StartUnixMS(), PeriodMs: r.horizon().Period.Milliseconds()},
+		FromPeriod: int(r.Request.FromPeriod), Ties: publish.TiesOf(area, r.grid), Absent: absent, GoesBack: r.backTo.Version != nil,
 	}
-	for k, tie := range ties {
-		for period := int(r.Request.FromPeriod); period < int(r.grid.Periods); period++ {
-			beyond := func(mw float64) bool {
-				return max(mw-tie.LimitMw[period], -tie.ReverseLimitMw[period]-mw) > coupling.RoundingMW
-			}
-			mw, before := flows[k].Mw[period], tie.FlowT0Mw
-			if period > 0 {
-				before = &flows[k].Mw[period-1]
-			}
-			if beyond(mw) {
-				return fmt.Sprintf("its flow of %.2f MW on %s in period %d is outside that tie's limits of %g to %g MW",
-					mw, tie.Name, period, 0-tie.ReverseLimitMw[period], tie.LimitMw[period])
-			}
-			// A tie whose limits exclude its last flow may move as it must.
-			if hasRamp(tie) && before != nil && !beyond(*before) && math.Abs(mw-*before) > tie.RampMw[period]+2*coupling.RoundingMW {
-				return fmt.Sprintf("its flow on %s moves by %.2f MW into period %d, and that tie's ramp_mw is %g",
-					tie.Name, math.Abs(mw-*before), period, tie.RampMw[period])
-			}
-		}
+	if gap := frozen.Covers(l.pastOfProposal(r).ConfirmedBy(area, l.revoked[area]), run); gap != nil {
+		return gap.Reason
 	}
 	return ""
 }
 
 // standingVotes lists those that a run's version has: the ones that came with it, and those of its absent areas.
 func (l *Leader) standingVotes(r *run) (votes []*pb.StandingVote) {
-	key := r.proposal.Key
+	key, kept := r.proposal.Key, r.Request.FromPeriod
 	for _, area := range slices.Sorted(slices.Values(r.grid.Areas)) {
-		switch was := l.latest.StandingVote(area); {
+		from := kept - min(r.votes[area].GetKeptPeriodsCovered(), kept)
+		switch vote := r.votes[area].GetVote(); {
 		case isWhatIf(r):
-		case r.votes[area] == pb.Vote_VOTE_STANDING:
-			votes = append(votes, publish.NewVote(area, key, r.grid.Periods, 0))
-		case r.votes[area] == pb.Vote_VOTE_STANDING_WITH_TAIL:
-			votes = append(votes, publish.NewVote(area, key, r.grid.Periods, r.tailPeriods()))
-		case !slices.Contains(key.Absent, area):
-		case key.StartUnixMs == l.latest.Version.Key.GetStartUnixMs():
-			votes = append(votes, was)
-		default:
-			votes = append(votes, &pb.StandingVote{Area: area, Version: was.GetVersion(), LastVersion: was.GetLastVersion(), Until: was.GetUntil()})
+		case slices.Contains(key.Absent, area):
+			votes = append(votes, frozen.Carried(l.latest.StandingVote(area), frozen.ShiftBetween(l.latest.Version.Key, key)))
+		case vote == pb.Vote_VOTE_STANDING:
+			votes = append(votes, frozen.NewVote(area, key, from, r.grid.Periods, 0))
+		case vote == pb.Vote_VOTE_STANDING_WITH_TAIL:
+			votes = append(votes, frozen.NewVote(area, key, from, r.grid.Periods, r.tailPeriods()))
 		}
 	}
 	return votes

@@ -26,9 +26,10 @@ const CannotHoldClause = ", and cannot be held"
 
 // holding is the part of a run that deals with held areas. All of it is about one base version.
 type holding struct {
-	// held has the areas that are frozen, and absent those of them that are out of reach. Both are sorted, and stored with the
-	// negotiation. The rest is found out again after a failover.
-	held, absent []string
+	// held has the areas that are frozen, absent those of them that are out of reach, and replanned those whose gateways have
+	// another plan than the base version's. These are sorted, and stored with the negotiation. The rest is found out again
+	// after a failover.
+	held, absent, replanned []string
 	// standing has the areas whose gateways have said that their plans stand.
 	standing []string
 	// obstacles says why areas cannot be held.
@@ -110,9 +111,9 @@ func (l *Leader) reviewObstacles(r *run, failure *method.Failure) {
 		maps.DeleteFunc(r.obstacles, func(area string, _ publish.Refusal) bool { return slices.Contains(r.tried, area) })
 		r.tried = nil
 	}
-	for _, area := range r.absent {
-		if l.pastOfProposal(r).StandingVote(area).GetVersion() <= l.revoked[area] {
-			r.noteObstacle(area, pb.Run_REFUSAL_AREA_FAILED, l.whyNotAbsent(r, area))
+	for _, area := range r.held { // A vote may have been revoked, or the grid read again.
+		if why := l.whyNotFrozen(r, area, slices.Contains(r.absent, area)); why != "" {
+			r.noteObstacle(area, pb.Run_REFUSAL_AREA_FAILED, why)
 		}
 	}
 }
@@ -137,12 +138,12 @@ func (l *Leader) areasToHold(r *run, down []downArea) (areas []downArea) {
 		case r.hasObstacle(d.area) && (!d.silent || r.obstacles[d.area].Kind == pb.Run_REFUSAL_NO_AGREEMENT):
 			obstacle = r.obstacles[d.area]
 		case d.silent:
-			if obstacle.Reason = l.whyNotAbsent(r, d.area); obstacle.Reason == "" && l.needsEveryArea(r) {
+			if obstacle.Reason = l.whyNotFrozen(r, d.area, true); obstacle.Reason == "" && l.needsEveryArea(r) {
 				obstacle.Reason = "the coordinator has one replica and has restarted, so this area may have versions that its disk lacks"
 				d.final = d.final && l.listened >= absentAfter // Another area may yet confirm the disk.
 			}
-		case slices.Contains(r.standing, d.area) && past.StandingVote(d.area) != nil:
-			obstacle.Reason = r.whyUnfit(d.area, past)
+		case slices.Contains(r.standing, d.area) || past.StandingVote(d.area) != nil: // Any other gateway is asked first.
+			obstacle.Reason = l.whyNotFrozen(r, d.area, false)
 		}
 		switch {
 		case obstacle.Reason != "":
@@ -196,8 +197,10 @@ func (r *run) isAboutHolding(area string, open *pb.Instruction, vote pb.Vote) bo
 // it.
 func (r *run) countHoldVote(area string, open *pb.Instruction, vote pb.Vote) {
 	r.orders.remove(area, open)
-	if vote == pb.Vote_VOTE_PLAN_STANDS && isHoldQuestion(open) {
-		r.standing = append(r.standing, area)
+	if isNew := vote == pb.Vote_VOTE_NEW_PLAN_STANDS; (isNew || vote == pb.Vote_VOTE_PLAN_STANDS) && isHoldQuestion(open) {
+		if r.standing = append(r.standing, area); isNew {
+			r.replanned = union(r.replanned, []string{area})
+		}
 		return
 	}
 	r.noteObstacle(area, pb.Run_REFUSAL_AREA_FAILED, whyPlanFalls(vote, cmp.Or(r.Request.BackToVersion, r.base)))
@@ -236,7 +239,8 @@ func (r *run) withHeldFlows() *pb.Grid {
 }
 
 // stateHolding has a proposal say which areas are frozen. Nothing is known of their costs today, so its gap is bounded
-// only against the schedules in which they keep their plans. Their ends keep their prices.
+// only against the schedules in which they keep their plans. An end keeps its prices only if its plan is known to be
+// the same. An absent area may have planned again.
 func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 	if len(r.held) == 0 {
 		return
@@ -251,6 +255,24 @@ func (l *Leader) stateHolding(r *run, proposal *records.Proposal) {
 	}
 	stateGap(proposal, &method.Agreement{NoGapBound: strings.Join(slices.Concat(were(key.Held, "held"), were(key.Absent, "absent")), ", and ")})
 	keepHeldEnds(proposal.Basis.Prices, l.pastOfProposal(r).PricesIn(r.grid), r.grid, r.held, int(r.Request.FromPeriod))
+	forgetEnds(proposal.Basis.Prices, r.grid, without(r.held, without(key.Held, r.replanned)), int(r.Request.FromPeriod))
+}
+
+// forgetEnds makes some areas' end prices unknown from a period on.
+func forgetEnds(prices []*pb.Price, grid *pb.Grid, areas []string, first int) {
+	for _, tie := range grid.Ties {
+		price := priceOf(tie.Name, prices)
+		if price == nil || !publish.IsHeld(tie, areas) {
+			continue
+		}
+		for area, end := range map[string]*[]float64{tie.FromArea: &price.FromPerMwh, tie.ToArea: &price.ToPerMwh} {
+			if slices.Contains(areas, area) {
+				*end = publish.KeptPast((*end)[:first], len(*end))
+			}
+		}
+		clear(price.Agreed[first:])
+		publish.DeriveMiddles(price, first)
+	}
 }
 
 func were(areas []string, state string) []string {

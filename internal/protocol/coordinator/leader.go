@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
@@ -59,10 +60,10 @@ type Term struct {
 	Secret string
 	// Unconfirmed, if set, reports whether the ledger may still be an older copy. See publish.Doubt.
 	Unconfirmed func() bool
-
-	// The rest is for a Recovery. TrustedAreas returns those that have been admitted.
+	// TrustedAreas returns those that have been admitted.
 	TrustedAreas func() []string
-	// RaiseEpoch makes every later epoch higher than the given one.
+
+	// The rest is for a Recovery. RaiseEpoch makes every later epoch higher than the given one.
 	RaiseEpoch func(ctx context.Context, above uint64) error
 	// Resign ends the term.
 	Resign func()
@@ -104,6 +105,7 @@ func (l *Leader) Tick() {
 	l.refreshing.Start(l.Host, refreshInterval, l.refresh())
 	l.pruning.Start(l.Host, pruneInterval, l.prune)
 	l.followTimetable()
+	l.revokeForExpelled()
 	for _, r := range l.runs {
 		l.guard(r, func() { l.tick(r) })
 	}
@@ -189,7 +191,9 @@ func (l *Leader) announce() {
 	service := publish.ServiceToken(l.Ledger.Service)
 	for _, area := range l.attending {
 		agenda := &pb.Agenda{LatestVersion: l.latest.Version.Number, OpenRuns: openRuns, OpenOrders: l.openOrders(area), GivingWay: givingWay}
-		agenda.Service = service
+		if agenda.Service = service; !l.confirmed.IsZero() {
+			agenda.TimeUnixMs = l.timeOfDay().UnixMilli()
+		}
 		l.instruct(area, &pb.Instruction{Body: &pb.Instruction_Agenda{Agenda: agenda}})
 	}
 	l.announcedAt = l.Host.Now()
@@ -265,7 +269,7 @@ func (l *Leader) adopt(s snapshot) {
 	l.learn(s.latest)
 	for _, vote := range s.votes {
 		if vote.Revoked {
-			l.revoked[vote.Area] = max(l.revoked[vote.Area], vote.Version)
+			l.noteRevoked(vote.Area, &records.Revocation{ThroughVersion: vote.Version})
 		}
 	}
 	l.drop(func(r *run) bool { return !slices.Contains(s.agenda.OpenRuns, r.Id) })

@@ -8,7 +8,6 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/method/coupling"
 )
 
 // These bound what a run holds and works through. They are the study files' limits too.
@@ -78,35 +77,4 @@ func stranger(sorted []*pb.Limit_Weight, known map[string]bool) (name string, fo
 // limitBytes is what the limits add to a version. Their shadow prices are stored twice.
 func limitBytes(grid *pb.Grid) int {
 	return proto.Size(&pb.Grid{Limits: grid.Limits}) + 2*len(grid.Limits)*(8*int(grid.Periods)+maxNameBytes)
-}
-
-// checkKept is the last guard before flows are proposed. It shares no arithmetic with the method.
-func checkKept(grid *pb.Grid, flows []*pb.Flow, from int) error {
-	byTie := map[string][]float64{}
-	for _, flow := range flows {
-		byTie[flow.Tie] = flow.Mw
-	}
-	for period := from; period < int(grid.Periods) && len(grid.Limits) > 0; period++ {
-		at := func(series []float64) float64 { return series[min(period, len(series)-1)] }
-		exportsMW := map[string]float64{}
-		for _, tie := range grid.Ties {
-			exportsMW[tie.FromArea] += byTie[tie.Name][period]
-			exportsMW[tie.ToArea] -= byTie[tie.Name][period]
-		}
-		for _, limit := range grid.Limits {
-			excessMW := -at(limit.LimitMw)
-			for _, tie := range limit.Ties {
-				if mw := byTie[tie.Name]; mw != nil {
-					excessMW += at(tie.Series) * mw[period]
-				}
-			}
-			for _, area := range limit.NetExports {
-				excessMW += at(area.Series) * exportsMW[area.Name]
-			}
-			if !(excessMW <= coupling.LimitToleranceMW) {
-				return fmt.Errorf("the agreed flows would pass limit %s in period %d", limit.Name, period)
-			}
-		}
-	}
-	return nil
 }

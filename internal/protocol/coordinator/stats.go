@@ -3,9 +3,8 @@ package coordinator
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/frozen"
 )
 
 // Stats summarises a leader's open runs, for monitoring.
@@ -26,11 +25,7 @@ type Stats struct {
 
 // StandingVote returns a copy of the one that the latest version lists for an area, or nil.
 func (l *Leader) StandingVote(area string) *pb.StandingVote {
-	vote := proto.CloneOf(l.latest.StandingVote(area))
-	if vote != nil {
-		vote.Revoked = vote.Version <= l.revoked[area]
-	}
-	return vote
+	return frozen.Marked(l.latest.StandingVote(area), l.revoked[area])
 }
 
 // Stats returns the present figures, and changes nothing.

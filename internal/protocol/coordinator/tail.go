@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	records "tieline/internal/gen/tieline/records/v1"
@@ -11,6 +12,7 @@ import (
 	"tieline/internal/host/store"
 	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
 )
 
@@ -30,18 +32,20 @@ func rolledGrid(grid, placed *pb.Grid) *pb.Grid {
 	return gridOver(grid, start)
 }
 
-// addTail gives a proposal's flows their tails.
+// addTail gives a proposal's flows their tails. A tie that cannot ramp from its last flow into the new periods' limits gets none.
 func (l *Leader) addTail(r *run, proposal *records.Proposal) {
 	if r.tailPeriods() == 0 {
 		return
 	}
 	proposed := publish.Base{Version: &pb.Version{Key: proposal.Key, Flows: proposal.Flows}, Basis: proposal.Basis}
 	from := int(r.grid.Periods - r.tailPeriods())
-	grid, err := gridAfter(leaveOut(r.submittedGrid.Rolled, without(r.submittedGrid.Areas, r.grid.Areas)), from, proposed)
+	// The roll opens earlier periods than the tail, and so takes no outage that begins with the tail for a trip.
+	open := max(int(r.Request.FromPeriod)-int(r.tailPeriods()), 0)
+	grid, err := gridAfter(leaveOut(r.submittedGrid.Rolled, without(r.submittedGrid.Areas, r.grid.Areas)), open, proposed)
 	if err != nil {
 		return
 	}
-	past := l.pastOf(r)
+	past, stated := l.pastOf(r), proto.CloneOf(&pb.Grid{Ties: grid.Ties}).Ties
 	wantedMW := table.Zeros(len(grid.Ties), int(r.tailPeriods()))
 	var earlier []*pb.Flow
 	if shift, leadsIn := past.Shift(r.horizon()); leadsIn && shift == 0 {
@@ -55,9 +59,9 @@ func (l *Leader) addTail(r *run, proposal *records.Proposal) {
 		failed := func(area string) bool {
 			return past.StandingVote(area) != nil && past.StandingVote(area).RolledStart == nil
 		}
-		was, frozen := flowOn(tie.Name, earlier).GetTailMw(), publish.IsHeld(tie, r.held)
-		if len(was) == len(wantedMW[k]) && (frozen || !failed(tie.FromArea) && !failed(tie.ToArea)) {
-			if copy(wantedMW[k], was); frozen {
+		was, held := flowOn(tie.Name, earlier).GetTailMw(), publish.IsHeld(tie, r.held)
+		if len(was) == len(wantedMW[k]) && (held || !failed(tie.FromArea) && !failed(tie.ToArea)) {
+			if copy(wantedMW[k], was); held {
 				grid.Ties[k] = publish.Fixed(tie, slices.Concat(make([]float64, from), was))
 			}
 		}
@@ -69,9 +73,15 @@ func (l *Leader) addTail(r *run, proposal *records.Proposal) {
 		flow.TailMw = make([]float64, r.tailPeriods())
 	}
 	for k, mw := range coupling.New(grid, from, proposed.FlowsIn(grid)...).Project(wantedMW) {
-		tie, tailMW := grid.Ties[k], flowOn(grid.Ties[k].Name, proposal.Flows).GetTailMw()
-		for t := range tailMW {
-			tailMW[t] = table.Clamp(mw[t], -tie.ReverseLimitMw[from+t], tie.LimitMw[from+t])
+		tie, flow := grid.Ties[k], flowOn(grid.Ties[k].Name, proposal.Flows)
+		if flow == nil {
+			continue
+		}
+		for t := range flow.TailMw {
+			flow.TailMw[t] = table.Clamp(mw[t], -tie.ReverseLimitMw[from+t], tie.LimitMw[from+t])
+		}
+		if frozen.CheckTie(stated[k], slices.Concat(flow.Mw[r.tailPeriods():], flow.TailMw), from) != nil {
+			flow.TailMw = nil
 		}
 	}
 }
@@ -91,10 +101,10 @@ func likeTheDayBefore(mw []float64, from int) []float64 {
 func (r *run) keepAbsentFlows(flows []*pb.Flow) {
 	shift, _ := r.past.Shift(r.horizon())
 	for _, area := range r.absent {
-		for _, frozen := range publish.FrozenFlows(publish.FlowsOn(publish.TiesOf(area, r.grid), r.past.Version.Flows), shift) {
-			flow := flowOn(frozen.Tie, flows)
-			if flow.Mw = frozen.Mw; shift == 0 {
-				flow.TailMw = frozen.TailMw
+		for _, kept := range publish.FrozenFlows(publish.FlowsOn(publish.TiesOf(area, r.grid), r.past.Version.Flows), shift) {
+			flow := flowOn(kept.Tie, flows)
+			if flow.Mw = kept.Mw; shift == 0 {
+				flow.TailMw = kept.TailMw
 			}
 		}
 	}

@@ -10,18 +10,10 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
-	"tieline/internal/protocol/publish"
 )
 
 // consent is what an area's files allow to leave besides tie values, multipliers and residuals.
 type consent struct{ marketFlows, offers, standingVote bool }
-
-// readConsent reads it from the files that were copied for a brief.
-func readConsent(ctx context.Context, s store.Store, brief *pb.Brief) (consent, error) {
-	var inputs *records.Inputs
-	err := store.Read(ctx, s, store.One(publish.InputsKey(brief), &inputs))
-	return consentOf(inputs), err
-}
 
 // stillGiven returns as much of a run's consent as the files in force give too.
 func (c consent) stillGiven(ctx context.Context, s store.Store, scenario string) (consent, error) {

@@ -137,40 +137,6 @@ func Lacks(ctx context.Context, s store.Store) (file, ties bool, err error) {
 	return !loaded, !slices.ContainsFunc(accepted.Files, func(limits *pb.TieLimits) bool { return limits.Scenario == "" }), err
 }
 
-// ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.
-func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
-	response := &pb.GetPlanResponse{}
-	var plan, rolled []byte
-	var err error
-	if of, ok := request.Of.(*pb.GetPlanRequest_WhatIfRun); ok {
-		plan, err = area.WhatIfPlan(ctx, of.WhatIfRun)
-	} else if request.InForce && request.GetVersion() == 0 {
-		var schedule *pb.Schedule
-		var standing *records.StandingPlan
-		schedule, standing, err = area.InForce(ctx)
-		plan, rolled = standing.GetPlanGzip(), standing.GetRolledPlanGzip()
-		if response.Version = schedule.GetVersion(); err == nil && plan == nil {
-			response.Version, plan, err = area.Plan(ctx, response.Version)
-		}
-	} else {
-		response.Version, plan, err = area.Plan(ctx, request.GetVersion())
-	}
-	if err == nil {
-		response.Json, err = decompress(plan)
-	}
-	if err == nil {
-		response.RolledJson, err = decompress(rolled)
-	}
-	if err != nil || !request.WithInputs {
-		return response, err
-	}
-	sources, err := area.Sources(ctx, response.Version, request.GetWhatIfRun())
-	if err == nil {
-		response.Inputs, err = unpack(ctx, area, name, sources.Brief, sources)
-	}
-	return response, err
-}
-
 // ReadFailure reads the text of the last error that the area met in a run.
 func ReadFailure(ctx context.Context, s store.Store, run string) (string, error) {
 	var text []byte

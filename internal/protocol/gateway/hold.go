@@ -11,77 +11,101 @@ import (
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
-	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
 )
 
 // A run may go on around an area whose solver is down. That area is held: it keeps its plan of the base
 // version. No worker can check the plan, so the gateway vouches for it only if nothing has changed that
 // the validator saw when it confirmed the plan. An area with a standing vote can also be held at that vote's plans, which
-// cover the next roll and follow its files. The coordinator checks that their flows fit today's ties.
+// cover the next roll and follow its files.
 
 // sayWhetherPlanStands answers the coordinator's question whether the area can be held.
 func (l *Leader) sayWhetherPlanStands(r *run, b *branch) {
 	instruction := b.order
 	l.stopSolving(b)
 	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
-		_, vote, err := standingPlan(ctx, l.Area, instruction.GetOrder().Brief)
-		return func() { l.respond(b, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err
+		_, vote, err := heldPlan(ctx, l.Area, instruction.GetOrder().Brief)
+		return func() { l.respond(b, instruction, voting(vote)) }, err
 	})
 }
 
-// voteToHold prepares the base version's plan, if it stands and has the agreed flows.
-func (l *Leader) voteToHold(ctx context.Context, b ballot) (pb.Vote, error) {
+// voteToHold prepares the plan at which the area can be held, if that has the agreed flows.
+func (l *Leader) voteToHold(ctx context.Context, b ballot) (*pb.Report, error) {
 	brief, order := b.brief, b.order
-	plan, vote, err := standingPlan(ctx, l.Area, brief)
-	if err != nil || vote != pb.Vote_VOTE_PLAN_STANDS {
-		return vote, err
+	plan, vote, err := heldPlan(ctx, l.Area, brief)
+	if err != nil || plan == nil {
+		return voting(vote), err
 	}
-	planJSON, err := decompress(plan)
+	planJSON, stated, err := asFollowed(plan)
 	if err != nil {
-		return pb.Vote_VOTE_PLAN_LOST, err
+		return nil, err
+	} else if stated {
+		plan = compressPlan(planJSON)
 	}
 	if !brief.WhatIf && brief.BaseVersion != order.GetKey().GetBaseVersion() || !publish.Carries(brief, planJSON, order.Flows) {
-		return pb.Vote_VOTE_PLAN_DIFFERS, nil
+		return voting(pb.Vote_VOTE_PLAN_DIFFERS), nil
 	}
 	return l.voteFor(ctx, b, plan, planJSON)
 }
 
-// standingPlan returns the plan that a brief continues, gzipped, and a vote that says whether it stands.
-func standingPlan(ctx context.Context, area publish.Area, brief *pb.Brief) ([]byte, pb.Vote, error) {
-	version := publish.PastVersion(brief)
-	if version == 0 {
+// heldPlan returns the plan at which a run can hold the area, gzipped, or nil. Its vote says the same to the coordinator.
+func heldPlan(ctx context.Context, area publish.Area, brief *pb.Brief) (plan []byte, vote pb.Vote, err error) {
+	if publish.PastVersion(brief) == 0 {
 		return nil, pb.Vote_VOTE_PLAN_LOST, nil
 	}
-	var today *records.Inputs
-	var voted *records.StandingPlan
-	_, plan, err := area.Plan(ctx, version)
+	version, err := area.Continued(ctx, brief)
+	var known *confirmedEarlier
 	if err == nil {
-		err = store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &today), publish.StandingPlan(&voted))
+		known, err = readConfirmed(ctx, area, brief)
 	}
-	if voted = publish.OnHorizon(voted, brief); err == nil && voted != nil && brief.BackToVersion == 0 && voted.Vote.Version <= version &&
-		voted.Brief.FromPeriod <= brief.FromPeriod && bytes.Equal(voted.Files, filesDigest(today)) {
-		return voted.PlanGzip, pb.Vote_VOTE_PLAN_STANDS, nil
-	}
-	// An intraday run confirms only its open periods. For the earlier ones, go back to the run that did.
-	for err == nil {
-		var then *records.Inputs
-		if then, err = area.Sources(ctx, version, ""); err != nil {
-			break
-		}
-		if vote := compareSources(then, today, brief); vote != pb.Vote_VOTE_PLAN_STANDS || then.Brief.FromPeriod <= brief.FromPeriod {
-			return plan, vote, nil
-		}
-		if earlier := publish.PastVersion(then.Brief); earlier < version {
-			version = earlier
-		} else {
-			break
-		}
+	switch {
+	case err != nil:
+	case known.plans != nil && known.gap == nil && known.isNew:
+		return known.plans.PlanGzip, pb.Vote_VOTE_NEW_PLAN_STANDS, nil
+	case known.plans != nil && known.gap == nil:
+		return known.plans.PlanGzip, pb.Vote_VOTE_PLAN_STANDS, nil
+	case known.departed != nil: // The version's plan is no longer what the area follows.
+		return nil, pb.Vote_VOTE_FILES_REVISED, nil
+	default:
+		plan, vote, err = versionsPlan(ctx, area, version, brief, known.files)
 	}
 	if errors.Is(err, publish.ErrNotFound) {
-		err = nil
+		return nil, pb.Vote_VOTE_PLAN_LOST, nil
+	} else if vote == pb.Vote_VOTE_OTHER_PERIODS && known.hasOtherFiles {
+		vote = pb.Vote_VOTE_FILES_REVISED
 	}
-	return nil, pb.Vote_VOTE_PLAN_LOST, err
+	return plan, vote, err
+}
+
+// versionsPlan is heldPlan for the version's own plan, which needs no standing vote.
+func versionsPlan(ctx context.Context, area publish.Area, version *pb.Version, brief *pb.Brief, today *records.Inputs) ([]byte, pb.Vote, error) {
+	_, plan, err := planOf(ctx, area, version.Number)
+	if err != nil {
+		return nil, pb.Vote_VOTE_PLAN_LOST, err
+	}
+	// An intraday run confirms only its open periods. For the earlier ones, go back to the run that did.
+	for number := version.Number; ; {
+		then, err := area.Sources(ctx, number, "")
+		if err != nil {
+			return nil, pb.Vote_VOTE_PLAN_LOST, err
+		}
+		if vote := compareSources(then, today, brief); vote != pb.Vote_VOTE_PLAN_STANDS {
+			return nil, vote, nil
+		}
+		if then.Brief.FromPeriod <= brief.FromPeriod {
+			confirmed := frozen.Confirmed{Version: version.Number, Horizon: then.Brief, Ties: then.Brief.Ties, Flows: version.Flows}
+			if gap := frozen.Covers(confirmed, runOf(brief)); gap != nil {
+				return nil, gap.Reply, nil
+			}
+			return plan, pb.Vote_VOTE_PLAN_STANDS, nil
+		}
+		earlier := publish.PastVersion(then.Brief)
+		if earlier >= number {
+			return nil, pb.Vote_VOTE_PLAN_LOST, nil
+		}
+		number = earlier
+	}
 }
 
 // compareSources compares what a plan was made from with a run's files and brief.
@@ -127,15 +151,18 @@ func openPart(tie *pb.Tie, brief *pb.Brief) *pb.Tie {
 
 // fixHeldTies has a neighbour's workers keep the flows on its ties to held and absent areas. They are those of the
 // neighbour's own plan, which it is known to be able to meet, or the published ones if that is lost.
-func fixHeldTies(ctx context.Context, area publish.Area, inputs *pb.GetInputsResponse) error {
+func fixHeldTies(ctx context.Context, area publish.Area, inputs *pb.GetInputsResponse, departed *records.StandingPlan) error {
 	brief := proto.CloneOf(inputs.Brief)
-	frozen, shift, err := area.FrozenIn(ctx, brief)
+	kept, shift, err := area.FrozenIn(ctx, brief)
 	if err != nil {
 		return fmt.Errorf("the flows to the held areas: %w", err)
 	}
+	if departed != nil {
+		shift = frozen.ShiftBetween(departed.Brief, brief)
+	}
 	planned := publish.PlannedFlows(inputs.BasePlanJson)
 	for k, tie := range brief.Ties {
-		published := publish.FlowsOn([]*pb.Tie{tie}, frozen)
+		published := publish.FlowsOn([]*pb.Tie{tie}, kept)
 		if !publish.IsHeld(tie, brief.Held) || len(published) == 0 || len(published[0].Mw) != len(tie.LimitMw) {
 			continue
 		}

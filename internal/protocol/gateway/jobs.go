@@ -100,7 +100,7 @@ func (l *Leader) Inputs(request *pb.GetInputsRequest) (func(context.Context) (*p
 	case l.replanJob() != nil && l.replanJob().Inputs == request.Inputs:
 		return l.replanInputs(), nil
 	case request.Run == replanRun:
-	case r != nil && r.admitted != nil && InputsName(r.admitted) == request.Inputs:
+	case r != nil && r.admitted != nil && InputsName(r.admitted, r.files) == request.Inputs:
 		brief := r.admitted // The latest order's brief may have yet to be checked.
 		return func(ctx context.Context) (*pb.GetInputsResponse, error) {
 			return readInputs(ctx, l.Area, l.Name, brief)

@@ -68,6 +68,7 @@ type Leader struct {
 
 	confirmation  confirmation
 	standing      standing
+	serviceTime   serviceTime
 	whatIfEffects machine.Semaphore[*run]
 	unsettled     []finalCount
 
@@ -91,7 +92,7 @@ func (l *Leader) Tick() {
 	l.raiseEpoch()
 	l.watchEpoch()
 	l.watchConfirmation()
-	l.watchVote()
+	l.watchVotes()
 	l.follow(l.agenda)
 	l.settleCalls()
 	l.advanceAll()
@@ -192,6 +193,7 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 		l.firstAgendaAt = now
 	}
 	l.agenda, l.agendaAt = instruction, now
+	l.hearTime(agenda)
 	l.endRuns(func(r *run) bool {
 		return (before(r.latest, instruction) || now.Sub(r.latestAt) >= sequenceDoubtedAfter) && !slices.Contains(agenda.OpenRuns, r.id)
 	})
@@ -208,7 +210,7 @@ func (l *Leader) takeAgenda(instruction *pb.Instruction) {
 func (l *Leader) sendReceipt() {
 	receipt := &pb.Receipt{
 		Ahead: l.lostVersion != nil, NoWorker: l.lacksWorkers(), FilesUnconfirmed: l.confirmation.awaited, InstalledVersion: l.installed,
-		RevokedThrough: l.standing.revoked,
+		RevokedThrough: l.standing.revoked.GetThroughVersion(), RevokedRuns: l.standing.revoked.GetRuns(),
 	}
 	for _, r := range l.runs {
 		for _, b := range r.branches {

@@ -14,6 +14,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/acceptance"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
 )
 
@@ -66,7 +67,7 @@ func (tailWanted) Error() string { return "the tail has yet to be confirmed" }
 func (l *Leader) askForTail(r *run, b *branch, task *pb.FrozenTask) {
 	order := b.order.GetOrder()
 	id := fmt.Sprintf("%s/tail-%016x/%d", r.id, order.GetPrepare().Key.Digest, order.Branch)
-	b.tail = &frozenJob{Job: &pb.Job{Id: id, Run: r.id, Inputs: InputsName(order.Brief), Frozen: task}}
+	b.tail = &frozenJob{Job: &pb.Job{Id: id, Run: r.id, Inputs: InputsName(order.Brief, r.files), Frozen: task}}
 	b.tailDue = l.Host.Now().Add(time.Duration(min(order.GetPrepare().TailSeconds, longestTail.Seconds()) * float64(time.Second)))
 	l.pool.Offer(b.pooled, b.tail.Job)
 	l.pool.Dispatch()
@@ -82,56 +83,66 @@ func (l *Leader) awaitsTail(b *branch) bool {
 
 // offerWith returns the standing vote to go with a plan, or nil for none. It is part of an effect.
 func (l *Leader) offerWith(ctx context.Context, b ballot, plan []byte) (*records.StandingPlan, error) {
-	if !b.consent.standingVote || b.brief.WhatIf || publish.CarriesLoopFlows(b.brief.Ties) || len(plan) > mostOfferBytes/2 {
+	brief, order := b.brief, b.order
+	if !b.consent.standingVote || brief.WhatIf || publish.CarriesLoopFlows(brief.Ties) || len(plan) > mostOfferBytes/2 {
 		return nil, nil
 	}
-	var copied *records.Inputs
-	var earlier *records.StandingPlan
-	vote, _, err := l.Area.StandingVote(ctx, store.One(publish.InputsKey(b.brief), &copied), publish.StandingPlan(&earlier))
+	known, err := readConfirmed(ctx, l.Area, brief)
 	if err != nil {
 		return nil, err
 	}
-	if vote.GetRevoked() { // The run may have the very files whose vote was revoked.
-		if revised, err := filesRevised(ctx, l.Area.Store, b.brief); err != nil || revised {
+	if known.standing.Vote.GetRevoked() { // The run may have the very files whose vote was revoked.
+		if revised, err := filesRevised(ctx, l.Area.Store, brief); err != nil || revised {
 			return nil, err
 		}
 	}
-	offer := publish.Offer(l.Name, b.brief, b.order, filesDigest(copied), plan, nil)
-	rolled, failure, err := l.rolledPlan(ctx, b, offer, earlier)
-	if rolled != nil {
-		offer = publish.Offer(l.Name, b.brief, b.order, offer.Files, plan, rolled)
-	} else if b.brief.StartUnixMs != 0 {
-		offer.Vote.Trouble = failure
+	from := brief.FromPeriod
+	if known.plans != nil { // The periods that the run keeps were confirmed on the same files.
+		from = min(from, known.plans.Vote.FromPeriod)
+	}
+	offer := &records.StandingPlan{
+		Vote: frozen.NewVote(l.Name, order.Key, from, brief.Periods, 0), Brief: brief, Flows: order.Flows, Files: filesDigest(known.files), PlanGzip: plan,
+		Proposal: order.Key.Digest, ClockOffsetMs: b.clockOffset.Milliseconds(),
+	}
+	if brief.StartUnixMs == 0 {
+		return offer, nil
+	}
+	if offer.RolledPlanGzip, offer.Vote.Trouble, err = l.rolledPlan(ctx, b, offer, known); offer.RolledPlanGzip != nil {
+		offer.Vote = frozen.NewVote(l.Name, order.Key, from, brief.Periods, order.TailPeriods)
 	}
 	return offer, err
 }
 
 // rolledPlan returns the plan that continues an offer's over the horizon of the next roll, or why there is none.
-func (l *Leader) rolledPlan(ctx context.Context, b ballot, offer, earlier *records.StandingPlan) (plan []byte, failure string, err error) {
+func (l *Leader) rolledPlan(ctx context.Context, b ballot, offer *records.StandingPlan, known *confirmedEarlier) (plan []byte, failure string, err error) {
 	shift := int(b.order.TailPeriods)
-	if roll := publish.RollOf(earlier); earlier.GetBrief().GetStartUnixMs() != b.brief.StartUnixMs || roll != 0 && roll != shift {
-		earlier = nil
-	}
+	lacking := slices.IndexFunc(offer.Flows, func(flow *pb.Flow) bool { return len(flow.TailMw) != shift })
 	switch {
-	case shift == 0 || shift > int(b.brief.Periods) || b.brief.StartUnixMs == 0,
-		slices.ContainsFunc(offer.Flows, func(flow *pb.Flow) bool { return len(flow.TailMw) != shift }):
+	case shift == 0 || shift > int(b.brief.Periods):
 		return nil, "the grid has no data for it", nil
+	case lacking >= 0:
+		return nil, fmt.Sprintf("%s cannot ramp from its last flow into its limits for the new periods", offer.Flows[lacking].Tie), nil
 	case b.tail != nil:
 		return b.tail.plan, b.tail.failure, nil
 	}
-	task, err := frozenTask(offer, shift, int(b.brief.Periods)-shift, offer.PlanGzip, earlier.GetRolledPlanGzip())
+	hint := cmp.Or(known.plans, known.standing.Own)
+	if roll := publish.RollOf(hint); hint.GetBrief().GetStartUnixMs() != b.brief.StartUnixMs || roll != 0 && roll != shift {
+		hint = nil
+	}
+	task, err := frozenTask(offer, shift, int(b.brief.Periods)-shift, offer.PlanGzip, hint.GetRolledPlanGzip())
 	if err != nil {
 		return nil, "", err
 	}
+	// A migrated vote names no run, and its tail may have been confirmed on earlier files.
+	answered := hint == known.plans && hint.GetVote().GetRun() != "" && bytes.Equal(hint.PlanGzip, offer.PlanGzip) && publish.SameMW(hint.Flows, offer.Flows)
 	objection, err := acceptance.CheckFrozen(ctx, l.Area.Store, task.Brief) // The vote tells the coordinator whether it was met.
 	switch {
 	case err != nil:
 		return nil, "", err
 	case objection != nil:
 		return nil, objection.Text, nil
-	case bytes.Equal(earlier.GetPlanGzip(), offer.PlanGzip) && bytes.Equal(earlier.Files, offer.Files) && publish.SameMW(earlier.Flows, offer.Flows) &&
-		(earlier.RolledPlanGzip != nil || strings.HasPrefix(earlier.Vote.Trouble, unmet)):
-		return earlier.RolledPlanGzip, earlier.Vote.Trouble, nil
+	case answered && (hint.RolledPlanGzip != nil || strings.HasPrefix(hint.Vote.Trouble, unmet)):
+		return hint.RolledPlanGzip, hint.Vote.Trouble, nil
 	case slices.Contains(b.brief.Held, l.Name):
 		return nil, unanswered, nil
 	}

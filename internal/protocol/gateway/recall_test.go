@@ -32,7 +32,7 @@ func TestOnlyAQuestionOfTheFirstEpochLetsAnAreaBecomeAFounder(t *testing.T) {
 		for _, effect := range host.effects {
 			effect(ctx)()
 		}
-		if _, err := joinRun(ctx, area.Store, &pb.Order{Brief: &pb.Brief{Run: "first"}}); err != nil {
+		if _, err := joinRun(ctx, area, &pb.Order{Brief: &pb.Brief{Run: "first"}}); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := area.Latest(ctx); (err == nil) != founds {

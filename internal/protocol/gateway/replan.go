@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
-	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/pool"
 	"tieline/internal/protocol/publish"
 )
@@ -25,39 +24,33 @@ import (
 const (
 	// replanRun is the run that those jobs belong to, as far as workers know.
 	replanRun = "standing"
-	// The pauses between two looks at the vote and the files, with a vote and without.
-	watchInterval, idleWatchInterval = 500 * time.Millisecond, 10 * time.Second
 	// New files are usually followed by a run, which gives a new vote. So the area waits for so long, and a while longer
 	// as long as a run is under way.
 	replanAfter, replanAfterRun = 2 * time.Second, 30 * time.Second
 	// How long after the change the vote may stand without a worker, and without a new plan.
 	workerWithin, replanWithin = 10 * time.Second, 3 * time.Minute
+
+	noWorkerHasPlanned = "the files have changed, and no worker has planned again"
 )
 
-// standing is what a leader does about the area's standing vote.
-type standing struct {
-	watching, writing machine.Periodic
-	// seen has the revisions of the vote and the files, as they were last compared.
-	seen    map[string]int64
-	hasVote bool
-	// revoked is for the receipts.
-	revoked uint64
-	replan  *replan
-}
-
-// replan is one attempt to bring the vote's plans up to date with some files.
+// replan is one attempt to confirm a vote's flows on some files.
 type replan struct {
-	vote  *pb.StandingVote
-	plan  *records.StandingPlan
-	files *records.Inputs
-	// noticed is when the leader saw these files, and since when it saw the first that it has yet to plan for.
-	noticed, since time.Time
+	standing publish.Standing
+	files    *records.Inputs
+	// given has the vote's own plans, and followed those that the area follows, on the horizon in force.
+	given, followed *records.StandingPlan
+	// urgent says that a missed version awaits its plan, and so does the next run.
+	urgent bool
 
-	pooled *pool.Branch
-	job    *frozenJob
-	// unsaved is set while the plan has yet to be stored, and failure while the revocation has.
-	unsaved, revoked bool
-	failure          string
+	// since is when the leader saw the first files that it has yet to plan for, and servedSince when the job last lacked a worker.
+	since, servedSince time.Time
+	pooled             *pool.Branch
+	job                *frozenJob
+	// confirmed has what the validator has accepted in this attempt, and nothing else. It is nil until there is something.
+	confirmed *records.StandingPlan
+	// ended is set once that is all, and failure while the revocation has yet to be stored.
+	ended, revoked bool
+	failure        string
 }
 
 func (p *replan) fail(why string) {
@@ -66,126 +59,105 @@ func (p *replan) fail(why string) {
 	}
 }
 
-// watchVote reads the files and the plans only if they have been written since it last did.
-func (l *Leader) watchVote() {
-	s, interval := &l.standing, idleWatchInterval
-	if s.hasVote {
-		interval = watchInterval
+func (p *replan) revoke(ctx context.Context, area publish.Area, why string) error {
+	if p.standing.Vote == nil {
+		return nil
 	}
-	seen := s.seen
-	s.watching.Start(l.Host, interval, l.guarded(func(ctx context.Context) func() {
-		p, revisions := &replan{files: &records.Inputs{}}, map[string]int64{}
-		vote, revoked, err := l.Area.StandingVote(ctx,
-			store.Revisions(areaKey, revisions), store.Revisions("patch", revisions), store.Revisions(publish.StandingPrefix, revisions))
-		changed := !maps.Equal(revisions, seen)
-		if err == nil && vote != nil && changed {
-			if p.vote, _, err = l.Area.StandingVote(ctx, publish.StandingPlan(&p.plan)); err == nil {
-				err = readFiles(ctx, l.Area.Store, p.plan.GetBrief().GetScenario(), p.files)
-			}
-		}
-		if err != nil {
-			return s.watching.Hasten
-		}
-		digest := filesDigest(p.files)
-		switch {
-		case p.vote == nil, p.vote.Revoked && p.plan == nil, bytes.Equal(p.plan.GetFiles(), digest):
-			p = nil
-		case p.plan == nil:
-			p.fail("a restore has lost its plan")
-		case !consentOf(p.files).standingVote:
-			p.plan = nil
-			p.fail("the area's file no longer sets standing_vote")
-		}
-		return func() {
-			if vote != nil && !s.hasVote {
-				s.watching.Hasten()
-			}
-			if s.seen, s.hasVote, s.revoked = revisions, vote != nil, revoked; changed {
-				l.replaceReplan(p)
-			}
-		}
-	}))
-	l.advanceReplan()
+	files := filesDigest(p.files)
+	return area.Revoke(ctx, p.standing, why, func(copied *records.Inputs) bool { return !bytes.Equal(filesDigest(copied), files) })
+}
+
+// readPlans completes an attempt that a worker is to be given.
+func (p *replan) readPlans(ctx context.Context, area publish.Area) error {
+	s := p.standing
+	missed, err := area.Missed(ctx)
+	if p.given, p.urgent = publish.OnHorizon(s.Own, s.Last.Key), len(missed) > 0; err == nil {
+		_, p.followed, err = newestPlans(ctx, area, s, s.Last.Key, (*records.Replans_Replan).GetFollowed)
+	}
+	return err
 }
 
 func (l *Leader) replaceReplan(next *replan) {
-	since := l.Host.Now()
-	if old := l.standing.replan; old != nil {
-		if old.pooled != nil {
-			l.pool.Close(old.pooled)
+	old, since := l.standing.replan, l.Host.Now()
+	if old != nil && next != nil && publish.ReplansKey(old.standing.Own) == publish.ReplansKey(next.standing.Own) &&
+		old.standing.Newest().Number == next.standing.Newest().Number {
+		if bytes.Equal(old.standing.Files(), next.standing.Files()) {
+			old.standing, old.urgent = next.standing, next.urgent
+			return
 		}
-		if next != nil && old.vote.Version == next.vote.Version && (old.job == nil || old.job.isOpen()) {
-			since = old.since // A stream of revisions must not put the revocation off.
-		}
+		since = old.since // A stream of revisions must not put the revocation off.
+	}
+	if old != nil && old.pooled != nil && !old.ended {
+		l.pool.Close(old.pooled)
 	}
 	if l.standing.replan = next; next != nil {
-		next.noticed, next.since = l.TimeOfDay(), since
+		next.since = since
 	}
 }
 
 // advanceReplan does whatever the attempt calls for. Calling it again does no harm.
 func (l *Leader) advanceReplan() {
 	p := l.standing.replan
-	if p == nil {
+	if p == nil || p.ended {
 		return
 	}
 	now, wait := l.Host.Now(), replanAfter
-	if now.Sub(l.agendaAt) < replanAfter && slices.ContainsFunc(l.runs, func(r *run) bool { return !r.beganAsWhatIf }) {
+	if p.urgent {
+		wait = 0
+	} else if now.Sub(l.agendaAt) < replanAfter && slices.ContainsFunc(l.runs, func(r *run) bool { return !r.beganAsWhatIf }) {
 		wait = replanAfterRun
 	}
+	if p.job == nil || l.lacksWorkers() {
+		p.servedSince = now
+	}
 	switch waited := now.Sub(p.since); {
-	case p.plan != nil && p.job == nil && waited >= wait:
+	case p.job == nil && waited >= wait:
 		p.pooled = l.pool.OpenOwn(replanRun, l.agenda.GetAgenda())
-		l.planAgain(p, 0)
+		l.beginReplan(p)
 	case p.job.isOpen() && (l.lacksWorkers() && waited >= workerWithin || waited >= replanWithin):
-		p.fail("the files have changed, and no worker has planned again")
+		if p.fail(noWorkerHasPlanned); p.urgent && now.Sub(p.servedSince) >= replanWithin { // The runs must not wait for ever.
+			l.endReplan(p)
+		}
 	}
-	if !p.unsaved && p.failure == "" {
-		return
-	}
-	plan, unsaved, failure := p.plan, p.unsaved, p.failure
-	l.standing.writing.Start(l.Host, 0, l.guarded(func(ctx context.Context) func() {
-		var err error
-		if failure != "" {
-			err = l.Area.Revoke(ctx, p.vote, failure, func(copied *records.Inputs) bool { return !bytes.Equal(filesDigest(copied), filesDigest(p.files)) })
-		}
-		if err == nil && unsaved {
-			err = l.Area.Replan(ctx, plan, p.files, p.noticed)
-		}
-		if err != nil {
-			return func() { l.warn("cannot bring the standing vote up to date", err) }
-		}
-		return func() {
-			if p.unsaved = p.unsaved && !unsaved; failure != "" {
-				l.Log.Warn("revoked the standing vote", "version", p.vote.Version, "reason", failure)
-				p.failure = ""
-			}
-			l.standing.watching.Hasten()
-		}
-	}))
 }
 
-// planAgain offers the job for the vote's horizon, or for the one that begins `shift` periods later.
-func (l *Leader) planAgain(p *replan, shift int) {
-	brief, roll := p.plan.Brief, publish.RollOf(p.plan)
-	periods, from := int(brief.Periods), int(brief.FromPeriod)
-	if brief.StartUnixMs != 0 {
-		h := publish.Horizon{Start: time.UnixMilli(brief.StartUnixMs), Period: time.Duration(brief.PeriodMs) * time.Millisecond}
-		if begun := h.PeriodAt(l.Host.Now()); begun < periods+roll { // Otherwise the study is not run by the clock.
-			from = max(from, begun)
-		}
+// firstOpen is the first period that the area can still change, and reports whether the study is run by the clock.
+func (p *replan) firstOpen(now time.Time) (period int, byClock bool) {
+	brief := p.given.Brief
+	period = int(max(p.standing.Last.Origin.GetFromPeriod(), p.followed.Vote.FromPeriod))
+	if brief.StartUnixMs == 0 {
+		return period, false
 	}
-	base, hint := p.plan.PlanGzip, p.plan.PlanGzip
-	if from >= periods { // Only the tail is still ahead.
-		shift, base = roll, p.plan.RolledPlanGzip
+	h := publish.Horizon{Start: time.UnixMilli(brief.StartUnixMs), Period: time.Duration(brief.PeriodMs) * time.Millisecond}
+	if begun := h.PeriodAt(now); begun < int(brief.Periods)+publish.RollOf(p.given) {
+		return max(period, begun), true
 	}
-	if shift > 0 {
-		from, hint = max(from, periods)-shift, p.plan.RolledPlanGzip
+	return period, false
+}
+
+func (l *Leader) beginReplan(p *replan) {
+	periods := int(p.given.Brief.Periods)
+	switch from, _ := p.firstOpen(l.moment().now(p.standing.Own)); {
+	case from < periods:
+		l.offerReplan(p, 0, from, p.followed.PlanGzip, p.followed.PlanGzip)
+	case p.followed.RolledPlanGzip == nil: // Only the tail is still ahead.
+		l.offerTail(p, periods, p.followed.PlanGzip)
+	default:
+		l.offerTail(p, from, p.followed.RolledPlanGzip)
 	}
-	task, err := frozenTask(p.plan, shift, from, base, hint)
+}
+
+func (l *Leader) offerTail(p *replan, from int, base []byte) {
+	roll := publish.RollOf(p.given)
+	l.offerReplan(p, roll, from-roll, base, p.followed.RolledPlanGzip)
+}
+
+// offerReplan offers the job for the vote's horizon, or for the one that begins `shift` periods later.
+func (l *Leader) offerReplan(p *replan, shift, from int, base, hint []byte) {
+	task, err := frozenTask(p.given, shift, from, base, hint)
 	task.Brief.Run = replanRun
-	inputs := fmt.Sprintf("%s-%.12x", InputsName(task.Brief), filesDigest(p.files))
-	p.job = &frozenJob{Job: &pb.Job{Id: inputs + "/0", Run: replanRun, Inputs: inputs, Frozen: task}}
+	id := fmt.Sprintf("%s-%016x-%d/0", InputsName(task.Brief, p.standing.Files()), p.standing.Own.Proposal, p.standing.Newest().Number)
+	p.job = &frozenJob{Job: &pb.Job{Id: id, Run: replanRun, Inputs: id, Frozen: task}}
 	if l.pool.Offer(p.pooled, p.job.Job); err != nil {
 		l.finishReplan(&pb.FinishJobRequest{Failure: err.Error()})
 	}
@@ -195,51 +167,102 @@ func (l *Leader) planAgain(p *replan, shift int) {
 func (l *Leader) finishReplan(result *pb.FinishJobRequest) {
 	p := l.standing.replan
 	brief := p.job.Frozen.Brief
+	shift := frozen.ShiftBetween(p.given.Brief, brief)
 	switch p.job.finish(result); {
 	case p.job.plan == nil:
 		p.fail("the files have changed, and there is no new plan: " + p.job.failure)
-	case brief.StartUnixMs != p.plan.Brief.StartUnixMs:
-		p.plan.RolledPlanGzip, p.plan.Files = p.job.plan, filesDigest(p.files)
-	default:
-		p.plan.PlanGzip, p.plan.Files, p.plan.Brief = p.job.plan, filesDigest(p.files), proto.CloneOf(brief)
-		if roll := publish.RollOf(p.plan); roll > 0 {
-			l.planAgain(p, roll)
+	case shift == 0:
+		if p.confirmed = p.withoutTail(brief, brief.FromPeriod, p.job.plan); publish.RollOf(p.given) > 0 {
+			l.offerTail(p, int(brief.Periods), p.job.plan)
 			return
 		}
+	default:
+		if p.confirmed == nil { // All of the vote's horizon is the past.
+			p.confirmed = p.withoutTail(p.followed.Brief, uint32(shift)+brief.FromPeriod, p.followed.PlanGzip)
+		}
+		p.confirmed.RolledPlanGzip, p.confirmed.Vote.RolledStart = p.job.plan, p.given.Vote.RolledStart
 	}
-	p.unsaved = bytes.Equal(p.plan.Files, filesDigest(p.files))
+	l.endReplan(p)
+}
+
+func (p *replan) withoutTail(brief *pb.Brief, from uint32, plan []byte) *records.StandingPlan {
+	vote := proto.CloneOf(p.given.Vote)
+	vote.FromPeriod, vote.RolledStart, vote.Trouble = from, nil, ""
+	return &records.StandingPlan{Vote: vote, Brief: brief, Flows: p.given.Flows, Files: p.standing.Files(), PlanGzip: plan}
+}
+
+func (l *Leader) endReplan(p *replan) {
+	p.ended = true
 	l.pool.Close(p.pooled)
-	l.advanceReplan()
+	l.standing.watching.Hasten()
+}
+
+// replanToSave returns the effect that stores what the attempt has come to, or nil if there is nothing to store.
+func (l *Leader) replanToSave() machine.Effect {
+	s := &l.standing
+	p := s.replan
+	if p == nil || s.seen == nil || !p.ended && p.failure == "" {
+		return nil
+	}
+	now := *p
+	_, byClock := p.firstOpen(l.moment().now(p.standing.Own))
+	return func(ctx context.Context) func() {
+		var err error
+		if now.failure != "" {
+			err = now.revoke(ctx, l.Area, now.failure)
+		}
+		if err == nil && now.ended {
+			err = l.Area.FinishReplan(ctx, now.standing, now.confirmed, now.files, now.departsUnixMS(byClock))
+		}
+		return func() {
+			s.watching.Hasten()
+			if s.seen = nil; now.ended { // The next look reads the records again, whether or not they have changed.
+				s.plannedAt = l.Host.Now()
+			}
+			if err == nil && now.failure != "" {
+				l.Log.Warn("revoked the standing vote", "version", now.given.Vote.Version, "reason", now.failure)
+				p.failure = ""
+			} else if !errors.Is(err, publish.ErrRaced) {
+				l.warn("cannot bring the standing vote up to date", err)
+			}
+		}
+	}
+}
+
+// departsUnixMS is when the new plan first differs from the one that the area follows, or 0 if the clock never gets there.
+func (p *replan) departsUnixMS(byClock bool) int64 {
+	if p.confirmed == nil || !byClock {
+		return 0
+	}
+	brief := p.given.Brief
+	first, err := firstDifference(p.confirmed.PlanGzip, p.followed.PlanGzip, brief)
+	if err != nil {
+		first = int(p.confirmed.Vote.FromPeriod)
+	} else if first == int(brief.Periods) {
+		return 0
+	}
+	return brief.StartUnixMs + int64(first)*brief.PeriodMs
 }
 
 // replanJob returns the job that is on offer, or nil.
 func (l *Leader) replanJob() *pb.Job {
-	if p := l.standing.replan; p != nil && p.job.isOpen() {
+	if p := l.standing.replan; p != nil && !p.ended && p.job.isOpen() {
 		return p.job.Job
 	}
 	return nil
 }
 
-// replanInputs is Inputs for that job.
+// replanInputs is Inputs for that job. Its brief is that of the plan which the job continues.
 func (l *Leader) replanInputs() func(context.Context) (*pb.GetInputsResponse, error) {
-	files, brief := l.standing.replan.files, proto.CloneOf(l.standing.replan.plan.Brief)
+	p := l.standing.replan
+	files, brief := p.files, proto.CloneOf(p.followed.Brief)
+	if p.confirmed != nil {
+		brief = proto.CloneOf(p.confirmed.Brief)
+	}
 	brief.Run = replanRun
 	return func(context.Context) (*pb.GetInputsResponse, error) {
 		area, areaErr := decompress(files.AreaGzip)
 		patch, patchErr := decompress(files.PatchGzip)
 		return &pb.GetInputsResponse{Area: l.Name, Brief: brief, AreaJson: area, PatchJson: patch}, errors.Join(areaErr, patchErr)
 	}
-}
-
-// StandingVotes returns the area's own, if its last version lists one, for its status.
-func StandingVotes(ctx context.Context, area publish.Area) ([]*pb.StandingVote, error) {
-	var plan *records.StandingPlan
-	vote, _, err := area.StandingVote(ctx, publish.StandingPlan(&plan))
-	if err != nil || vote == nil {
-		return nil, err
-	}
-	var files records.Inputs
-	err = readFiles(ctx, area.Store, plan.GetBrief().GetScenario(), &files)
-	vote.Area, vote.Replanning = area.Name, !vote.Revoked && !bytes.Equal(plan.GetFiles(), filesDigest(&files))
-	return []*pb.StandingVote{vote}, err
 }

@@ -9,7 +9,7 @@ import (
 func TestAJobKeepsItsNameWhenOnlyItsTimeHasShrunk(t *testing.T) {
 	name := func(share, seconds float64) string {
 		task := &pb.Task{Kind: &pb.Task_Fix{Fix: &pb.FixTask{Share: share}}, SearchSeconds: seconds}
-		id := jobID(&pb.Order{Brief: &pb.Brief{Run: "r"}, Want: &pb.Order_Task{Task: task}})
+		id := jobID(&pb.Order{Brief: &pb.Brief{Run: "r"}, Want: &pb.Order_Task{Task: task}}, nil)
 		if task.SearchSeconds != seconds {
 			t.Error("naming the job changed it")
 		}

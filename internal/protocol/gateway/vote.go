@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
@@ -19,8 +20,14 @@ type ballot struct {
 	recorded Shortages
 	consent  consent
 	// tail is nil until a worker has tried to confirm it.
-	tail *frozenJob
+	tail        *frozenJob
+	clockOffset time.Duration
+	// The effect reads the rest: whether the run has a record under followedKey, and the plan whose past it keeps.
+	departed bool
+	kept     *records.Prepared
 }
+
+func voting(vote pb.Vote) *pb.Report { return &pb.Report{Body: &pb.Report_Vote{Vote: vote}} }
 
 // prepare answers the coordinator's order to store the confirmed plan, which is the first phase of publishing.
 func (l *Leader) prepare(r *run, b *branch) {
@@ -29,7 +36,8 @@ func (l *Leader) prepare(r *run, b *branch) {
 	}
 	instruction, recorded := b.order, Shortages{r.answered.GetShed(), r.answered.GetReserveShort(), r.answered.GetOverload()}
 	l.stopSolving(b)
-	asked := ballot{instruction.GetOrder().Brief, instruction.GetOrder().GetPrepare(), recorded, r.consent, b.tail}
+	asked := ballot{brief: instruction.GetOrder().Brief, order: instruction.GetOrder().GetPrepare(), recorded: recorded, consent: r.consent, tail: b.tail}
+	asked.clockOffset, _ = l.clockOffset()
 	l.effect(r, &b.busy, func(ctx context.Context) (func(), error) {
 		vote, err := l.vote(ctx, asked)
 		if unrecorded := (unrecordedError{}); errors.As(err, &unrecorded) {
@@ -41,61 +49,90 @@ func (l *Leader) prepare(r *run, b *branch) {
 				}
 			}, nil
 		}
-		return func() { l.respond(b, instruction, &pb.Report{Body: &pb.Report_Vote{Vote: vote}}) }, err
+		return func() {
+			if l.respond(b, instruction, vote); asked.consent.standingVote && !l.standing.hasVote {
+				l.standing.watching.Hasten()
+			}
+		}, err
 	})
 }
 
 // vote checks the confirmed plan against the agreed flows, and prepares it. It is part of an effect.
-func (l *Leader) vote(ctx context.Context, b ballot) (pb.Vote, error) {
+func (l *Leader) vote(ctx context.Context, b ballot) (*pb.Report, error) {
 	brief, order := b.brief, b.order
-	if slices.Contains(brief.Held, l.Name) {
-		return l.voteToHold(ctx, b)
-	}
 	var result *records.Result
 	var plan []byte
-	err := store.Read(ctx, l.Area.Store,
-		store.One(resultKey(brief.Run, order.State), &result), store.Bytes(planKey(brief.Run, order.State), &plan))
+	queries := []store.Query{
+		store.One(resultKey(brief.Run, order.State), &result), store.Bytes(planKey(brief.Run, order.State), &plan), store.Has(followedKey(brief), &b.departed),
+	}
+	if brief.FromPeriod > 0 {
+		queries = append(queries, publish.StoredPlan(publish.PastVersion(brief), &b.kept))
+	}
+	err := store.Read(ctx, l.Area.Store, queries...)
+	if err == nil && b.departed {
+		b.kept, err = l.Area.LastKnownPlan(ctx, publish.PastVersion(brief))
+	}
+	if err == nil && slices.Contains(brief.Held, l.Name) {
+		return l.voteToHold(ctx, b)
+	}
 	if err != nil || plan == nil {
-		return pb.Vote_VOTE_PLAN_LOST, err
+		return voting(pb.Vote_VOTE_PLAN_LOST), err
 	}
 	planJSON, err := decompress(plan)
 	if err != nil {
-		return pb.Vote_VOTE_PLAN_LOST, err
+		return voting(pb.Vote_VOTE_PLAN_LOST), err
 	}
 	samePast := brief.FromPeriod == 0 && brief.StartUnixMs == 0 || brief.WhatIf || result.BaseVersion == order.GetKey().GetBaseVersion()
 	confirmed := result.Answer.Status == pb.Answer_STATUS_SOLVED
 	if !samePast || !confirmed || !publish.Meets(l.Name, brief, result.Answer.ExportsMw, planJSON, order.Flows) {
-		return pb.Vote_VOTE_PLAN_DIFFERS, nil
+		return voting(pb.Vote_VOTE_PLAN_DIFFERS), nil
 	}
 	if !brief.WhatIf && result.BaseVersion != order.Key.BaseVersion { // The version that overtook the run may have newer files.
 		if revised, err := filesRevised(ctx, l.Area.Store, brief); err != nil || revised || result.BaseVersion != brief.BaseVersion {
-			return pb.Vote_VOTE_FILES_REVISED, err
+			return voting(pb.Vote_VOTE_FILES_REVISED), err
 		}
 	}
 	return l.voteFor(ctx, b, plan, planJSON)
 }
 
 // voteFor prepares a plan that has passed the checks, once its shortages are on record.
-func (l *Leader) voteFor(ctx context.Context, b ballot, plan, planJSON []byte) (pb.Vote, error) {
+func (l *Leader) voteFor(ctx context.Context, b ballot, plan, planJSON []byte) (*pb.Report, error) {
 	brief, order := b.brief, b.order
 	if shortages := shortagesOf(planJSON, brief.FromPeriod); !shortages.equal(b.recorded) {
-		return pb.Vote_VOTE_UNSPECIFIED, unrecordedError{shortages}
+		return nil, unrecordedError{shortages}
 	}
 	if !brief.WhatIf && order.Key.GetBaseVersion() == 0 {
 		if err := l.Area.AskWhetherLeaving(ctx); err != nil {
-			return pb.Vote_VOTE_UNSPECIFIED, err
+			return nil, err
 		}
 	}
 	offer, err := l.offerWith(ctx, b, plan)
-	if err == nil {
-		err = l.Area.Prepare(ctx, brief, order, plan, offer)
+	if err != nil {
+		return nil, err
 	}
-	if offer == nil {
-		return pb.Vote_VOTE_PREPARED, err
+	if plan, err = asPublished(plan, brief, b.kept, b.departed); err != nil {
+		return nil, err
 	}
-	given, unread := l.Area.VoteGiven(ctx, order.Key) // An earlier attempt may have stored another offer.
-	if given == pb.Vote_VOTE_UNSPECIFIED {
-		return given, cmp.Or(err, unread, publish.ErrBaseMoved)
+	err = l.Area.Prepare(ctx, brief, order, plan, offer)
+	if !b.consent.standingVote || brief.WhatIf {
+		return voting(pb.Vote_VOTE_PREPARED), err
 	}
-	return given, unread
+	given, prepared, unread := l.Area.OfferGiven(ctx, order.Key) // An earlier attempt may have stored another offer.
+	if !prepared {
+		return nil, cmp.Or(err, unread, publish.ErrBaseMoved)
+	}
+	return reportOf(given, brief), unread
+}
+
+// reportOf has the public part of a standing vote, or of nil.
+func reportOf(given *pb.StandingVote, brief *pb.Brief) *pb.Report {
+	if given == nil {
+		return voting(pb.Vote_VOTE_PREPARED)
+	}
+	report := voting(pb.Vote_VOTE_STANDING)
+	if given.RolledStart != nil {
+		report = voting(pb.Vote_VOTE_STANDING_WITH_TAIL)
+	}
+	report.KeptPeriodsCovered = brief.FromPeriod - given.FromPeriod
+	return report
 }

@@ -39,13 +39,13 @@ func planKey(run string, id uint64) string {
 
 // joinRun copies the area's files for a brief, unless an earlier leader has, and returns the run's
 // results so far. The run keeps these copies, whatever the operator loads later, until it is overtaken.
-func joinRun(ctx context.Context, s store.Store, order *pb.Order) ([]*records.Result, error) {
-	brief := order.Brief
+func joinRun(ctx context.Context, area publish.Area, order *pb.Order) ([]*records.Result, error) {
+	s, brief := area.Store, order.Brief
 	var inputs records.Inputs
-	var joined, copied bool
+	var joined, copied, hasVoted bool
 	var results []*records.Result
 	key, member := publish.InputsKey(brief), publish.Joined(brief.Run)
-	err := readFiles(ctx, s, brief.Scenario, &inputs, store.Count(revisionKey, &inputs.Revision),
+	err := readFiles(ctx, s, brief.Scenario, &inputs, store.Count(revisionKey, &inputs.Revision), publish.HasStandingPlans(&hasVoted),
 		store.Has(member.Key, &joined), store.Has(key, &copied), store.All(store.Under(resultPrefix(brief.Run)), &results))
 	if err != nil || copied {
 		return results, err
@@ -60,6 +60,13 @@ func joinRun(ctx context.Context, s store.Store, order *pb.Order) ([]*records.Re
 	}
 	change.If = append(change.If, store.Absent(key))
 	change.Put = append(change.Put, store.Record(key, &inputs))
+	if hasVoted {
+		if departed, err := departure(ctx, area, brief); err != nil {
+			return nil, err
+		} else if departed != nil {
+			change.Put = append(change.Put, store.Record(followedKey(brief), departed))
+		}
+	}
 	if copied, err = s.Write(ctx, change); err == nil && !copied {
 		err = publish.ErrRunOver // Or else an earlier attempt has landed, and the next will see that.
 	}
@@ -78,28 +85,26 @@ func filesRevised(ctx context.Context, s store.Store, brief *pb.Brief) (bool, er
 // readInputs gathers what a worker builds the problem of a run from.
 func readInputs(ctx context.Context, area publish.Area, name string, brief *pb.Brief) (*pb.GetInputsResponse, error) {
 	var inputs *records.Inputs
-	if err := store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &inputs)); err != nil {
+	var departed *records.StandingPlan
+	if err := store.Read(ctx, area.Store, store.One(publish.InputsKey(brief), &inputs), store.One(followedKey(brief), &departed)); err != nil {
 		return nil, err
 	}
 	if inputs == nil {
 		return nil, fmt.Errorf("the inputs of run %q: %w", brief.Run, publish.ErrNotFound)
 	}
-	response, err := unpack(ctx, area, name, brief, inputs)
+	// A plan that a restore has lost is no obstacle to a day-ahead run. The worker decides.
+	basePlan, err := continuedPlan(ctx, area, brief, departed)
+	if err != nil {
+		return nil, err
+	}
+	response, err := unpack(ctx, area, name, brief, inputs, basePlan)
 	if err == nil && len(brief.Held) > 0 {
-		err = fixHeldTies(ctx, area, response)
+		err = fixHeldTies(ctx, area, response, departed)
 	}
 	return response, err
 }
 
-func unpack(ctx context.Context, area publish.Area, name string, brief *pb.Brief, inputs *records.Inputs) (*pb.GetInputsResponse, error) {
-	var basePlan []byte
-	var err error
-	if brief.BaseVersion != 0 {
-		// A plan that a restore has lost is no obstacle to a day-ahead run. The worker decides.
-		if _, basePlan, err = area.Plan(ctx, publish.PastVersion(brief)); err != nil && !errors.Is(err, publish.ErrNotFound) {
-			return nil, err
-		}
-	}
+func unpack(ctx context.Context, area publish.Area, name string, brief *pb.Brief, inputs *records.Inputs, basePlan []byte) (*pb.GetInputsResponse, error) {
 	earlierPlan, err := area.RolledFromPlan(ctx, brief)
 	if err != nil {
 		return nil, err
@@ -108,7 +113,7 @@ func unpack(ctx context.Context, area publish.Area, name string, brief *pb.Brief
 	var errs [4]error
 	response.AreaJson, errs[0] = decompress(inputs.AreaGzip)
 	response.PatchJson, errs[1] = decompress(inputs.PatchGzip)
-	response.BasePlanJson, errs[2] = decompress(basePlan)
+	response.BasePlanJson, _, errs[2] = asFollowed(basePlan)
 	response.RolledFromPlanJson, errs[3] = decompress(earlierPlan)
 	return response, errors.Join(errs[:]...)
 }

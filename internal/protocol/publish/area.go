@@ -180,7 +180,11 @@ func (a Area) Plan(ctx context.Context, number uint64) (uint64, []byte, error) {
 		return 0, nil, err
 	}
 	var plan *records.Prepared
-	if err = store.Read(ctx, a.Store, store.One(planKey(number), &plan)); err == nil && plan == nil {
+	var awaited bool
+	err = store.Read(ctx, a.Store, store.One(planKey(number), &plan), store.Has(numbered(missedPrefix, number), &awaited))
+	if awaited {
+		return 0, nil, fmt.Errorf("the plan for version %d: %w", number, ErrPlanAwaited)
+	} else if err == nil && plan == nil {
 		plan, err = a.planPassedOver(ctx, number)
 	}
 	if err != nil {

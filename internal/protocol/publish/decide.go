@@ -60,7 +60,7 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 		}
 		return l.keepLatest(ctx, &records.Run{Run: run, Key: proposal.Key}, store.Record(evaluatedPrefix+run.Id, basis))
 	}
-	unrevoked, err := l.countStandingVotes(ctx, proposal)
+	unrevoked, err := l.checkFrozenAreas(ctx, proposal, int(run.Request.FromPeriod))
 	if err != nil {
 		return nil, err
 	}

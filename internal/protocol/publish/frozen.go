@@ -47,19 +47,19 @@ func Fixed(tie *pb.Tie, flowsMW []float64) *pb.Tie {
 
 // FrozenFlows returns a version's flows over a horizon that begins `shift` periods later, where they go on with their
 // tails. It leaves out any that does not reach so far.
-func FrozenFlows(flows []*pb.Flow, shift int) (frozen []*pb.Flow) {
+func FrozenFlows(flows []*pb.Flow, shift int) (shifted []*pb.Flow) {
 	for _, flow := range flows {
 		if shift == 0 {
-			frozen = append(frozen, flow)
+			shifted = append(shifted, flow)
 		} else if 0 < shift && shift <= len(flow.TailMw) {
 			mw, was := slices.Concat(flow.Mw, flow.TailMw)[shift:][:len(flow.Mw)], flow.Prices
 			rolled := func(prices []float64) []float64 { return KeptPast(prices[min(shift, len(prices)):], len(mw)) }
 			prices := &pb.EndPrices{FromPerMwh: rolled(was.GetFromPerMwh()), ToPerMwh: rolled(was.GetToPerMwh()), Agreed: make([]bool, len(mw))}
 			copy(prices.Agreed, was.GetAgreed()[min(shift, len(was.GetAgreed())):])
-			frozen = append(frozen, &pb.Flow{Tie: flow.Tie, Mw: mw, Prices: prices})
+			shifted = append(shifted, &pb.Flow{Tie: flow.Tie, Mw: mw, Prices: prices})
 		}
 	}
-	return frozen
+	return shifted
 }
 
 // WithoutTails returns flows as clients see them. A tail is no part of the schedule.
@@ -75,15 +75,4 @@ func SameMW(a, b []*pb.Flow) bool {
 	return slices.EqualFunc(a, b, func(a, b *pb.Flow) bool {
 		return a.Tie == b.Tie && slices.Equal(a.Mw, b.Mw) && slices.Equal(a.TailMw, b.TailMw)
 	})
-}
-
-// placed is a Brief or a PlanKey.
-type placed interface {
-	GetStartUnixMs() int64
-	GetPeriodMs() int64
-}
-
-// ShiftBetween counts the periods by which one horizon begins later than another.
-func ShiftBetween(earlier, later placed) int {
-	return int((later.GetStartUnixMs() - earlier.GetStartUnixMs()) / max(earlier.GetPeriodMs(), 1))
 }

@@ -162,11 +162,13 @@ func (a Area) install(ctx context.Context, version *pb.Version, latest uint64) e
 	}
 	var installed uint64
 	var plan, bound []byte
-	var restored bool
+	var restored, hasPlans, repeatsMissed bool
+	var vote *pb.StandingVote
 	var made sources
 	var offer *records.StandingPlan
 	err := store.Read(ctx, a.Store, made.briefOf(version.Key), store.Count(installedKey, &installed), store.Bytes(source, &plan),
-		store.Has(store.RestoredKey, &restored), store.Bytes(store.ServiceKey, &bound), store.One(offerKey(version.Key), &offer))
+		store.Has(store.RestoredKey, &restored), store.Bytes(store.ServiceKey, &bound), store.One(offerKey(version.Key), &offer),
+		store.One(standingVoteKey, &vote), HasStandingPlans(&hasPlans), store.Has(numbered(missedPrefix, version.Repeats), &repeatsMissed))
 	if err != nil || installed+1 != version.Number {
 		return err
 	}
@@ -184,21 +186,24 @@ func (a Area) install(ctx context.Context, version *pb.Version, latest uint64) e
 		Put:    []store.Entry{store.Counter(installedKey, version.Number), store.Record(versionKey(version.Number), version)},
 		Delete: []store.Span{store.Under(preparedPrefix)},
 	}
-	if wentWithout(version, a.Name) {
-		plan, made, err = a.installAbsence(ctx, &change, version)
-	} else if byVote(version) && plan != nil {
+	// A restored area may have planned again since its backup, so it cannot tell what it followed.
+	stands := hasPlans && !restored && vote != nil && max(version.Number, version.StandingThrough) <= vote.LastVersion
+	missed := stands && (wentWithout(version, a.Name) || version.Unread) || repeatsMissed
+	if missed {
+		change.Put = append(change.Put, store.Entry{Key: numbered(missedPrefix, version.Number)})
+	}
+	switch {
+	case byVote(version) && plan != nil:
 		installVote(&change, offer)
-	} else if !version.Void && !version.Unread && (version.Absent || !byVote(version)) { // A restore ends every standing vote.
-		installVote(&change, nil)
-	}
-	if byVote(version) && plan == nil && !version.Absent {
+	case byVote(version) && !version.Absent && !missed:
 		installForgotten(&change, version, latest)
+	case !version.Void && !version.Unread && (version.Absent || !byVote(version)): // A restore ends every standing vote.
+		change.Delete = append(change.Delete, store.Key(standingVoteKey))
 	}
-	if err == nil && plan == nil && !version.Absent && !version.Void {
-		plan, err = a.archivedPlan(ctx, version)
-	}
-	if err != nil {
-		return err
+	if plan == nil && !missed && !version.Absent && !version.Void {
+		if plan, err = a.archivedPlan(ctx, version); err != nil {
+			return err
+		}
 	}
 	if bound == nil && service != "" {
 		change.Put = append(change.Put, store.Entry{Key: store.ServiceKey, Value: []byte(service)})

@@ -1,83 +1,161 @@
 package publish
 
 import (
-	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	records "tieline/internal/gen/tieline/records/v1"
-	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 )
 
 // An area that is cut off may plan again several times before it hears of the versions that it has missed. Each of those
-// must get the plan for the files of its own time, so the area keeps the plans that it replaces. Only its clock and the
-// coordinator's can order the two. If they differ, a version may get the plan before or after, which has the same flows.
+// must get the plan for the files of its own time, so the area keeps every plan that it confirms for a vote.
 
 const (
-	// replacedPrefix has those plans and their sources, by the time from which each counted.
-	replacedPrefix                = "replaced/"
-	replacedPlan, replacedSources = replacedPrefix + "plan", replacedPrefix + "sources"
-	// mostReplaced bounds their number. The vote's own plan is always among them, and stands in for any that was dropped.
-	mostReplaced = VoteLasts
+	// replansPrefix has the list for each vote, and replannedPrefix the plans and their sources.
+	replansPrefix, replannedPrefix = standingPrefix + "replans/", "replanned/"
+	// mostReplans bounds the plans that are kept for one vote, besides its own.
+	mostReplans = 192
 )
 
-// Replan stores new plans for a standing vote with their sources, unless another has replaced the vote.
-// They are for the versions that commit from the time `since`, at which the area had those files.
-func (a Area) Replan(ctx context.Context, plan *records.StandingPlan, files *records.Inputs, since time.Time) error {
-	var old *records.StandingPlan
-	var oldSources []byte
-	var sinceMS uint64
-	var times []string
-	err := store.Read(ctx, a.Store, StandingPlan(&old), store.Bytes(replannedKey, &oldSources), store.Count(replannedAtKey, &sinceMS), store.Names(replacedPlan, &times))
-	sameVote := []store.Condition{{Key: standingVoteKey, Exists: true, Value: encode(plan.Vote)}}
-	if err == nil && old != nil && !bytes.Equal(old.Files, plan.Files) { // One write has no room for both.
-		keep := store.Change{If: sameVote, Put: []store.Entry{store.Record(numbered(replacedPlan, sinceMS), old)}}
-		if oldSources != nil || sinceMS > 0 { // They are empty if they were too large.
-			keep.Put = append(keep.Put, store.Entry{Key: numbered(replacedSources, sinceMS), Value: oldSources})
+// The states of a replan.
+const (
+	Awaited = records.Replans_Replan_STATE_UNSPECIFIED
+	Planned = records.Replans_Replan_STATE_PLANNED
+	Failed  = records.Replans_Replan_STATE_FAILED
+	Dropped = records.Replans_Replan_STATE_DROPPED
+)
+
+// ErrRaced means that a record has changed since it was read, so that nothing was written.
+var ErrRaced = errors.New("the area's standing plans have changed meanwhile")
+
+// nameOf tells a vote from all others. It is the same before and after its version commits.
+func nameOf(own *records.StandingPlan) string {
+	return fmt.Sprintf("%012d-%016x", own.GetVote().GetVersion(), own.GetProposal())
+}
+
+// ReplansKey has the list of replans for the vote with these plans.
+func ReplansKey(own *records.StandingPlan) string { return replansPrefix + nameOf(own) }
+
+// ReplanKeys have the plans of one of those, and their sources unless they are too large.
+func ReplanKeys(own *records.StandingPlan, number uint64) (plans, sources string) {
+	prefix := replannedPrefix + nameOf(own)
+	return numbered(prefix+"/plan", number), numbered(prefix+"/sources", number)
+}
+
+// Newest returns the last replan, or nil.
+func (s Standing) Newest() *records.Replans_Replan {
+	return s.LastReplan(func(*records.Replans_Replan) bool { return true })
+}
+
+// LastReplan returns the last that matches, or nil.
+func (s Standing) LastReplan(matches func(*records.Replans_Replan) bool) *records.Replans_Replan {
+	for _, replan := range slices.Backward(s.Replans.GetReplans()) {
+		if matches(replan) {
+			return replan
 		}
-		if slices.Sort(times); len(times) > mostReplaced {
-			dropReplaced(&keep, times[1:2])
+	}
+	return nil
+}
+
+// Files returns the digest of the last files that the vote is known to have met.
+func (s Standing) Files() []byte {
+	if newest := s.Newest(); newest != nil {
+		return newest.Files
+	}
+	return s.Own.GetFiles()
+}
+
+// AwaitsPlan reports whether the area has yet to plan for those.
+func (s Standing) AwaitsPlan() bool { return s.Newest() != nil && s.Newest().State == Awaited }
+
+// PlansOf reads those of a replan, or for nil the vote's own.
+func (a Area) PlansOf(ctx context.Context, s Standing, replan *records.Replans_Replan) (plans *records.StandingPlan, err error) {
+	if replan == nil {
+		return s.Own, nil
+	}
+	key, _ := ReplanKeys(s.Own, replan.Number)
+	if err = store.Read(ctx, a.Store, store.One(key, &plans)); err == nil && plans == nil {
+		err = ErrRaced
+	}
+	return plans, err
+}
+
+// ListReplans replaces a vote's list.
+func (a Area) ListReplans(ctx context.Context, s Standing, list *records.Replans) error {
+	return a.write(ctx, listing(s, list))
+}
+
+func listing(s Standing, list *records.Replans) store.Change {
+	return store.Change{If: []store.Condition{unchanged(ReplansKey(s.Own), s.Replans)}, Put: []store.Entry{store.Record(ReplansKey(s.Own), list)}}
+}
+
+// FinishReplan ends the one that a vote awaits, with the plans that were confirmed on some files, or with nil.
+func (a Area) FinishReplan(ctx context.Context, s Standing, plans *records.StandingPlan, files *records.Inputs, departsUnixMS int64) error {
+	list := proto.CloneOf(s.Replans)
+	replan := list.Replans[len(list.Replans)-1]
+	if replan.State = Failed; plans == nil {
+		return a.ListReplans(ctx, s, list)
+	}
+	replan.State, replan.DepartsUnixMs = Planned, departsUnixMS
+	dropped := dropOldest(list)
+	change := listing(s, list)
+	plansKey, sourcesKey := ReplanKeys(s.Own, replan.Number)
+	change.Put = append(change.Put, store.Record(plansKey, plans))
+	if made := (&sources{inputs: proto.CloneOf(files), brief: plans.Brief}).record(); made != nil {
+		change.Put = append(change.Put, store.Entry{Key: sourcesKey, Value: made})
+	}
+	for _, number := range dropped {
+		plansKey, sourcesKey := ReplanKeys(s.Own, number)
+		change.Delete = append(change.Delete, store.Key(plansKey), store.Key(sourcesKey))
+	}
+	return a.write(ctx, change)
+}
+
+// dropOldest shortens a list that has grown too long. It spares the plan that the area last followed.
+func dropOldest(list *records.Replans) (numbers []uint64) {
+	followed := Standing{Replans: list}.LastReplan((*records.Replans_Replan).GetFollowed)
+	for _, replan := range list.Replans[:max(len(list.Replans)-mostReplans, 0)] {
+		if replan == followed {
+			continue
 		}
-		sinceMS = max(uint64(since.UnixMilli()), sinceMS+1)
-		_, err = a.Store.Write(ctx, keep)
+		if replan.State == Planned {
+			numbers = append(numbers, replan.Number)
+		}
+		replan.State, replan.Followed = Dropped, false
 	}
-	if err != nil {
-		return err
+	list.Replans = slices.CompactFunc(list.Replans, func(a, b *records.Replans_Replan) bool { return a.State == Dropped && b.State == Dropped })
+	return numbers
+}
+
+// ForgetReplans deletes those of all votes but some.
+func (a Area) ForgetReplans(ctx context.Context, except []Standing) error {
+	var names []string
+	err := store.Read(ctx, a.Store, store.Names(replansPrefix, &names))
+	for _, name := range names {
+		if err == nil && !slices.ContainsFunc(except, func(s Standing) bool { return s.Own != nil && nameOf(s.Own) == name }) {
+			err = a.write(ctx, store.Change{Delete: []store.Span{store.Key(replansPrefix + name), store.Under(replannedPrefix + name + "/")}})
+		}
 	}
-	made := sources{inputs: proto.CloneOf(files), brief: plan.Brief}
-	_, err = a.Store.Write(ctx, store.Change{If: sameVote, Put: []store.Entry{
-		store.Record(standingPlanKey, plan), {Key: replannedKey, Value: made.record()}, store.Counter(replannedAtKey, sinceMS),
-	}})
 	return err
 }
 
-// standingAt reads the plans that counted when a version was decided, with their sources, and also the newest plans.
-// It has the change drop all earlier ones, so that no later version goes back to them, whatever the clocks say.
-func (a Area) standingAt(ctx context.Context, change *store.Change, version *pb.Version) (then, newest *records.StandingPlan, files *records.Inputs, err error) {
-	var sinceMS uint64
-	var times []string
-	before := store.One(sourcesKey(version.Number-1), &files)
-	err = store.Read(ctx, a.Store, StandingPlan(&newest), before, store.One(replannedKey, &files), store.Count(replannedAtKey, &sinceMS), store.Names(replacedPlan, &times))
-	slices.Sort(times)
-	decidedMS := uint64(version.Origin.GetDecidedUnixMs())
-	if err != nil || len(times) == 0 || sinceMS <= decidedMS {
-		change.Delete = append(change.Delete, store.Under(replacedPrefix))
-		return newest, newest, files, err
+func (a Area) write(ctx context.Context, change store.Change) error {
+	done, err := a.Store.Write(ctx, change)
+	if err == nil && !done {
+		return ErrRaced
 	}
-	next, _ := slices.BinarySearch(times, numbered("", decidedMS+1))
-	at := max(next-1, 0)
-	dropReplaced(change, times[:at])
-	files = nil
-	err = store.Read(ctx, a.Store, store.One(replacedPlan+times[at], &then), before, store.One(replacedSources+times[at], &files))
-	return then, newest, files, err
+	return err
 }
 
-func dropReplaced(change *store.Change, times []string) {
-	for _, at := range times {
-		change.Delete = append(change.Delete, store.Key(replacedPlan+at), store.Key(replacedSources+at))
+// unchanged holds while a key has the record that was read from it, which is never empty, or still has none.
+func unchanged(key string, read proto.Message) store.Condition {
+	if !read.ProtoReflect().IsValid() {
+		return store.Absent(key)
 	}
+	return store.Condition{Key: key, Exists: true, Value: encode(read)}
 }

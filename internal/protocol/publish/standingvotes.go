@@ -4,23 +4,18 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
-
-	"google.golang.org/protobuf/proto"
+	"strings"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
 )
 
-// This is the coordinator's side of standing votes. A version's basis lists them, and a counter for each area says up
-// to which version its votes have been revoked. See journal/standing-votes.md.
-
-// VoteLasts is the number of versions for which a standing vote counts. A count needs no clock, and bounds the numbers
-// that a restore must give up.
-const VoteLasts = 96
+// This is the coordinator's side of standing votes. A version's basis lists them, and a record for each area says which
+// of its votes have been revoked. See journal/standing-votes.md.
 
 // allRevokedKey is revokedKey for every area. A restore sets it, since the backup may lack a revocation.
 const allRevokedKey = "votes-revoked"
@@ -29,18 +24,6 @@ const allRevokedKey = "votes-revoked"
 const latestVotesKey = "votes"
 
 func revokedKey(area string) string { return allRevokedKey + "/" + area }
-
-// NewVote returns the standing vote that an area gives with a proposal, having confirmed a tail of so many periods.
-func NewVote(area string, key *pb.PlanKey, periods, tail uint32) *pb.StandingVote {
-	vote := &pb.StandingVote{Area: area, Version: key.BaseVersion + 1, LastVersion: key.BaseVersion + 1 + VoteLasts}
-	if key.StartUnixMs != 0 {
-		vote.Until = fromUnixMS(key.StartUnixMs + int64(periods+tail)*key.PeriodMs)
-	}
-	if tail > 0 {
-		vote.RolledStart = fromUnixMS(key.StartUnixMs + int64(tail)*key.PeriodMs)
-	}
-	return vote
-}
 
 // StandingVote returns the one that the version lists for an area, or nil. It may have been revoked since.
 func (b Base) StandingVote(area string) *pb.StandingVote {
@@ -51,29 +34,24 @@ func (b Base) StandingVote(area string) *pb.StandingVote {
 	return nil
 }
 
-// WhyNoVote says why the version lists no vote of an area that covers the next one, on a given horizon. Otherwise it returns "".
-func (b Base) WhyNoVote(area string, startUnixMS int64) string {
-	switch vote := b.StandingVote(area); {
-	case vote == nil:
-		return "it has no standing vote"
-	case vote.LastVersion <= b.Version.Number:
-		return fmt.Sprintf("its standing vote of version %d has lasted its %d versions", vote.Version, VoteLasts)
-	case startUnixMS == b.Version.Key.StartUnixMs:
-	case vote.RolledStart == nil:
-		return fmt.Sprintf("its standing vote of version %d does not cover this run's periods", vote.Version)
-	case vote.RolledStart.AsTime().UnixMilli() != startUnixMS:
-		return fmt.Sprintf("its standing vote of version %d covers only a roll to %s", vote.Version, vote.RolledStart.AsTime().Format(time.RFC3339))
+// ConfirmedBy returns what an area has confirmed for the version, as the coordinator knows it.
+func (b Base) ConfirmedBy(area string, revocations ...*records.Revocation) frozen.Confirmed {
+	ties := TiesOf(area, b.Basis.GetGrid())
+	return frozen.Confirmed{
+		Version: b.Version.GetNumber(), Horizon: b.Version.GetKey(), Ties: ties, Flows: FlowsOn(ties, b.Version.GetFlows()),
+		Vote: frozen.Marked(b.StandingVote(area), revocations...),
 	}
-	return ""
 }
 
-// countStandingVotes checks that those of a proposal's absent areas count for it. The deciding write must have its conditions.
-func (l Ledger) countStandingVotes(ctx context.Context, proposal *records.Proposal) ([]store.Condition, error) {
+// checkFrozenAreas checks that a proposal may publish its held and absent areas' plans. The deciding write must have its
+// conditions, which hold until one of those areas' votes is revoked.
+func (l Ledger) checkFrozenAreas(ctx context.Context, proposal *records.Proposal, from int) ([]store.Condition, error) {
 	key, grid := proposal.Key, proposal.Basis.GetGrid()
-	if len(key.Absent) == 0 {
+	areas := slices.Concat(key.Absent, key.Held)
+	if len(areas) == 0 {
 		return nil, nil
 	}
-	base, err := l.Base(ctx, key.BaseVersion)
+	base, err := l.Base(ctx, PastVersion(&pb.Brief{BaseVersion: key.BaseVersion, BackToVersion: key.BackToVersion}))
 	if err != nil {
 		return nil, err
 	}
@@ -81,22 +59,31 @@ func (l Ledger) countStandingVotes(ctx context.Context, proposal *records.Propos
 	if !slices.ContainsFunc(base.Areas(), inPerson) { // A restore counts on that.
 		return nil, ErrVoteFell
 	}
-	frozen := FrozenFlows(base.Version.Flows, ShiftBetween(base.Version.Key, key))
-	var votes []*pb.StandingVote
-	for _, area := range key.Absent {
-		then, now := FlowsOn(TiesOf(area, base.Basis.GetGrid()), frozen), FlowsOn(TiesOf(area, grid), proposal.Flows)
-		if key.StartUnixMs != base.Version.Key.GetStartUnixMs() { // The vote covers no further roll.
-			now = WithoutTails(now)
-		}
-		if votes = append(votes, base.StandingVote(area)); base.WhyNoVote(area, key.StartUnixMs) != "" || !SameMW(then, now) {
-			return nil, fmt.Errorf("%s: %w", area, ErrVoteFell)
-		}
+	all, each, err := l.readRevocations(ctx, areas)
+	if err != nil {
+		return nil, err
 	}
-	votes, unrevoked, err := l.readRevocations(ctx, votes)
-	if err == nil && slices.ContainsFunc(votes, (*pb.StandingVote).GetRevoked) {
-		err = ErrVoteFell
+	var unrevoked []store.Condition
+	for i, area := range areas {
+		confirmed := base.ConfirmedBy(area, all, each[i])
+		run := frozen.Run{Horizon: key, FromPeriod: from, Ties: TiesOf(area, grid), Absent: !inPerson(area), GoesBack: key.BackToVersion != 0}
+		if gap := frozen.Covers(confirmed, run); gap != nil {
+			return nil, fmt.Errorf("%w: %s: %s", ErrVoteFell, area, gap.Reason)
+		}
+		if run.Absent && !keepsFlows(confirmed, run, proposal.Flows) { // A held area's gateway has compared them.
+			return nil, fmt.Errorf("%w: the flows of %s have moved", ErrVoteFell, area)
+		}
+		unrevoked = append(unrevoked, unchanged(revokedKey(area), each[i]))
 	}
-	return unrevoked, err
+	return unrevoked, nil
+}
+
+func keepsFlows(confirmed frozen.Confirmed, run frozen.Run, proposed []*pb.Flow) bool {
+	shift, now := frozen.ShiftBetween(confirmed.Horizon, run.Horizon), FlowsOn(run.Ties, proposed)
+	if shift != 0 { // The vote covers no further roll.
+		now = WithoutTails(now)
+	}
+	return SameMW(FrozenFlows(confirmed.Flows, shift), now)
 }
 
 // StandingVotes returns those that a version lists, and says which are revoked.
@@ -104,8 +91,7 @@ func (l Ledger) StandingVotes(ctx context.Context, base Base) ([]*pb.StandingVot
 	if base.Version.GetRepeats() != 0 {
 		return nil, nil
 	}
-	votes, _, err := l.readRevocations(ctx, base.Basis.GetStandingVotes())
-	return votes, err
+	return l.marked(ctx, base.Basis.GetStandingVotes())
 }
 
 // LatestVotes describes the latest version for a status.
@@ -119,7 +105,7 @@ type LatestVotes struct {
 func (l Ledger) LatestVotes(ctx context.Context) (latest LatestVotes, err error) {
 	var listed *records.Basis
 	if err = store.Read(ctx, l.Store, store.Count(latestKey, &latest.Version), store.One(latestVotesKey, &listed)); err == nil {
-		latest.Votes, _, err = l.readRevocations(ctx, listed.GetStandingVotes())
+		latest.Votes, err = l.marked(ctx, listed.GetStandingVotes())
 	}
 	for _, vote := range latest.Votes {
 		if vote.Version < latest.Version {
@@ -129,34 +115,58 @@ func (l Ledger) LatestVotes(ctx context.Context) (latest LatestVotes, err error)
 	return latest, err
 }
 
-// readRevocations marks copies of some votes. Its conditions hold until one of those areas revokes another.
-func (l Ledger) readRevocations(ctx context.Context, votes []*pb.StandingVote) (marked []*pb.StandingVote, unchanged []store.Condition, err error) {
+func (l Ledger) marked(ctx context.Context, votes []*pb.StandingVote) (marked []*pb.StandingVote, err error) {
 	if len(votes) == 0 {
-		return nil, nil, nil
+		return nil, nil
 	}
-	var all uint64
-	through, queries := make([]uint64, len(votes)), []store.Query{store.Count(allRevokedKey, &all)}
+	var areas []string
+	for _, vote := range votes {
+		areas = append(areas, vote.Area)
+	}
+	all, each, err := l.readRevocations(ctx, areas)
 	for i, vote := range votes {
-		queries = append(queries, store.Count(revokedKey(vote.Area), &through[i]))
+		marked = append(marked, frozen.Marked(vote, all, each[i]))
 	}
-	err = store.Read(ctx, l.Store, queries...)
-	for i, vote := range votes {
-		marked, unchanged = append(marked, proto.CloneOf(vote)), append(unchanged, store.CounterAt(revokedKey(vote.Area), through[i]))
-		marked[i].Revoked = vote.Version <= max(all, through[i])
-	}
-	return marked, unchanged, err
+	return marked, err
 }
 
-// Revoke ends the standing votes that an area gave, or will give, with the versions up to one.
-func (l Ledger) Revoke(ctx context.Context, area string, through uint64) error {
-	note := audit.Note{Subject: pb.AuditEntry_SUBJECT_VOTES, Text: fmt.Sprintf("revoked the standing votes of %s up to version %d", area, through)}
+func (l Ledger) readRevocations(ctx context.Context, areas []string) (all *records.Revocation, each []*records.Revocation, err error) {
+	each = make([]*records.Revocation, len(areas))
+	queries := []store.Query{store.One(allRevokedKey, &all)}
+	for i, area := range areas {
+		queries = append(queries, store.One(revokedKey(area), &each[i]))
+	}
+	err = store.Read(ctx, l.Store, queries...)
+	return all, each, err
+}
+
+// Revoke ends some of an area's standing votes.
+func (l Ledger) Revoke(ctx context.Context, area string, revocation *records.Revocation) error {
+	text := fmt.Sprintf("revoked the standing votes of %s", area)
+	if revocation.ThroughVersion > 0 {
+		text += fmt.Sprintf(" up to version %d", revocation.ThroughVersion)
+	}
+	if revocation.ThroughVersion > 0 && len(revocation.Runs) > 0 {
+		text += " and"
+	}
+	if len(revocation.Runs) > 0 {
+		text += " in run " + strings.Join(revocation.Runs, ", ")
+	}
 	for {
-		var before uint64
-		if err := store.Read(ctx, l.Store, store.Count(revokedKey(area), &before)); err != nil || before >= through {
+		var before *records.Revocation
+		var listed *records.Basis
+		agenda := &pb.Agenda{}
+		err := store.Read(ctx, l.Store, append(agendaQueries(agenda), store.One(revokedKey(area), &before), store.One(latestVotesKey, &listed))...)
+		after, adds := frozen.Joined(before, revocation)
+		if err != nil || !adds {
 			return err
 		}
-		change := store.Change{If: []store.Condition{store.CounterAt(revokedKey(area), before)}, Put: []store.Entry{store.Counter(revokedKey(area), through)}}
-		if done, err := audit.Write(ctx, l.Store, change, note); err != nil || done {
+		after.Runs = slices.DeleteFunc(after.Runs, func(run string) bool { // No vote of such a run can count any more.
+			gave := func(vote *pb.StandingVote) bool { return vote.Run == run }
+			return !slices.Contains(revocation.Runs, run) && !slices.Contains(agenda.OpenRuns, run) && !slices.ContainsFunc(listed.GetStandingVotes(), gave)
+		})
+		change := store.Change{If: []store.Condition{unchanged(revokedKey(area), before)}, Put: []store.Entry{store.Record(revokedKey(area), after)}}
+		if done, err := audit.Write(ctx, l.Store, change, audit.Note{Subject: pb.AuditEntry_SUBJECT_VOTES, Text: text}); err != nil || done {
 			return err
 		}
 	}
@@ -175,13 +185,15 @@ func (l Ledger) RevokeFor(ctx context.Context, area string) error {
 	if !slices.Contains(base.Areas(), area) {
 		return machine.InputErrorf("area: %.200q has no part in the latest version, and so no standing vote", area)
 	}
-	through := agenda.LatestVersion
 	open, err := l.runsByID(ctx, agenda.OpenRuns)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(open, func(run *pb.Run) bool { return !run.GetRequest().GetWhatIf() }) {
-		through++
+	revocation := &records.Revocation{ThroughVersion: agenda.LatestVersion}
+	for _, run := range open {
+		if !run.GetRequest().GetWhatIf() {
+			revocation.Runs = append(revocation.Runs, run.GetId())
+		}
 	}
-	return l.Revoke(ctx, area, through)
+	return l.Revoke(ctx, area, revocation)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
 )
@@ -64,30 +63,4 @@ func (a Area) version(ctx context.Context, number uint64) (version *pb.Version, 
 		return nil, fmt.Errorf("%w: it has version %d, and the coordinator %d", ErrAhead, number, decisions.LatestVersion)
 	}
 	return decisions.Versions[0], nil
-}
-
-// planPassedOver returns the plan for a version that went on without the area, and that it could not read on its return, or
-// else nil. That is the plan of the nearest version that has the same horizon and rests on the same vote.
-func (a Area) planPassedOver(ctx context.Context, number uint64) (plan *records.Prepared, err error) {
-	var version *pb.Version
-	if err = store.Read(ctx, a.Store, store.One(versionKey(number), &version)); err != nil || !version.GetUnread() {
-		return nil, err
-	}
-	if version, err = a.version(ctx, number); err != nil || !wentWithout(version, a.Name) {
-		return nil, err
-	}
-	for _, step := range []int{-1, 1} {
-		for other := version; plan == nil && wentWithout(other, a.Name); {
-			if other, err = a.version(ctx, uint64(int(other.Number)+step)); err != nil {
-				return nil, err
-			}
-			if other == nil || other.Key.GetStartUnixMs() != version.Key.StartUnixMs || step > 0 && !wentWithout(other, a.Name) {
-				break
-			}
-			if err = store.Read(ctx, a.Store, store.One(planKey(other.Number), &plan)); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return plan, nil
 }

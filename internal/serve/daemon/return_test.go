@@ -14,7 +14,7 @@ import (
 	"tieline/internal/method"
 	"tieline/internal/platform/replica/replicatest"
 	"tieline/internal/protocol/coordinator"
-	"tieline/internal/protocol/publish"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/testonly/toy"
 )
 
@@ -63,7 +63,7 @@ func BenchmarkReturnAfter96Versions(b *testing.B) {
 		for _, member := range north {
 			c.stop[[2]string{member.Area, member.Name}]()
 		}
-		for range publish.VoteLasts {
+		for range frozen.VoteLasts {
 			run(true)
 		}
 		b.StartTimer()

@@ -368,7 +368,7 @@ func TestARevocationRacesTheDecision(t *testing.T) {
 	s.until(beforeDecision, func(*leader) { s.stall = time.Second })
 	s.must(func() error { return s.telephone(s.north) })
 	s.wantUncovered(run, "its standing vote of version 1 has been revoked")
-	s.wantAudited("", "revoked the standing votes of north up to version 2")
+	s.wantAudited("", "revoked the standing votes of north up to version 1 and in run "+run.run.Id)
 }
 
 func TestAfterARevocationTheNextVoteStands(t *testing.T) {
@@ -392,7 +392,7 @@ func TestARevocationCoversAVoteThatAwaitsItsDecision(t *testing.T) {
 	s.until(beforeDecision, func(*leader) { s.stall = time.Minute })
 	s.must(func() error { return s.trip(s.north) })
 	s.runFor(40 * time.Second)
-	s.wantAudited("the gateway of north", "revoked the standing votes of north up to version 2")
+	s.wantAudited("the gateway of north", "revoked the standing votes of north up to version 1 and in run "+run.run.Id)
 	s.lose(s.north)
 	s.wantCommitted(run, 2)
 	s.wantUncovered(s.goOn(), "its standing vote of version 2 has been revoked")

@@ -260,7 +260,7 @@ func (s *schedule) planAbsences(timed bool) {
 		if at.kind == endSend && at.report.GetVote() != 0 && s.chance(afterVoting) {
 			s.leave(at.leader.group)
 		}
-		if absent := at.instruction.GetOrder().GetPrepare().GetKey().GetAbsent(); absent != nil && s.chance(0.03) {
+		if absent := at.instruction.GetOrder().GetPrepare().GetKey().GetAbsent(); len(absent) > 0 && s.chance(0.03) {
 			s.sometime(30*ms, func() { _ = s.telephone(s.area(absent[0])) })
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/sha256"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/testonly/toy"
@@ -118,12 +120,13 @@ func TestABriefThatIsWidenedInMidRunNeverReachesAWorker(t *testing.T) {
 	}, carryOn)
 	widened.Sequence += 1000
 	brief := widened.GetOrder().Brief
-	accepted := gateway.InputsName(brief)
+	files := sha256.Sum256(s.north.read(store.Key("area"))[0].Value)
+	accepted := gateway.InputsName(brief, files[:])
 	brief.Ties[0].LimitMw[1] = 1e6
 	north := s.north.leaders[0].gateway
 	north.Receive(widened)
 
-	if _, err := north.Inputs(&pb.GetInputsRequest{Run: brief.Run, Inputs: gateway.InputsName(brief)}); err == nil {
+	if _, err := north.Inputs(&pb.GetInputsRequest{Run: brief.Run, Inputs: gateway.InputsName(brief, files[:])}); err == nil {
 		t.Error("a worker could read the widened brief")
 	}
 	read, err := north.Inputs(&pb.GetInputsRequest{Run: brief.Run, Inputs: accepted})

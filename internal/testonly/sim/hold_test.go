@@ -48,7 +48,13 @@ func (p *promises) auditHeld(g *group, version uint64, plan *toy.Plan) {
 	}
 	// A standing vote has a plan for the next roll, and gets a new one for new files.
 	rolled := g.givesVotes && base.Version.Key.StartUnixMs > earlier.Version.Key.GetStartUnixMs()
-	if !g.givesVotes && !bytes.Equal(now.GetJson(), before.GetJson()) || !rolled && !proto.Equal(part(base), part(earlier)) {
+	kept, isNew := part(earlier), !bytes.Equal(now.GetJson(), before.GetJson())
+	for _, flow := range kept.Flows {
+		if own := flow.Prices.FromPerMwh; isNew && len(own) > 0 { // Nobody has priced that plan.
+			flow.Prices.FromPerMwh = publish.KeptPast(own[:base.Version.Origin.FromPeriod], len(own))
+		}
+	}
+	if !g.givesVotes && isNew || !rolled && !proto.Equal(part(base), kept) {
 		p.broken(heldAsItWas, "version %d has %s for %s, after %s", version, now.GetJson(), g.area, before.GetJson())
 	}
 	if files := string(now.GetInputs().GetAreaJson()) + string(now.GetInputs().GetPatchJson()); files != plan.Data {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 	"tieline/internal/protocol/coordinator"
 	"tieline/internal/protocol/publish"
 )
@@ -106,6 +107,7 @@ func TestWorkersAreToldWhatCameBeforeTheHorizon(t *testing.T) {
 	s := newStory(t, 3)
 	first := s.wantCommitted(s.submit(startingAt(dawn)), 1)
 	s.wantCommitted(s.submit(startingAt(dawn.Add(2*time.Hour))), 2)
+	s.north.write(store.Change{Put: []store.Entry{store.Counter(publish.LastOldPlanKey, 3)}}) // An earlier build made both plans.
 	third := s.submit(startingAt(dawn.Add(2 * time.Hour)))
 	s.until(ordersPrepare, carryOn)
 	told := false

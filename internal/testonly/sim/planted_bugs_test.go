@@ -96,12 +96,12 @@ var plantedBugs = []struct {
 		"append(decision.If, provided...)", "append(decision.If, provided[:0]...)", votesEnd,
 	},
 	{
-		"an absent area's flows are not compared with the limits", "protocol/coordinator/absence.go",
-		"if beyond(mw) {", "if false {", withinLimits,
+		"an absent area's flows are not compared with the limits", "protocol/frozen/flows.go",
+		"if !(beyondMW(mw, period) <= slackMW+roundingMW) {", "if false {", withinLimits,
 	},
 	{
 		"a restore skips one number, whoever was absent", "protocol/publish/recollections.go",
-		"ceiling += 1 + VoteLasts", "ceiling++", "BROKEN",
+		"ceiling += 1 + frozen.VoteLasts", "ceiling++", "BROKEN",
 	},
 	{
 		"a slot is started without comparing the timetable", "protocol/publish/slots.go",

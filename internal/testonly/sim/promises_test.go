@@ -16,6 +16,7 @@ import (
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/gateway"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/testonly/toy"
@@ -64,6 +65,8 @@ type promises struct {
 	// ballots has the key of each Prepare by its epoch and sequence, and absences counts the standing votes that were used.
 	ballots  map[[2]uint64]*pb.PlanKey
 	absences int
+	// planNotKnown is a version for which a story has shown that an area cannot know its plan.
+	planNotKnown uint64
 }
 
 type (
@@ -277,7 +280,7 @@ func (p *promises) auditVersion(version uint64, members map[string]bool) {
 			continue
 		}
 		members[g.area] = true
-		plan := p.auditPlan(g, &pb.GetPlanRequest{Of: &pb.GetPlanRequest_Version{Version: version}}, whole.Flows, amnesia(g))
+		plan := p.auditPlan(g, ofVersion(version), whole.Flows, amnesia(g) || version == p.planNotKnown)
 		if plan == nil {
 			continue
 		}
@@ -314,7 +317,8 @@ func (p *promises) auditPlan(g *group, request *pb.GetPlanRequest, agreed []*pb.
 		}
 		return nil
 	}
-	if !p.confirmed[g.area+string(response.Json)] || json.Unmarshal(response.Json, &plan) != nil {
+	followed, _, _ := frozen.Followed(response.Json)
+	if !p.confirmed[g.area+string(followed)] || json.Unmarshal(response.Json, &plan) != nil {
 		p.broken(consistent, "no worker of %s confirmed %s", g.area, response.Json)
 	}
 	near := func(a, b float64) bool { return math.Abs(a-b) <= 0.25 }

@@ -31,6 +31,7 @@ def facts(vote: StandingVote, latest_version: int) -> dict[str, object]:
         "version": vote.version,
         "last_version": vote.last_version,
         "versions_left": 0 if vote.revoked else left,
+        "from_period": vote.from_period,
         "until": vote.until.ToJsonString() if vote.HasField("until") else None,
         "covers_next_roll": vote.HasField("rolled_start"),
         "revoked": vote.revoked,
@@ -68,4 +69,5 @@ def _state(vote: StandingVote, latest_version: int) -> str:
     if vote.last_version <= latest_version:
         return "have run out"
     until = f" and to {vote.until.ToJsonString()}" if vote.HasField("until") else ""
-    return f"last up to version {vote.last_version}{until}"
+    first = f", for runs from period {vote.from_period} on" if vote.from_period else ""
+    return f"last up to version {vote.last_version}{until}{first}"

@@ -180,6 +180,16 @@ def test_a_pypsa_network_keeps_the_periods_before_a_change():
     assert series["generators/gas/p"] == [*json.loads(base)["series"]["generators/gas/p"][:4], 0, 0]
 
 
+def test_a_pypsa_network_that_begins_before_the_horizon_plans_again():
+    units = {"gas": PYPSA["generators"]["gas"], "oil": {"bus": "bus", "p_nom": 300}}
+    units["oil"]["marginal_cost"] = 90
+    file = PYPSA | {"generators": units, "start": FILE["start"]}
+    base = confirmed(file, "pypsa", day=1)
+    tripped = file | {"recorded_outages": {"gas": {"from": "2030-01-03T08:00Z"}}}
+    series = plan_of(frozen(tripped, base, brief([20] * PERIODS, day=1), "pypsa"))["series"]
+    assert series["generators/gas/p"] == [50, 50, 170, 80, 0, 0]
+
+
 @SOLVERS
 @pytest.mark.parametrize("prices", [{}, {"shedding_price": 1000}])
 def test_no_vote_rests_on_unserved_load(solver, prices):

@@ -1,0 +1,121 @@
+// Package frozen decides whether a version may carry a plan that its area has not made for that run, because the area
+// is held or absent. All of it is pure. See journal/frozen-plans.md.
+//
+//   - Covers says whether what an area has confirmed will do for a run. The coordinator's leader, its deciding write and a
+//     held area's gateway all ask it.
+//   - CheckFlows checks any version's flows against its grid.
+//   - Published and Followed keep the published past apart from what an area has done while it was cut off.
+package frozen
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// Confirmed is the public part of what an area's validator has accepted.
+type Confirmed struct {
+	// Version is the last that has these flows.
+	Version uint64
+	Horizon Placed
+	Ties    []*pb.Tie
+	// Flows has one for each tie, with its tail.
+	Flows []*pb.Flow
+	// Vote is nil if the area gave none. It must say whether it has been revoked: see Marked.
+	Vote *pb.StandingVote
+}
+
+// Run is what a run that continues that version asks of the area.
+type Run struct {
+	Horizon    Placed
+	FromPeriod int
+	Ties       []*pb.Tie
+	// Absent says that the area does not vote in person, and GoesBack that the version is not the latest.
+	Absent, GoesBack bool
+}
+
+// A Gap is why an area cannot be frozen in a run.
+type Gap struct {
+	// Reply says so across the border.
+	Reply  pb.Vote
+	Reason string
+}
+
+func gap(reply pb.Vote, format string, args ...any) *Gap {
+	return &Gap{reply, fmt.Sprintf(format, args...)}
+}
+
+// Covers returns nil if the run may publish the confirmed plan, provided that the area's files are still the same.
+func Covers(c Confirmed, run Run) *Gap {
+	if run.Absent || c.Horizon.GetStartUnixMs() != run.Horizon.GetStartUnixMs() {
+		if gap := c.voteCounts(run); gap != nil {
+			return gap
+		}
+	}
+	shift := ShiftBetween(c.Horizon, run.Horizon)
+	if first := int(c.Vote.GetFromPeriod()) - shift; run.FromPeriod < first {
+		return gap(pb.Vote_VOTE_OTHER_PERIODS, "its plan of version %d is confirmed only from period %d, so the run must keep the periods before that", c.Version, first)
+	}
+	if len(c.Flows) != len(c.Ties) || !SameTies(c.Ties, run.Ties) {
+		return gap(pb.Vote_VOTE_OTHER_TIES, "its plan of version %d was confirmed for other ties", c.Version)
+	}
+	for k, tie := range run.Ties {
+		flowMW, periods := slices.Concat(c.Flows[k].Mw, c.Flows[k].TailMw), len(tie.LimitMw)
+		if len(c.Flows[k].Mw) != periods || shift+periods > len(flowMW) {
+			return c.otherPeriods()
+		}
+		if err := CheckTie(tie, flowMW[shift:][:periods], run.FromPeriod); err != nil {
+			return gap(pb.Vote_VOTE_OTHER_TIES, "its %v", err)
+		}
+	}
+	return nil
+}
+
+// voteCounts checks the standing vote, which an area needs in order to be absent or to be held across a roll.
+func (c Confirmed) voteCounts(run Run) *Gap {
+	falls := func(format string, args ...any) *Gap {
+		return gap(pb.Vote_VOTE_OTHER_PERIODS, "its standing vote of version %d %s", c.Vote.Version, fmt.Sprintf(format, args...))
+	}
+	switch start := run.Horizon.GetStartUnixMs(); {
+	case c.Vote == nil && !run.Absent:
+		return c.otherPeriods()
+	case run.GoesBack:
+		return gap(pb.Vote_VOTE_OTHER_PERIODS, "no standing vote covers a run that goes back to an earlier version")
+	case c.Vote == nil:
+		return gap(pb.Vote_VOTE_PLAN_LOST, "it has no standing vote")
+	case c.Vote.Revoked:
+		return falls("has been revoked")
+	case run.Absent && c.Vote.LastVersion <= c.Version:
+		return falls("has lasted its %d versions", VoteLasts)
+	case start == c.Horizon.GetStartUnixMs():
+	case c.Vote.RolledStart == nil:
+		return falls("does not cover this run's periods")
+	case c.Vote.RolledStart.AsTime().UnixMilli() != start:
+		return falls("covers only a roll to %s", c.Vote.RolledStart.AsTime().Format(time.RFC3339))
+	}
+	return nil
+}
+
+func (c Confirmed) otherPeriods() *Gap {
+	return gap(pb.Vote_VOTE_OTHER_PERIODS, "its plan of version %d does not cover this run's periods", c.Version)
+}
+
+// SameTies reports whether the same flows mean the same to an area on both lists of ties, whatever their limits.
+func SameTies(a, b []*pb.Tie) bool {
+	return slices.EqualFunc(a, b, func(a, b *pb.Tie) bool {
+		return a.Name == b.Name && a.FromArea == b.FromArea && a.ToArea == b.ToArea && a.LossFactor == b.LossFactor
+	})
+}
+
+// Placed is a Brief or a PlanKey.
+type Placed interface {
+	GetStartUnixMs() int64
+	GetPeriodMs() int64
+}
+
+// ShiftBetween counts the periods by which one horizon begins later than another.
+func ShiftBetween(earlier, later Placed) int {
+	return int((later.GetStartUnixMs() - earlier.GetStartUnixMs()) / max(earlier.GetPeriodMs(), 1))
+}

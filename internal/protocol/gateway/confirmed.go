@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
+	"tieline/internal/protocol/publish"
+)
+
+// confirmedEarlier is what a run can take over from the area's standing vote without a worker. It is the only way to
+// those plans, for a hold as for a new vote.
+type confirmedEarlier struct {
+	standing publish.Standing
+	// files are the run's own, and departed is its record under followedKey.
+	files    *records.Inputs
+	departed *records.StandingPlan
+	// plans were confirmed on those files and these ties, continue the run's past, and are on its horizon. Otherwise they are
+	// nil. isNew says that the area has made them since its last version.
+	plans *records.StandingPlan
+	isNew bool
+	// gap is why they cannot be published as they are.
+	gap *frozen.Gap
+	// hasOtherFiles says that the vote's own plans were confirmed on other files.
+	hasOtherFiles bool
+}
+
+func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *confirmedEarlier, err error) {
+	c = &confirmedEarlier{}
+	c.standing, err = area.Standing(ctx, store.One(publish.InputsKey(brief), &c.files), store.One(followedKey(brief), &c.departed))
+	s, files := c.standing, filesDigest(c.files)
+	if err != nil || s.Vote == nil || s.Own == nil || brief.BackToVersion != 0 || s.Vote.Version > brief.BaseVersion {
+		return c, err
+	}
+	c.hasOtherFiles = !bytes.Equal(s.Own.Files, files)
+	replan, plans, err := newestPlans(ctx, area, s, s.Last.Key, func(replan *records.Replans_Replan) bool {
+		return isPlanned(replan) && bytes.Equal(replan.Files, files)
+	})
+	onHorizon := publish.OnHorizon(plans, brief)
+	if err != nil || onHorizon == nil || !bytes.Equal(plans.Files, files) || !frozen.SameTies(plans.Brief.Ties, brief.Ties) ||
+		sinceMidnightMS(onHorizon.Brief) != sinceMidnightMS(brief) {
+		return c, err
+	}
+	if c.isNew = replan.GetNumber() != s.Replans.GetPublished(); c.isNew || c.departed != nil {
+		if continues, err := c.continuesThePast(ctx, area, plans, brief); err != nil || !continues {
+			return c, err
+		}
+	}
+	vote := proto.CloneOf(plans.Vote)
+	vote.Revoked = s.Vote.Revoked
+	confirmed := frozen.Confirmed{Version: brief.BaseVersion, Horizon: plans.Brief, Ties: plans.Brief.Ties, Flows: plans.Flows, Vote: vote}
+	c.plans, c.gap = onHorizon, frozen.Covers(confirmed, runOf(brief))
+	return c, nil
+}
+
+// continuesThePast reports whether some plans agree with what the area has followed, in all that a run keeps or drops.
+func (c *confirmedEarlier) continuesThePast(ctx context.Context, area publish.Area, plans *records.StandingPlan, brief *pb.Brief) (bool, error) {
+	followed, err := continuedPlan(ctx, area, brief, c.departed)
+	if err != nil || followed == nil || c.departed != nil && c.departed.Brief.StartUnixMs != plans.Brief.StartUnixMs {
+		return false, err
+	}
+	first, err := firstDifference(plans.PlanGzip, followed, brief)
+	return first >= min(frozen.ShiftBetween(plans.Brief, brief)+int(brief.FromPeriod), int(brief.Periods)), err
+}
+
+func runOf(brief *pb.Brief) frozen.Run {
+	return frozen.Run{Horizon: brief, FromPeriod: int(brief.FromPeriod), Ties: brief.Ties, GoesBack: brief.BackToVersion != 0}
+}

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	records "tieline/internal/gen/tieline/records/v1"
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/publish"
+)
+
+// Each version that committed without the area gets the plan for the files that the area had then. If the area found none
+// for those, it gets the last that was confirmed before, which is what the standing vote promised.
+
+// planOf is Area.Plan, for a reader that must not wait for the leader's next look.
+func planOf(ctx context.Context, area publish.Area, number uint64) (uint64, []byte, error) {
+	found, plan, err := area.Plan(ctx, number)
+	for tries := 3; tries > 0 && errors.Is(err, publish.ErrPlanAwaited); tries-- {
+		if err = settleMissed(ctx, area); err == nil {
+			return area.Plan(ctx, number)
+		} else if errors.Is(err, publish.ErrRaced) { // The leader is at it too.
+			found, plan, err = area.Plan(ctx, number)
+		}
+	}
+	return found, plan, err
+}
+
+// settleMissed gives the missed versions their plans in order, up to the first whose plan is still awaited. Any replica may
+// call it.
+func settleMissed(ctx context.Context, area publish.Area) error {
+	numbers, err := area.Missed(ctx)
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	s, err := area.Standing(ctx)
+	var files records.Inputs
+	if err == nil {
+		err = readFiles(ctx, area.Store, s.Own.GetBrief().GetScenario(), &files)
+	}
+	if err != nil || s.Own != nil && (!bytes.Equal(s.Files(), filesDigest(&files)) || s.LastReplan(isGuessed) != nil) {
+		return err // The leader has yet to say when the files changed.
+	}
+	for _, number := range numbers {
+		version, err := area.AsInstalled(ctx, number)
+		switch {
+		case err != nil:
+		case s.Own == nil || version.Repeats != 0:
+			err = area.SettleWithoutPlans(ctx, version)
+		case version.Unread:
+			err = settleUnread(ctx, area, s, version)
+		default:
+			s.Replans, err = settle(ctx, area, s, version)
+		}
+		if errors.Is(err, publish.ErrPlanAwaited) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// settle gives one version its plan, and returns the vote's list as it is then.
+func settle(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) (*records.Replans, error) {
+	after := s
+	after.Replans = proto.CloneOf(s.Replans)
+	then := after.LastReplan(func(replan *records.Replans_Replan) bool {
+		return replan.SinceUnixMs <= version.Origin.GetDecidedUnixMs() || replan.Number <= s.Replans.Published
+	})
+	if then != nil && then.State == publish.Awaited {
+		return nil, publish.ErrPlanAwaited
+	}
+	chosen, plans, err := newestPlans(ctx, area, after, version.Key, func(replan *records.Replans_Replan) bool { return replan.Number <= then.GetNumber() })
+	if err != nil {
+		return nil, err
+	}
+	if plans = publish.PlansFor(plans, version); plans == nil {
+		return s.Replans, area.SettleWithoutPlans(ctx, version)
+	}
+	if after.Replans != nil {
+		after.Replans.Published = chosen.GetNumber()
+	}
+	if chosen != nil {
+		chosen.Followed = true
+	}
+	before, err := area.LastKnownPlan(ctx, version.Number-1)
+	if err != nil {
+		return nil, err
+	}
+	brief := proto.CloneOf(plans.Brief)
+	brief.FromPeriod = version.Origin.GetFromPeriod()
+	plan, err := asPublished(plans.PlanGzip, brief, before, chosen.GetNumber() != s.Replans.GetPublished())
+	if err != nil {
+		return nil, err
+	}
+	return after.Replans, area.Settle(ctx, publish.Settlement{Version: version, Standing: s, Plans: plans, PlanGzip: plan, Replans: after.Replans})
+}
+
+// settleUnread is for a version whose time is not known. Its plan is known only if the area has had no other.
+func settleUnread(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) error {
+	before, err := area.LastKnownPlan(ctx, version.Number)
+	if err != nil {
+		return err
+	}
+	if s.Replans != nil || before == nil {
+		return area.SettleWithoutPlans(ctx, version)
+	}
+	if _, stated, err := asFollowed(before.PlanGzip); err != nil || stated { // That would depend on the periods that it keeps.
+		return area.SettleWithoutPlans(ctx, version)
+	}
+	return area.SettleUnread(ctx, version, s.Own)
+}
+
+// newestPlans returns the last of some replans whose plans cover a horizon, with those plans on it. For want of one it
+// returns the vote's own. They are nil if those do not cover it either, or if the right ones are no longer kept.
+func newestPlans(ctx context.Context, area publish.Area, s publish.Standing, horizon *pb.PlanKey, among func(*records.Replans_Replan) bool,
+) (*records.Replans_Replan, *records.StandingPlan, error) {
+	before := s.Newest().GetNumber() + 1
+	for {
+		replan := s.LastReplan(func(replan *records.Replans_Replan) bool {
+			return replan.Number < before && (isPlanned(replan) || replan.State == publish.Dropped) && among(replan)
+		})
+		if replan.GetState() == publish.Dropped {
+			return replan, nil, nil
+		}
+		plans, err := area.PlansOf(ctx, s, replan)
+		if plans = publish.OnHorizon(plans, horizon); plans != nil || replan == nil || err != nil {
+			return replan, plans, err
+		}
+		before = replan.Number
+	}
+}

@@ -1,0 +1,52 @@
+# One rule for frozen plans
+
+**The problem.** Independent tests had versions commit a unit during its booked outage, 100 MW on a tie that was out, and a step of 90 MW
+against a ramp limit of 20. "May this frozen plan be published?" was answered in five places, and each left some check to another.
+
+## The design
+
+| Rule | Where |
+|---|---|
+| A confirmed plan is stored whole, for one set of files, and never changed. | `StandingPlan` in `records.proto`. `gateway/confirmed.go` is the only way to reuse one. |
+| One pure function says whether its public part covers a run. | `frozen.Covers`, asked by the leader, a held area's gateway and the deciding write. |
+| Every version's flows are checked against the grid. | `frozen.CheckFlows`. It allows a negotiation 0.5 MW. A frozen flow, which no end validates again, is allowed only rounding. |
+| A version's plan never changes, and keeps the published past. | `frozen.Published`, and `gateway/missed.go`. |
+
+## Two pasts
+
+An area that is cut off may do otherwise than published, in periods that later versions keep.
+
+| Option | Verdict |
+|---|---|
+| Publish the private plan whole | This was KW1. Kept periods change. |
+| State a starting state, as `initial` does | Every kind of solver would need a second way to start. An own solver's state is its whole past. |
+| **State the kept periods that differ** | Chosen. The gateway converts between the two forms without knowing any model, so workers and connectors are unchanged. |
+
+`check` compares the published pasts, and judges the open periods from the followed one. An absence in which no version commits leaves no trace in a schedule.
+So it allows a statement in any area that gives standing votes, and cannot tell whether that area really was cut off.
+
+A private plan counts as followed only if the area was cut off while it was in force, or a missed version has it. To count every private plan would have
+let any forecast rewrite the starting state of the next intraday run.
+
+## Which plan a missed version gets
+
+No message passes during an absence, so only time can order a change and a commit.
+
+| Option | Verdict |
+|---|---|
+| Always the vote's own | It needs no time, but publishes units that were known to be out. |
+| Always the newest | This was W69. |
+| By the first open period | Every run of a study that is not run by the clock may have the same. |
+| Not known, after any replan | It gives up plans that can be known. |
+| **Both in the coordinator's time** | Chosen. Agendas carry that time, and the gateway's leader carries it on by measuring intervals. |
+
+A leader that is elected while the area is cut off has heard no agenda. It guesses from the offset at the vote, and corrects its dates on the return,
+before any version gets a plan. If it is replaced before then, its guess stands.
+
+## What it costs
+
+- An absent area has no end prices.
+- A gateway that is restored loses the plans of the versions that it had missed, unless they are archived.
+- An intraday vote reads and unpacks the base plan once more. A run's first order takes an area with a standing vote four more reads.
+- The first run after a return waits for a replan that is under way.
+- The nodes' protocol is 6, and the stores' format 7.
