@@ -12,6 +12,6 @@ That holds wherever it comes from: the backup, the archive, or a restored gatewa
 
 **Cost.** One more restore, with that option, if the areas really have gone back.
 
-**Limit.** If every area has lost its disks too, nothing is left that knows the real history.
+**Limit.** If every area has lost its disks too, or none has ever been in a run, nothing is left that knows the real history.
 
 **Tests.** `TestADrillsBackupNeedsAPersonsWord`, `TestADrillsVersionsDoNotComeInThroughAGatewaysBackup`, `TestADrillsVoidNumbersDoNotHideATrueVersion`.

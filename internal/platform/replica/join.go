@@ -160,13 +160,17 @@ func isFaultOfDisk(err error) bool {
 		func(passing error) bool { return errors.Is(err, passing) })
 }
 
-// inspectAgain keeps a long wait from ending with a database that was damaged meanwhile. The replica
-// then starts again, because other members rely on its report staying the same for its whole life.
+// inspectAgain keeps a long wait from ending with a database that was damaged meanwhile, and from lasting
+// once a disk that could not be read is sound again. The replica then starts again, because other members rely on
+// its report staying the same for its whole life.
 func (r *Replica) inspectAgain() {
-	if r.held.Load().Database == "" || time.Since(r.inspected) < r.settings.upkeepInterval {
+	if time.Since(r.inspected) < r.settings.upkeepInterval {
 		return
 	}
-	if _, err := r.inspectTimed(r.dir); errors.Is(err, disk.ErrUnusable) {
+	_, err := r.inspectTimed(r.dir)
+	if blank := r.held.Load().Database == ""; blank && err == nil {
+		r.fail(errors.New("its disk can be read again"))
+	} else if !blank && errors.Is(err, disk.ErrUnusable) {
 		r.fail(err)
 	}
 	r.inspected = time.Now()

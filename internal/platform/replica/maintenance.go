@@ -16,6 +16,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
+	"tieline/internal/platform/identity"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
 )
@@ -115,12 +116,23 @@ func accept(node *config.Node, image disk.Image, orders *records.RestoreOrders) 
 	case err != nil && !orders.Refounded:
 		return nil, fmt.Errorf("%w. If it is the right backup, add --refounded", err)
 	}
+	if hasForkedTrust(node, image) && !orders.Refounded {
+		return nil, errors.New("its trust file and this replica's each have changes that the other lacks, so it may be a drill's. " +
+			"If it is the right backup, add --refounded, and its trust file will replace the replica's")
+	}
 	noted := notedIdentity(node)
 	if image.Log.Identity(stored) == rejoin.Unnamed && isOfParty(node, noted) { // The backup is older than identities.
 		puts = append(puts, store.Entry{Key: store.IdentityKey, Value: noted})
 	}
 	orders.Refounded = orders.Refounded || hasEmptyNote(node) || image.Bears(noted)
 	return append(puts, store.Record(store.RestoreOrdersKey, orders)), nil
+}
+
+// hasForkedTrust reports whether a backup would undo changes of trust, such as revocations: see config.Node.OfferStored.
+func hasForkedTrust(node *config.Node, image disk.Image) bool {
+	document, _ := image.Latest(trustKey) // The inspection has read every record.
+	stored, err := identity.ParseTrust(document)
+	return err == nil && errors.Is(node.Credentials.Trust().Allows(stored), identity.ErrForked)
 }
 
 // ViewBackup shows a backup's state, from a temporary file in the node's data directory.

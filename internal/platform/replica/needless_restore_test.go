@@ -5,8 +5,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	records "tieline/internal/gen/tieline/records/v1"
+	"tieline/internal/platform/config"
+	"tieline/internal/platform/identity"
 	"tieline/internal/platform/replica"
 )
 
@@ -65,4 +69,21 @@ func TestTheDiskThatARestoreReplacesCanBeRescued(t *testing.T) {
 	must(t, replica.Restore(last.Node, bytes.NewReader(rescued), nil))
 	g.start(g.members...)
 	g.expect("version", "2", g.members...)
+}
+
+func TestADrillsBackupDoesNotUndoARevocation(t *testing.T) {
+	drill := startGroup(t, 1)
+	lone := drill.members[0]
+	drill.publish(identity.Card{Serial: 2, Replicas: lone.Group(), Revoked: []string{"ab"}}, lone)
+	backup := drill.backup()
+	drill.stop(lone)
+	wipe(t, lone.DataDir)
+	inForce := drill.authorities.Signed(identity.Card{Serial: 2, Replicas: lone.Group(), Revoked: []string{"cd"}})
+	must(t, os.WriteFile(lone.TLS.Trust, inForce.Document, 0o600))
+	node, err := config.Load(lone.File)
+	must(t, err)
+	if err := replica.Restore(node, bytes.NewReader(backup), nil); err == nil || !strings.Contains(err.Error(), "trust file") {
+		t.Fatal(err)
+	}
+	must(t, replica.Restore(node, bytes.NewReader(backup), &records.RestoreOrders{Refounded: true}))
 }

@@ -29,6 +29,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -147,6 +148,12 @@ func (r *Replica) run(ctx context.Context) {
 	defer close(r.done)
 	var background sync.WaitGroup
 	defer background.Wait()
+	defer func() {
+		if cause := recover(); cause != nil { // It would otherwise wait for the others, in silence and for ever.
+			defer r.close()
+			r.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+		}
+	}()
 	background.Go(func() { r.keepTrust(ctx) })
 	background.Go(func() { r.keepPlacement(ctx) })
 	background.Go(func() { r.watchForHangs(ctx) })

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -104,12 +105,27 @@ func (r *Recovery) step(ctx context.Context, replies publish.Recollections) func
 	if highest >= r.Epoch {
 		err = r.RaiseEpoch(ctx, min(highest, r.Epoch+longestEpochJump))
 	} else if err = passSlots(ctx, r.Ledger, r.Clock); err == nil {
-		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error { return takeBack(ctx, r.Ledger, replies) })
+		err = r.Ledger.Recover(ctx, r.latest, replies, r.founders, r.Clock, func(ctx context.Context) error {
+			return errors.Join(recoverShape(ctx, r.Ledger), takeBack(ctx, r.Ledger, replies))
+		})
 	}
 	if err != nil {
 		r.Log.Warn("cannot reconcile the ledger", "error", err)
 	}
 	return r.Resign
+}
+
+// recoverShape fixes the periods as the first run did, if the backup is older than that run.
+func recoverShape(ctx context.Context, ledger publish.Ledger) error {
+	var shaped bool
+	if err := store.Read(ctx, ledger.Store, store.Has(shapeKey, &shaped)); err != nil || shaped {
+		return err
+	}
+	latest, err := ledger.LatestBase(ctx)
+	if grid := latest.Basis.GetGrid(); err == nil && grid.GetPeriods() > 0 && grid.PeriodMinutes > 0 {
+		_, err = ledger.Store.Write(ctx, store.Change{Put: []store.Entry{store.Record(shapeKey, shapeOf(grid))}})
+	}
+	return err
 }
 
 // Receive takes an area's recollection.

@@ -65,9 +65,9 @@ func (r *recovery) checkBackup(ctx context.Context, latest uint64, known Base) e
 		case r.Service == "" && (latest > 0 && published || latest == 0 && refounded): // The backup is older than its service's name, so its versions must tell.
 			r.service = theirs
 		case refounded && !published:
-		case refounded && latest == 0: // A coordinator that was founded anew has nothing to lose, and goes on as such a backup.
+		case refounded && known.Version.Certificate == nil: // An identity that has signed nothing can be dropped, which leaves such a backup.
 			return cmp.Or(r.append(ctx, store.Change{If: []store.Condition{store.Exists(store.RestoredKey)}, Delete: []store.Span{store.Key(store.ServiceKey)}}), errAskAgain)
-		case published && latest > 0:
+		case published && known.Version.Certificate != nil:
 			return fmt.Errorf("%w: it is of service %s, and %s has versions of service %s", errOtherHistory, r.service, furthest, theirs)
 		default:
 			return fmt.Errorf("%w: it is of service %s, and %s belongs to service %s. %s", errOtherHistory, r.service, furthest, theirs, ifRefounded)

@@ -100,6 +100,23 @@ func rebuiltRun(base Base) []store.Entry {
 	return entries
 }
 
+// asCommitted corrects the record of a run that was open in the backup. It may since have followed a roll, or been overtaken.
+func asCommitted(run *pb.Run, base Base) {
+	told := standIn(base.Version)
+	run.Flows, run.Start = WithoutTails(base.Version.Flows), base.Basis.Grid.Start
+	run.Held, run.Absent, run.GapBound, run.NoGapBound = told.Held, told.Absent, told.GapBound, told.NoGapBound
+	run.GridRevision, run.Warnings = 0, append(run.Warnings, rebuiltInRestore)
+	if run.Request.GetStart() != nil {
+		run.Request.Start = run.Start
+	}
+	if origin := base.Version.Origin; origin != nil {
+		run.Decided, run.Request.FromPeriod = told.Decided, origin.FromPeriod
+		if run.Deadline.AsTime().UnixMilli() != origin.DeadlineUnixMs {
+			run.Deadline = told.Deadline
+		}
+	}
+}
+
 // sameVersion overlooks what a restore may have lost of a version without a certificate, and the ties, which it may have added.
 func sameVersion(a, b *pb.Version) bool {
 	return proto.Equal(heading(a), heading(b)) && a.Absent == b.Absent && sameFlows(a.Flows, b.Flows)

@@ -40,6 +40,11 @@ func (r *recovery) rebuild(ctx context.Context, number uint64, known Base) (Base
 			wait = r.whyIncomplete(base, known)
 		}
 	}
+	if blind := r.areas.that(func(memory *pb.Recollection) bool {
+		return memory.ArchiveUnreadable && installed(memory, number) == nil
+	}); len(blind) > 0 {
+		wait = fmt.Errorf("version %d may be in the archive of %s, which cannot be read. Mount it", number, strings.Join(blind, " or "))
+	}
 	switch {
 	case err != nil || whole:
 		return base, err

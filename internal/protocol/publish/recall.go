@@ -1,7 +1,9 @@
 package publish
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -89,15 +91,17 @@ func (a Area) RecallInFirstEpoch(ctx context.Context, after uint64) (*pb.Recolle
 }
 
 func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Recollection, error) {
-	var founder bool
+	a.Store = untilItHangs(a.Store)
+	var founder, member bool
 	var service []byte
 	var prepared []*records.Prepared
 	var standing *pb.StandingVote
 	memory := &pb.Recollection{}
 	err := store.Read(ctx, a.Store, store.Count(installedKey, &memory.InstalledVersion),
-		store.Has(store.RestoredKey, &memory.Restored), store.Has(leavingKey, &memory.Leaving),
+		store.Has(store.RestoredKey, &memory.Restored), store.Has(leavingKey, &memory.Leaving), store.Has(memberKey, &member),
 		store.All(store.Under(preparedPrefix), &prepared), store.Has(founderKey, &founder), store.One(standingVoteKey, &standing),
 		store.Bytes(store.HeardServiceKey, &service), store.Bytes(store.ServiceKey, &service))
+	memory.KnowsVotes = memory.Leaving && member && !memory.Restored
 	if err == nil && !memory.Leaving && !memory.Restored && len(prepared) == 0 {
 		memory.Leaving, err = a.isNewcomer(ctx, memory.InstalledVersion)
 	}
@@ -120,6 +124,9 @@ func (a Area) recall(ctx context.Context, after uint64, firstEpoch bool) (*pb.Re
 		}
 	}
 	memory.Installed, err = a.holdings(ctx, after, nextVersions(after, memory.InstalledVersion))
+	if memory.ArchiveUnreadable = errors.Is(err, errArchive); memory.ArchiveUnreadable { // Its neighbours may have every tie.
+		memory.Installed, err = Area{Store: unshelved(a.Store)}.holdings(ctx, after, nextVersions(after, memory.InstalledVersion))
+	}
 	if err == nil && memory.InstalledVersion > after+uint64(len(memory.Installed)) {
 		if memory.Last, err = readUnlessArchived(ctx, a.Store, memory.InstalledVersion); memory.Last != nil {
 			memory.Last.Flows, memory.Last.Ties, memory.Last.Salts = nil, nil, nil
@@ -150,6 +157,7 @@ func (a Area) holdings(ctx context.Context, after, count uint64) ([]*pb.Holding,
 	}
 	room := versionBytesPerMessage
 	for i, holding := range holdings {
+		holding.Version = cmp.Or(holding.Version, &pb.Version{Number: after + uint64(i) + 1, Unread: true})
 		holding.Ties = plans[i].GetHolding().GetTies()
 		if room -= proto.Size(holding); room <= 0 {
 			return holdings[:i+1], err

@@ -96,12 +96,18 @@ func allowed(memory *pb.Recollection) uint64 {
 func (t Recollections) ceiling(newest uint64, members []string) uint64 {
 	witnesses := slices.DeleteFunc(slices.Clone(members), func(area string) bool { return !intact(t[area]) })
 	ceiling := newest
-	if 0 < len(witnesses) && len(witnesses) < len(members) {
+	forgot := slices.ContainsFunc(members, func(area string) bool { return !intact(t[area]) && !t[area].GetKnowsVotes() })
+	if forgot && len(witnesses) > 0 {
 		ceiling += 1 + VoteLasts
 	} else if len(t.that(func(memory *pb.Recollection) bool {
 		return memory.InstalledVersion == newest && len(memory.Prepared) > 0
 	})) > 0 {
 		ceiling++
+	}
+	for _, area := range members { // One that may have left sets no bound, but its votes may have counted.
+		if forgot && t[area].GetKnowsVotes() {
+			ceiling = max(ceiling, min(allowed(t[area]), newest+1+VoteLasts))
+		}
 	}
 	for _, area := range witnesses {
 		ceiling = min(ceiling, allowed(t[area]))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -137,12 +136,8 @@ func (r *recovery) appendRebuilt(ctx context.Context, base, known Base) error {
 		return err
 	}
 	run := open[0].Run
-	run.Decided, run.Flows, run.GapBound = timestamppb.New(read.Latest), WithoutTails(version.Flows), math.Inf(1)
-	run.Held, run.Absent, run.NoGapBound = version.Key.Held, version.Key.Absent, lostInRestore
-	run.Warnings = append(run.Warnings, rebuiltInRestore)
-	if version.Origin != nil {
-		run.Decided = fromUnixMS(version.Origin.DecidedUnixMs)
-	}
+	run.Decided = timestamppb.New(read.Latest)
+	asCommitted(run, base)
 	version.Origin = cmp.Or(version.Origin, originOf(run))
 	_, err = r.commit(ctx, run, base)
 	return err

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/protocol/acceptance"
+	"tieline/internal/testonly/toy"
 )
 
 func TestARestoredAreaAnswersWhatIfsOnlyOnceItsFilesAndItsCapAreConfirmed(t *testing.T) {
@@ -28,4 +30,20 @@ func TestARestoredAreaAnswersWhatIfsOnlyOnceItsFilesAndItsCapAreConfirmed(t *tes
 			}
 		})
 	}
+}
+
+func TestThePeriodsStayFixedThoughTheBackupIsOlderThanTheFirstRun(t *testing.T) {
+	s := newStory(t, 1)
+	restore := s.backUp(s.coordinator)
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 1)
+	restore()
+	s.runFor(restoreTakes + time.Minute)
+	grid := toy.Grid(s.areaNames()...)
+	grid.PeriodMinutes /= 4
+	s.do(func() {
+		if err := s.frontend(&process{}).LoadGrid(ctx, grid); err == nil || !strings.Contains(err.Error(), "must stay") {
+			t.Errorf("loading shorter periods: %v", err)
+		}
+	})
+	s.wantCommitted(s.submit(dayAhead(time.Minute)), 2)
 }

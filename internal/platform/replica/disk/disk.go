@@ -104,8 +104,10 @@ func assemble(database string, log Log) (Image, error) {
 	if err != nil {
 		return Image{}, err
 	}
-	log, err = log.continuing(applied)
-	return Image{Database: database, Log: log}, err
+	if log, err = log.continuing(applied); err != nil {
+		return Image{}, err
+	}
+	return Image{Database: database, Log: log}, nil
 }
 
 // ReadLog returns the log since its newest snapshot. etcd may be running.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
@@ -118,8 +119,8 @@ func writeLog(dir string, log Log, group Group) error {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	file, err := wal.Create(zap.NewNop(), dir, header)
-	if err != nil {
-		return err
+	if file == nil { // etcd 3.7.4 loses the error of its last sync.
+		return cmp.Or(err, errors.New("the log's folder could not be synced"))
 	}
 	entries := make([]*raftpb.Entry, len(log.Entries))
 	for i, entry := range log.Entries {

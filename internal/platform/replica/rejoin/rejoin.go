@@ -160,7 +160,7 @@ func Decide(e Evidence) (Plan, error) {
 // checkSurvivors reports evidence that more than a minority has lost its state.
 func checkSurvivors(best Report, heard []Report, silent, minority int) error {
 	if best.State == Blank {
-		return errors.New("no member has a readable disk: restore a backup, or found the group if it is new")
+		return errors.New("no member has a readable disk: mend the storage or restore a backup, or found the group if it is new")
 	}
 	var lost []string
 	for _, report := range heard {
@@ -173,7 +173,7 @@ func checkSurvivors(best Report, heard []Report, silent, minority int) error {
 		lost = append(lost, report.Member)
 	}
 	if len(lost)+silent > minority && !best.Newborn() {
-		return fmt.Errorf("with the disk of %s lost, too few remain to hold every write: restore a backup",
+		return fmt.Errorf("with the disk of %s lost, too few remain to hold every write: mend the storage or restore a backup",
 			strings.Join(lost, " and "))
 	}
 	return nil
