@@ -1,8 +1,8 @@
-// Package folder decides what loading a study's folder does to a group, by one rule: a part is loaded if it has
-// changed in the folder since that folder was last loaded, and has not changed at the group.
+// Package folder decides what loading a study's folder does to a group, by one rule: a load replaces only what its
+// folder is known to descend from.
 //
-// The group keeps the record of each folder, in the same write as the change. So the record is right after an
-// interrupted load, a restore or a new store, and the folder may be read-only. See journal/loading-a-folder.md.
+// A folder names its earlier loads, and the group records what each of them had, in the same write as the change. So
+// the evidence is right after an interrupted load, a restore or a new store. See journal/what-a-folder-descends-from.md.
 package folder
 
 import (
@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 )
 
@@ -59,20 +58,12 @@ type Part struct {
 	Source, InForce Digest
 	// Alike says that the two differ at most in how they are written, so that to load the source undoes
 	// nothing. That settles a part which no folder is recorded to have loaded.
-	Alike bool
-	// Edits lists the fields in which the source differs. It is nil for a scenario's parts, which are too many to remember in such detail.
-	Edits func() []Edit
+	Alike     bool
+	Documents Documents
 }
 
-func (p Part) edits() []Edit {
-	if p.Edits == nil || p.InForce == nil {
-		return nil
-	}
-	return p.Edits()
-}
-
-// judge gives a part's verdict. `own` is this folder's last load of it, and `latest` that of any folder.
-func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads_Load, request *pb.LoadFolderRequest) Verdict {
+func (l *Load) verdict(part Part) Verdict {
+	own, latest, request := l.own(part), l.latest.Parts[part.Path], l.request
 	load := replace
 	if part.InForce == nil {
 		load = add
@@ -90,7 +81,7 @@ func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads
 		return same
 	case bytes.Equal(part.Source, own.GetSource()), isLatest(part, latest):
 		return keep
-	case part.Alike && latest == nil, bytes.Equal(part.InForce, own.GetResult()), own == nil && succeeds(part, latest, request):
+	case part.Alike && latest == nil, l.descends(part) && !goesBack(part, latest, l.who):
 		return load
 	case covers(request.Keep, part.Path):
 		return keep
@@ -98,24 +89,15 @@ func judge(part Part, own *records.FolderLoads_Load, latest *records.LatestLoads
 	return conflict
 }
 
-// isLatest reports whether some copy of the folder has loaded this very part, and none has loaded another since.
-func isLatest(part Part, latest *records.LatestLoads_Load) bool {
-	sources := latest.GetSources()
-	return len(sources) > 0 && bytes.Equal(part.Source, sources[len(sources)-1])
-}
-
-// succeeds reports whether a part that this folder has never loaded may take the place of another folder's.
-// Nothing says what it was copied from. It must be new, not take back the latest load, and either come from the same
-// loader, such as in a folder for each day, or be a file that every copy has and that has only ever had one content.
-func succeeds(part Part, latest *records.LatestLoads_Load, request *pb.LoadFolderRequest) bool {
-	if latest == nil || has(latest.Sources, part.Source) || !bytes.Equal(part.InForce, latest.Result) || takesBack(part.edits(), latest) {
-		return false
+// descends reports whether the folder is known to descend from what is in force.
+func (l *Load) descends(part Part) bool {
+	own, latest := l.own(part), l.latest.Parts[part.Path]
+	if own != nil || latest == nil || part.InForce != nil {
+		return bytes.Equal(part.InForce, own.GetResult())
 	}
-	sameLoader := latest.Loader == request.Loader
-	if strings.HasPrefix(part.Path, Scenario("")) {
-		return sameLoader && request.FirstLoad
-	}
-	return sameLoader || len(latest.Sources) == 1
+	// The part has been deleted. The folder's is a new one of that name only if the folder was loaded without it
+	// since. An earlier call of this very load must not count as that.
+	return l.lineage.base.GetSerial() >= latest.Serial && !l.request.FirstLoad && !covers(l.request.Keep, part.Path)
 }
 
 func covers(paths []string, part string) bool {
