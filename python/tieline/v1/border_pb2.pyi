@@ -2203,6 +2203,8 @@ class Recollection(_message.Message):
     PREPARED_FIELD_NUMBER: _builtins.int
     RESTORED_FIELD_NUMBER: _builtins.int
     LEAVING_FIELD_NUMBER: _builtins.int
+    KNOWS_VOTES_FIELD_NUMBER: _builtins.int
+    ARCHIVE_UNREADABLE_FIELD_NUMBER: _builtins.int
     EARLIER_FIELD_NUMBER: _builtins.int
     SERVICE_FIELD_NUMBER: _builtins.int
     LAST_FIELD_NUMBER: _builtins.int
@@ -2213,6 +2215,10 @@ class Recollection(_message.Message):
     """The area has been restored from a backup too, and may have forgotten some."""
     leaving: _builtins.bool
     """Versions may have committed without the area. It has agreed to leave, or its store is too new to know."""
+    knows_votes: _builtins.bool
+    """It has agreed to leave, but its store still knows every vote that it has given since its last version."""
+    archive_unreadable: _builtins.bool
+    """It cannot read its archive, so those of `installed` that are unread may still be there."""
     standing_through: _builtins.int
     """As in its last version."""
     @_builtins.property
@@ -2246,6 +2252,8 @@ class Recollection(_message.Message):
         prepared: _abc.Iterable[Global___Holding] | None = ...,
         restored: _builtins.bool = ...,
         leaving: _builtins.bool = ...,
+        knows_votes: _builtins.bool = ...,
+        archive_unreadable: _builtins.bool = ...,
         earlier: _abc.Iterable[Global___Version] | None = ...,
         service: Global___Token | None = ...,
         last: Global___Version | None = ...,
@@ -2253,7 +2261,7 @@ class Recollection(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["last", b"last", "service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "last", b"last", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored", "service", b"service", "standing_through", b"standing_through"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archive_unreadable", b"archive_unreadable", "earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "knows_votes", b"knows_votes", "last", b"last", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored", "service", b"service", "standing_through", b"standing_through"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -4428,6 +4428,10 @@ type Recollection struct {
 	Restored bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Versions may have committed without the area. It has agreed to leave, or its store is too new to know.
 	Leaving bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// It has agreed to leave, but its store still knows every vote that it has given since its last version.
+	KnowsVotes bool `protobuf:"varint,30,opt,name=knows_votes,json=knowsVotes,proto3" json:"knows_votes,omitempty"`
+	// It cannot read its archive, so those of `installed` that are unread may still be there.
+	ArchiveUnreadable bool `protobuf:"varint,31,opt,name=archive_unreadable,json=archiveUnreadable,proto3" json:"archive_unreadable,omitempty"`
 	// The last two versions that it has up to the one asked for, without their flows. They show whether
 	// the backup has the same history.
 	Earlier []*Version `protobuf:"bytes,21,rep,name=earlier,proto3" json:"earlier,omitempty"`
@@ -4509,6 +4513,20 @@ func (x *Recollection) GetRestored() bool {
 func (x *Recollection) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
+	}
+	return false
+}
+
+func (x *Recollection) GetKnowsVotes() bool {
+	if x != nil {
+		return x.KnowsVotes
+	}
+	return false
+}
+
+func (x *Recollection) GetArchiveUnreadable() bool {
+	if x != nil {
+		return x.ArchiveUnreadable
 	}
 	return false
 }
@@ -5079,14 +5097,17 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\n" +
 	"allow_hold\x18\t \x01(\bR\tallowHold\"-\n" +
 	"\x06Recall\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xaa\x03\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xfa\x03\n" +
 	"\fRecollection\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +
 	"\tinstalled\x18\x03 \x03(\v2\x13.tieline.v1.HoldingR\tinstalled\x12/\n" +
 	"\bprepared\x18\x04 \x03(\v2\x13.tieline.v1.HoldingR\bprepared\x12\x1a\n" +
 	"\brestored\x18\x05 \x01(\bR\brestored\x12\x18\n" +
-	"\aleaving\x18\x06 \x01(\bR\aleaving\x12-\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x1f\n" +
+	"\vknows_votes\x18\x1e \x01(\bR\n" +
+	"knowsVotes\x12-\n" +
+	"\x12archive_unreadable\x18\x1f \x01(\bR\x11archiveUnreadable\x12-\n" +
 	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\x12+\n" +
 	"\aservice\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12'\n" +
 	"\x04last\x18\x17 \x01(\v2\x13.tieline.v1.VersionR\x04last\x12)\n" +
