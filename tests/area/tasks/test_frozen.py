@@ -181,8 +181,8 @@ def test_a_pypsa_network_keeps_the_periods_before_a_change():
 
 
 def test_a_pypsa_network_that_begins_before_the_horizon_plans_again():
-    units = {"gas": PYPSA["generators"]["gas"], "oil": {"bus": "bus", "p_nom": 300}}
-    units["oil"]["marginal_cost"] = 90
+    unit = {"bus": "bus", "p_nom": 300}
+    units = {"gas": unit | {"marginal_cost": 10}, "oil": unit | {"marginal_cost": 90}}
     file = PYPSA | {"generators": units, "start": FILE["start"]}
     base = confirmed(file, "pypsa", day=1)
     tripped = file | {"recorded_outages": {"gas": {"from": "2030-01-03T08:00Z"}}}
