@@ -12,6 +12,9 @@ import (
 )
 
 func migrateGateway(ctx context.Context, s store.Store) error {
+	if err := separateOutages(ctx, s); err != nil {
+		return err
+	}
 	if err := dropStaleMarks(ctx, s); err != nil {
 		return err
 	}

@@ -136,14 +136,3 @@ func (o outage) periods(h publish.Horizon, origin time.Time) (from, until int) {
 	}
 	return max(0, place(o["from"], h.Period-time.Nanosecond)), min(h.Periods, place(o["until"], 0))
 }
-
-// timeOf reads a time of an area's file, or returns zero.
-func timeOf(value any) time.Time {
-	text, _ := value.(string)
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02 15:04:05Z07:00", "2006-01-02 15:04Z07:00"} {
-		if t, err := time.Parse(layout, text); err == nil {
-			return t.UTC()
-		}
-	}
-	return time.Time{}
-}

@@ -70,7 +70,7 @@ func (f *folderChange) considerFile(ctx context.Context, s store.Store, compress
 	// A load keeps the recorded outages, so they are no change that it could undo.
 	source = withoutRecorded(source)
 	part := folder.Part{
-		Path: f.file, Source: digestOf(source), InForce: digestOf(held.file, recorded),
+		Path: f.file, Source: digestOf(source), InForce: digestOf(held.file, recorded), Alike: held.wasLoadedFrom(source),
 		Documents: func() ([]byte, []byte) { return source, withoutRecorded(held.file) },
 	}
 	due, err := f.load.Consider(part)
