@@ -32,6 +32,17 @@ GAP = 1e-3
 ONE_BUS = {"load_share": {"copperplate": 1}, "lines": {}, "generator_bus": {}, "tie_bus": {}}
 NO_STEP = {"mw": 0, "price": 0}
 TWIN = " until it trips"
+# Egret needs a thermal unit, so an area without any gets this one, which is always off.
+NO_UNIT = {
+    **dict.fromkeys(["must_run", "unit_on_t0", "time_up_t0", "power_output_t0"], 0),
+    **dict.fromkeys(["time_up_minimum", "time_down_minimum", "time_down_t0"], 1),
+    **{f"ramp_{kind}_limit": 1 for kind in ("up", "down", "startup", "shutdown")},
+    "name": "none",
+    "power_output_minimum": 0,
+    "power_output_maximum": 1,
+    "startup": [{"lag": 1, "cost": 0}],
+    "piecewise_production": [{"mw": 0, "cost": 0}, {"mw": 1, "cost": 1}],
+}
 
 
 def series(values):
@@ -143,11 +154,13 @@ def plan(request, folder):
         for limit in ("ramp_startup_limit", "ramp_shutdown_limit"):  # Egret rejects a lower one.
             unit[limit] = max(unit[limit], unit["power_output_minimum"])
         unit["startup"] = rising_startups(unit)
-    (folder / "area.json").write_text(json.dumps(file))
+    idle = {"none": NO_UNIT | {"fixed_on": [0] * file["time_periods"]}}
+    modelled = file | {"thermal_generators": file["thermal_generators"] or idle}
+    (folder / "area.json").write_text(json.dumps(modelled))
     data = create_model_data_dict(folder / "area.json")
     elements, buses = data["elements"], dict.fromkeys(bids, "copperplate") | network["tie_bus"]
     data["system"]["reference_bus"] = next(iter(network["load_share"]))
-    add_units(elements, file, network)
+    add_units(elements, modelled, network)
     add_network(elements, file, network)
     steps = {tie: add_bids(elements, tie, bids[tie], buses[tie]) for tie in bids}
     model = create_tight_unit_commitment_model(

@@ -145,3 +145,13 @@ def test_it_says_how_its_search_ended_and_goes_on_from_a_warm_start() -> None:
     assert again.timed_out is False
     assert again.relative_gap == pytest.approx(0, abs=1e-3)
     assert validate(area, again.plan).cost == pytest.approx(validate(area, first.plan).cost)
+
+
+@pytest.mark.skipif(not find_spec("egret"), reason="`make test` installs it")
+def test_an_area_may_have_no_thermal_unit() -> None:
+    wind = {"w": {"power_output_minimum": 0, "power_output_maximum": 200}}
+    area = timed(0, demand=100, thermal_generators={}, renewable_generators=wind)
+    planner = OwnPlanner(replace(area, program=ExternalProgram(command=shlex.split(COMMAND))))
+    no_bids = np.zeros((*planner.terms.shape, 2))
+    made = planner.plan(Bids(no_bids, no_bids[..., 1:], no_bids[..., 0]), 60).plan
+    assert made.renewable_mw["w"] == pytest.approx(100)

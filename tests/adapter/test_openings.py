@@ -16,6 +16,10 @@ def model(folder, first_row, bounds="", inflow=0, **fields):
     rows += [f"w1: lake_1 + hydro_1 {first_row}"]
     rows += [f"w{t}: lake_{t} + hydro_{t} - lake_{t - 1} = {inflow}" for t in hours[1:]]
     costs = " + ".join(f"{80 + t} gas_{t}" for t in hours)
+    return packed(folder, costs, rows, bounds, **fields)
+
+
+def packed(folder, costs, rows, bounds="", **fields):
     (folder / "a.lp").write_text("\n".join(["Min", costs, "st", *rows, "Bounds", bounds, "End"]))
     file = {"solver": "model-file", "model_file": "a.lp", "exports": {"t": "out_{t}"}}
     (path := folder / "a.json").write_text(json.dumps(file | {"typical_price": 60} | fields))

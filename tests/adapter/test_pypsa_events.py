@@ -5,6 +5,7 @@ from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
+from tieline.area.model.inputs import AreaInputs
 from tieline.area.validator import validate
 from tieline.client import unit_outages
 from tieline.client.errors import BadRequestError
@@ -13,7 +14,7 @@ from tieline.study import InputError
 from tieline.v1.border_pb2 import Flow
 from tieline.v1.coordinator_pb2 import Schedule
 
-from tests.adapter.price_taker import by_built_in_solver, by_own_model, inputs
+from tests.adapter.price_taker import START, by_built_in_solver, by_own_model, inputs
 
 pytest.importorskip("pypsa", reason="`make test` installs it")
 pytestmark = pytest.mark.xdist_group("pypsa")
@@ -159,3 +160,21 @@ def test_a_network_is_refused_while_one_of_its_lines_is_out():
         inputs(out(file, "l", 0))
     over = out(file, "l", "2020-01-01T00:00Z", "2020-01-02T00:00Z")
     assert mw(by_built_in_solver(inputs(over)), "gas") == [200] * 8
+
+
+def test_an_outage_by_time_goes_by_the_files_start_in_a_run_without_times():
+    file = out(network({"g": COAL}, start=START), "g", "2090-01-01T04:00Z")
+    assert mw(by_built_in_solver(inputs(file))) == [200] * 4 + [0] * 4
+
+
+@pytest.mark.parametrize("after_a_restore", [False, True])
+def test_a_level_from_the_files_start_does_not_serve_a_later_horizon(after_a_restore):
+    lake = {"bus": "x", "e_nom": 500, "e_initial": 500}
+    file = network({"gas": GAS | {"marginal_cost": 50}}, stores={"lake": lake}, start=START)
+    base = None if after_a_restore else by_built_in_solver(inputs(file, hour=0))
+    stale, fresh = inputs(file, hour=9), inputs(file | {"start": "2090-01-01T09:00Z"}, hour=9)
+    stale.brief.rolled = after_a_restore
+    with pytest.raises(InputError, match="must give the level of lake at that time"):
+        AreaInputs.over_horizon("a", stale.content, stale.brief, base)
+    plan = by_built_in_solver(AreaInputs.over_horizon("a", fresh.content, stale.brief, base))
+    assert plan.series["stores/lake/p"].sum() == pytest.approx(500)

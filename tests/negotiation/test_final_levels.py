@@ -60,3 +60,10 @@ def test_an_area_without_costs_buys_dear_power_to_pump_but_has_no_neighbour_shed
     b = area(100, scale, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 3000 * scale}
     _, checked, level_mwh = run(a, b | TRIP, run(a, b)[0], 4)
     assert (level_mwh, checked.shed_mwh) == pytest.approx((4 * 50, 0), abs=2)
+
+
+@pytest.mark.xfail(strict=True, reason="H208, rest: no area knows its neighbour's shedding price")
+def test_a_neighbour_that_sheds_load_cheaply_sheds_none_to_refill_a_store(run):
+    a = area([300] * 4 + [0] * 4)
+    b = area(100, large=(300, 30), peaker=(150, 250)) | {"shedding_price": 500}
+    assert run(a, b | TRIP, run(a, b)[0], 4)[1].shed_mwh == pytest.approx(0, abs=2)

@@ -33,7 +33,7 @@ from tieline.study.fields import (
 )
 from tieline.study.meshed import check_consent, check_single_bus, meshed_ties
 from tieline.study.network import Network
-from tieline.study.own_file import OwnFile, Start, closed_ties
+from tieline.study.own_file import ChecksPlannable, OwnFile, Start, closed_ties
 from tieline.study.own_network import own_network
 from tieline.study.patch_start import check_same_start
 from tieline.study.plannable import check_curve, check_zero_limits
@@ -300,6 +300,8 @@ def parse_area_sources(
                 check_single_bus(brief, document)
             if not stored:
                 _check_outages_honoured(document, brief)
+            if not stored and isinstance(engine, ChecksPlannable):
+                engine.check_plannable()
             if twin == RELAXATION and not own.has_relaxation(engine):
                 raise FieldError(f"must name a file, since {own.solver} cannot be relaxed", "twin")
             return OwnFile(document, read_twin(document, twin))

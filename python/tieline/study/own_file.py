@@ -8,7 +8,7 @@ from copy import deepcopy
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from pkgutil import resolve_name
-from typing import Any
+from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -35,6 +35,13 @@ SHIPPED = {
     "model-file": "tieline.adapter.model_file.solver:ModelFileSolver",
     SOLVER: "tieline.external.engine:ProgramEngine",
 }
+
+
+@runtime_checkable
+class ChecksPlannable(Protocol):
+    """An own solver that refuses some files for new plans, but still reads their stored ones."""
+
+    def check_plannable(self) -> None: ...
 
 
 @dataclass(frozen=True)
@@ -70,6 +77,18 @@ class OwnFile:
         periods = brief.periods - brief.from_period if self._start else brief.periods
         trial = border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties)
         return self._read_whole(trial) if self._start and not brief.run else self.open(trial, {})
+
+    def stores_with_stated_levels(self) -> list[str]:
+        """Those whose level the file gives for its own start, in the formats that Tieline knows."""
+        if self.solver == "model-file":
+            return list(self.document.get("stores") or ())
+        cyclic = {"storage_units": "cyclic_state_of_charge", "stores": "e_cyclic"}
+        return [
+            name
+            for kind in (cyclic if self.solver == "pypsa" else ())
+            for name, store in self.document.get(kind, {}).items()
+            if not store.get(cyclic[kind])
+        ]
 
     def has_relaxation(self, engine: Engine) -> bool:
         """A model file has one even if some of its integers are no decisions that can be fixed."""

@@ -6,7 +6,8 @@ revision changes them with a patch under `twin`.
 If the area's own file is a pglib-uc file, only the twin's thermal units and their buses are read.
 With any other format, a field that the twin leaves out, such as `demand` or `start`, comes from the
 area's file, and the operator keeps the rest up to date. In an intraday run, a twin's unit has the
-past of the published unit of its name.
+past of the published unit of its name. If some units take their buses from their namesakes, one
+that has no bus in either file is left out.
 
 Before its firm call the engine plans against soft bids, and that plan corrects the twin's costs.
 The run goes on without twins if the two still differ after four such calls, or if the final plans
@@ -60,6 +61,9 @@ def twins_document(area: dict[str, Any], twin: object, fields: Collection[str]) 
         buses = (buses if isinstance(buses, dict) else {}) | network["generator_bus"]
         placed = {name: bus for name, bus in buses.items() if name in units or name not in own}
         document["network"] = network | {"generator_bus": placed}
+        if placed.keys() & own:  # A unit that the area has removed takes its bus with it.
+            kept = document["thermal_generators"].items()
+            document["thermal_generators"] = {name: unit for name, unit in kept if name in placed}
     return document
 
 

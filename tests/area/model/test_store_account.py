@@ -1,12 +1,15 @@
 """A measurement counts exactly once, and stays counted."""
 
+import json
 from dataclasses import replace
 from random import Random
 
 import numpy as np
 import pytest
+from tieline.area.model.inputs import AreaInputs
+from tieline.study import parse_area
 
-from tests.area.model.test_stores import PERIODS, PRICES, inputs, planned, time
+from tests.area.model.test_stores import AREA, PERIODS, PRICES, STORE, inputs, planned, time
 
 # This one gives 20 MW in every period, and the next is too dear to give any.
 LAKE = {"charge_mw": 0, "capacity_mwh": 1000, "initial_mwh": 500, "final_mwh": 0}
@@ -97,3 +100,22 @@ def test_the_energy_balances_over_a_chain_of_versions(seed):
         now += rng.randint(0, min(3, hour + PERIODS - now))
         if now == hour + PERIODS or rng.random() < 0.5:
             hour = rng.randint(max(hour, now - PERIODS + 1), now)
+
+
+def test_a_store_keeps_its_last_level_through_a_gap_between_horizons():
+    first, hour = version(LAKE), PERIODS + 2
+    assert opening_mwh(LAKE, version(LAKE, first, hour=hour), hour=hour) == 500 - 6 * 20
+    assert opening_mwh(LAKE | measured(4, 100), first, hour=hour) == 100 - 2 * 20
+    assert opening_mwh(LAKE | measured(7, 100), first, hour=hour) == 100
+
+
+def test_the_level_that_a_restored_area_has_stated_stays_counted():
+    def restored(store, base):
+        brief = inputs(hour=3).brief
+        brief.rolled = True
+        area = AREA | {"start": time(0), "time_periods": 24, "storage": {"s": STORE | store}}
+        file = parse_area("a", brief, json.dumps(area).encode())
+        return planned(AreaInputs.over_horizon("a", file, brief, base))
+
+    plan = restored(IDLE | measured(2, 9), restored(IDLE | measured(3, 7), None))
+    assert plan.storage["s"].level_mwh.tolist() == [7] * PERIODS

@@ -12,11 +12,14 @@ The check. A plan must keep each bound and row to within 0.005, or proportionall
 whose coefficients are all below 1. A big M is tightened to what the other variables' bounds allow.
 Its row is rejected if it is then still a million times their coefficients for a MW.
 
+An objective that is only a total, as GAMS writes it, counts as the costs that its equation adds up.
+
 Periods. Their numbers can start anywhere. `period_pattern` is a regular expression whose first
 group finds the number in a name. The file is rejected if the constraints on the exports, or those
 that they lead to, contradict that numbering. It is also rejected if a budget adds up variables that
 run through the periods at another place in their names. If those numbers are not periods, end the
-pattern with a comment that has the names' words, such as `(?#fuel_delivery)`.
+pattern with a comment that has the names' words, such as `(?#fuel_delivery)`. A variable that
+spans several periods, such as an hour's status, needs the number of its last.
 
 Intraday runs. Constraints on past variables alone are dropped, and a variable without a period is
 optimised again. A variable that the model lacked when a period was planned counts as zero there.

@@ -30,13 +30,33 @@ def misnumbered(
     named: NamedMatrix, numbers: range, exports: Ints, period_pattern: str
 ) -> tuple[str, str] | None:
     """A variable of such a series, and why its period seems to be another."""
-    read = np.full(len(named.variables), _NEVER)
-    for series in named.numbered.values():
-        read[[*series.values()]] = [n if n in numbers else _NEVER for n in series]
+    read = _read(named, numbers)
     first, last = _dates(named, read, exports)
     return _against_dates(named, numbers, read, first, last) or _in_budget(
         named, numbers, first > last, period_pattern
     )
+
+
+def by_longer_periods(named: NamedMatrix, numbers: range, exports: Ints) -> tuple[str, str] | None:
+    """The same for a series that counts hours among quarter-hours, say: its rows run ahead."""
+    first, last = _dates(named, _read(named, numbers), exports)
+    for series in named.numbered.values():
+        found, variables = np.array(sorted(series.items())).T
+        ends = last[variables]
+        if len(found) < 2 or (first[variables] > ends).any() or found[-1] not in numbers:
+            continue
+        if (np.diff(ends) >= 2 * np.diff(found)).all() and ends[-1] >= found[-1] + 2:
+            advice = "give such a variable the number of its last period"
+            return named.variables[variables[-1]], f"whose rows reach {ends[-1]}: {advice}"
+    return None
+
+
+def _read(named: NamedMatrix, numbers: range) -> Ints:
+    """Each variable's period by its name."""
+    read = np.full(len(named.variables), _NEVER)
+    for series in named.numbered.values():
+        read[[*series.values()]] = [n if n in numbers else _NEVER for n in series]
+    return read
 
 
 def _against_dates(

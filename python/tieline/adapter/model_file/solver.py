@@ -11,7 +11,8 @@ from tieline.adapter import Area, Dispatch, Request, Solution, Solver
 from tieline.adapter.big_m import BigMs
 from tieline.adapter.matrix import ABSENT, Matrix, MatrixArea, MatrixModel
 from tieline.adapter.model_file.lost_level import Past
-from tieline.adapter.model_file.misnumbered import misnumbered
+from tieline.adapter.model_file.misnumbered import by_longer_periods, misnumbered
+from tieline.adapter.model_file.objective import direct_costs
 from tieline.adapter.model_file.openings import Openings
 from tieline.adapter.model_file.reading import PERIOD, read_model
 from tieline.adapter.model_file.row_prices import row_duals
@@ -74,9 +75,7 @@ class ModelFileSolver(Solver):
         self.search_limit_s = file.time_limit_s
         self._named = read_model(file.model_file, file.packed_model, file.period_pattern)
         numbers, horizon = self._numbers(), area.from_period + area.periods
-        # A file with a `start` is first read before anybody knows which horizon it is for.
-        end = horizon if area.start else len(numbers)
-        self._whole, self._later_numbers = self._series(numbers[:end]), numbers[end:]
+        self._whole, self._later_numbers = self._series(numbers[:horizon]), numbers[horizon:]
         self._open = {name: row[area.from_period :] for name, row in self._whole.items()}
         # A tie that the file does not name is closed, and a variable that it lacks counts as zero.
         closed = np.full(area.periods, ABSENT)
@@ -147,6 +146,15 @@ class ModelFileSolver(Solver):
             for row in np.flatnonzero(duals).tolist()
         ]
 
+    def check_plannable(self) -> None:
+        if found := by_longer_periods(self._named, self._numbers(), self._every_export):
+            raise FieldError("does not find the period of {}, {}".format(*found), "period_pattern")
+
+    @cached_property
+    def _every_export(self) -> Ints:
+        series = (self._named.numbered[name] for name in self._file.exports.values())
+        return np.array([variable for each in series for variable in each.values()], np.int64)
+
     def _series(self, periods: range) -> dict[str, Ints]:
         """Each series over these periods. A variable of none of them is in all of them."""
         named = self._named
@@ -212,17 +220,15 @@ class ModelFileSolver(Solver):
             )
         # A few strays are usual, such as a store's level in the period before.
         # The names are judged over the whole model, since a horizon's end cuts rows off.
-        series = [self._named.numbered[name] for name in self._file.exports.values()]
-        every_export = np.array([each[n] for each in series for n in numbers], np.int64)
-        if found := misnumbered(self._named, numbers, every_export, self._file.period_pattern):
+        if found := misnumbered(
+            self._named, numbers, self._every_export, self._file.period_pattern
+        ):
             reason = "does not find the period of {}, {}".format(*found)
             raise FieldError(reason, "period_pattern")
 
     def _check_big_ms(self) -> None:
         named = self._named
-        series = (named.numbered[name] for name in self._file.exports.values())
-        exports = np.array([variable for each in series for variable in each.values()], np.int64)
-        if found := BigMs(named.matrix).too_large(exports):
+        if found := BigMs(named.matrix).too_large(self._every_export):
             row, switch = named.rows[found[0]], named.variables[found[1]]
             raise FieldError(
                 f"row {row} gives {switch} so large a coefficient that a solver cannot tell on "
@@ -340,7 +346,7 @@ class ModelFileSolver(Solver):
         for variable, value in (self._carried | self._chosen_openings(is_opening)).items():
             fixed[variable], values[variable] = True, value
         # Later periods cost nothing and trade freely, so they only show that their rows can be met.
-        costs = np.where(fixed, 0, matrix.costs)
+        costs = np.where(fixed, 0, direct_costs(self._named))
         for variables in self._named.numbered.values():
             costs[[variables[n] for n in self._later_numbers if n in variables]] = 0
         is_open = (self._periods >= start) & ~is_opening

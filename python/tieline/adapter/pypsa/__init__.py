@@ -7,6 +7,8 @@ Writing the file. If the snapshots are times, the first becomes the file's `star
 optimised network is written with its optimal capacities, and constraints on expansion are dropped.
 A link has two ends. Lines and transformers join AC buses, except that a line between two DC buses
 is written with its `r` as `x`. Constraints in `extra_functionality` need an engine of your own.
+Powers are written in MW whatever a generator's `sign`, and an infinite capacity as 1e6 MW or
+1e8 MWh. attributes.py lists what is ignored, and what is refused.
 
 Ties with a reactance. Pass `share_market_flows=True` to `write_area`. Your lines and transformers
 must join the buses of all such ties. A tie's reactance is in ohms at those buses' `v_nom`, unless

@@ -1,7 +1,7 @@
 """From a `pypsa.Network` to an area's file."""
 
 import json
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime, timedelta
 from itertools import pairwise
 from pathlib import Path
@@ -10,6 +10,8 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from tieline.adapter import Area
+from tieline.adapter.pypsa import attributes
+from tieline.adapter.pypsa.equivalents import simplify
 from tieline.adapter.pypsa.file import COMPONENTS, NetworkFile
 from tieline.study import InputError
 from tieline.study.documents import Source, parse, write_whole
@@ -18,28 +20,11 @@ from tieline.study.times import time_text
 if TYPE_CHECKING:
     import pypsa
 
-# These have no effect on a linear dispatch of fixed capacities.
-_IDLE = frozenset({
-    "b", "build_year", "capital_cost", "carrier", "control", "discount_rate", "e_nom_max",
-    "e_nom_min", "fom_cost", "g", "length", "lifetime", "location", "num_parallel",
-    "overnight_cost", "p_nom_max", "p_nom_min", "q_set", "r", "s_nom_max", "s_nom_min",
-    "terrain_factor", "type", "unit", "v_mag_pu_max", "v_mag_pu_min", "v_mag_pu_set", "weight",
-    "cyclic_state_of_charge_per_period", "e_cyclic_per_period", "e_initial_per_period",
-    "state_of_charge_initial_per_period",
-})  # fmt: skip
-_ALSO_IDLE = {"buses": {"x", "y"}, "generators": {"efficiency"}}
 _ON_EXPANSION = (
     "tech_capacity_expansion_limit",
     "transmission_expansion_cost_limit",
     "transmission_volume_expansion_limit",
 )
-# These matter after all if the network has a global constraint.
-_COUNTED = {
-    "generators": {"carrier", "efficiency"},
-    "storage_units": {"carrier"},
-    "stores": {"carrier"},
-    "global_constraints": {"type"},
-}
 
 
 def write_area(
@@ -50,9 +35,11 @@ def write_area(
     `keys` are further keys of the file, such as `share_market_flows`.
     It raises InputError, and writes nothing, if the network uses what the adapter cannot check.
     """
-    is_solved, network = network.is_solved, _copy(network)
-    if is_solved:
-        network.optimize.fix_optimal_capacities()
+    for item in _unoptimised(network):
+        reason = f"are not supported, and {item} has one"
+        raise InputError(str(path), "extendable capacities that have not been optimised", reason)
+    network = _copy(network)
+    network.optimize.fix_optimal_capacities()
     network.calculate_dependent_values()  # a standard type gives a line its reactance
     constraints = network.global_constraints
     network.remove("GlobalConstraint", constraints.index[constraints.type.isin(_ON_EXPANSION)])
@@ -74,9 +61,6 @@ def write_area(
         "lines and transformers at buses whose carrier is not AC": any(
             buses.isin(list(not_ac)).any(axis=None) for buses in ends
         ),
-        "extendable capacities that have not been optimised": any(
-            c.static.filter(like="_nom_extendable").any(axis=None) for c in network.components
-        ),
         "quadratic costs": any(
             np.any(table.get("marginal_cost_quadratic", 0))
             for c in network.components
@@ -89,8 +73,9 @@ def write_area(
         if used:
             raise InputError(str(path), field, "are not supported")
 
+    simplify(network)
     document = {"solver": "pypsa", "snapshot_hours": float(hours[0]), "tie_bus": dict(tie_bus)}
-    document |= {kind: _members(network, kind) for kind in COMPONENTS}
+    document |= {kind: _members(network, kind, str(path)) for kind in COMPONENTS}
     if has_budgets:
         named = network.carriers.columns.intersection(network.global_constraints.carrier_attribute)
         document["carriers"] = network.carriers[named].fillna(0).to_dict("index")
@@ -100,6 +85,24 @@ def write_area(
     periods = len(network.snapshots)
     parse(lambda file: NetworkFile.read(Area(file, [*tie_bus], periods, 0, hours[0], {})), source)
     write_whole(Path(path), source.content)
+
+
+def _unoptimised(network: "pypsa.Network") -> Iterator[str]:
+    """A network that was read from a file has no model, so there only a broken minimum shows it."""
+    model = vars(network).get("_model")
+    for components in network.components:
+        static = components.static
+        for capacity in static.columns.intersection(["p_nom", "s_nom", "e_nom"]):
+            if f"{capacity}_extendable" not in static:
+                continue
+            is_chosen = static[f"{capacity}_opt"] >= 0.999 * static[f"{capacity}_min"] - 1e-3
+            if model is not None:
+                variable = f"{components.name}-{capacity}"
+                chosen = model[variable].indexes["name"] if variable in model.variables else []
+                is_chosen &= static.index.isin(chosen) | (static[f"{capacity}_opt"] > 0)
+            is_open = static[f"{capacity}_extendable"] & static.active
+            for name in static.index[is_open & ~(is_chosen & network.is_solved)]:
+                yield f"{components.list_name}.{name}"
 
 
 def _copy(network: "pypsa.Network") -> "pypsa.Network":
@@ -124,21 +127,28 @@ def _start(snapshots: Iterable[Any], period: timedelta, file: str) -> datetime |
     return first.astimezone(UTC) if first.tzinfo else first.replace(tzinfo=UTC)
 
 
-def _members(network: "pypsa.Network", kind: str) -> dict[str, dict[str, Any]]:
+def _members(network: "pypsa.Network", kind: str, file: str) -> dict[str, dict[str, Any]]:
     """The active members of one list, each with the inputs that differ from PyPSA's defaults."""
     components = network.components[COMPONENTS[kind]]
     static, defaults = components.static, components.defaults
     inputs = defaults.default[defaults.status.str.startswith("Input")]
-    counted = set() if network.global_constraints.empty else _COUNTED.get(kind, set())
-    ignored = list({*_IDLE, *_ALSO_IDLE.get(kind, ()), "name"} - counted)
+    counted = set() if network.global_constraints.empty else attributes.COUNTED.get(kind, set())
+    ignored = list(
+        {*attributes.IDLE, *attributes.ALSO_IDLE.get(kind, ()), *attributes.ABSORBED} - counted
+    )
+    unsupported = attributes.UNSUPPORTED.union(attributes.ALSO_UNSUPPORTED.get(kind, ()))
     members: dict[str, dict[str, Any]] = {
         name: {} for name in (static.index[static.active] if "active" in static else static.index)
     }
     for attribute, default in inputs.drop(ignored, errors="ignore").items():
         varying = components.dynamic.get(attribute, {})
+        if len(varying):  # PyPSA goes by the times, and a table may have others or another order.
+            varying = varying.reindex(network.snapshots)
         for name, member in members.items():
             values = np.asarray(varying[name] if name in varying else static.at[name, attribute])
             unset = values != values  # NaN
             if not ((values == default) | unset & (default != default)).all():
+                if attribute in unsupported:
+                    raise InputError(file, f"{kind}.{name}.{attribute}", "is not supported")
                 member[attribute] = np.where(unset, np.array(None), values).tolist()
     return members

@@ -176,7 +176,7 @@ class Line(Component):
     bus0: str
     bus1: str
     x: Number
-    s_nom: Positive
+    s_nom: Amount = 0
     s_max_pu: Amounts = _default(1)
 
     @model_validator(mode="after")
@@ -192,6 +192,7 @@ class Line(Component):
 class Transformer(Line):
     """`x` is per unit of its `s_nom`."""
 
+    s_nom: Positive
     phase_shift: Values = _default(0)
 
     def shift_radians(self) -> Floats:

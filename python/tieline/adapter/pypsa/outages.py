@@ -32,13 +32,14 @@ def out_periods(file: NetworkFile, area: Area, name: str) -> Bools:
 def _periods_to(
     moment: int | datetime | None, outage: Outage, file: NetworkFile, area: Area
 ) -> float:
-    """From the first open period. A time never comes in a run that has none."""
+    """From the first open period. A run without times goes by the file's, if that has any."""
     length = timedelta(hours=area.period_hours)
+    start = area.start or (file.start and file.start + area.from_period * length)
     if isinstance(moment, int):
-        if not (area.start and (counted_from := outage.counted_from or file.start)):
+        if not (start and (counted_from := outage.counted_from or file.start)):
             return moment - area.from_period
         moment = counted_from + moment * length
-    return (moment - area.start) / length if moment and area.start else np.inf
+    return (moment - start) / length if moment and start else np.inf
 
 
 def taken_out(

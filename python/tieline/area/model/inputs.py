@@ -18,8 +18,13 @@ from tieline.area.model.rolling import (
     roll,
     series_before,
 )
-from tieline.area.model.store_account import with_accounts, with_readings
-from tieline.area.model.store_levels import carry_stores, check_levels_known, final_level_prices
+from tieline.area.model.store_account import after_a_gap, with_accounts, with_readings
+from tieline.area.model.store_levels import (
+    carry_stores,
+    check_levels_known,
+    check_own_levels_known,
+    final_level_prices,
+)
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
@@ -28,7 +33,7 @@ from tieline.study.documents import validated
 from tieline.study.network import Network
 from tieline.study.own_network import own_network
 from tieline.study.placing import place
-from tieline.study.times import DAY_MS
+from tieline.study.times import DAY_MS, unix_ms
 from tieline.v1 import border_pb2, worker_pb2
 
 # Every run that follows a version reads the same two plans, of a hundred thousand numbers each.
@@ -60,12 +65,23 @@ class AreaInputs:
 
     @classmethod
     def over_horizon(
-        cls, name: str, file: AreaFile | OwnFile, brief: border_pb2.Brief, base: Plan | None = None
+        cls,
+        name: str,
+        file: AreaFile | OwnFile,
+        brief: border_pb2.Brief,
+        base: Plan | None = None,
+        *,
+        stored: bool = False,
     ) -> Self:
         """Bring a file and a base plan to the run's horizon, or raise InputError."""
         if isinstance(file, AreaFile) and base and bool(base.start) == bool(brief.start_unix_ms):
             base = with_accounts(base, file, brief)
-        stated, base = file, roll(base, brief) if base else None
+        is_later = base and 0 < unix_ms(base.start) < brief.start_unix_ms
+        stated, earlier, base = (
+            file,
+            base if is_later else None,
+            roll(base, brief) if base else None,
+        )
         initial = base.initial if base else None
         # An area that has lost its plan in a restore learns of a roll from the brief.
         rolled = brief.rolled or bool(initial and initial.carried)
@@ -78,12 +94,16 @@ class AreaInputs:
         if isinstance(file, AreaFile) and (rolled or brief.from_period > 0):
             file = carry_units(file, record, brief.from_period)
         if isinstance(file, AreaFile) and isinstance(stated, AreaFile) and record.storage:
+            if earlier and not base and not brief.rolled:
+                record = record.model_copy(update={"accounts": after_a_gap(earlier, stated, brief)})
             record = with_readings(name, stated, brief, record, base)
             if brief.rolled and not base:
                 check_levels_known(name, stated, brief, record)
             follows_on = rolled or brief.from_period > 0
             known = initial.storage if initial and follows_on else {}
             file = carry_stores(file, brief, record, base, known, follows_on=follows_on)
+        if isinstance(file, OwnFile) and not (base or stored) and (brief.rolled or earlier):
+            check_own_levels_known(name, file, brief)
         return cls(name, file, carry_ties(brief, record), base, record)
 
     @classmethod
@@ -113,7 +133,7 @@ class AreaInputs:
         if base and (held := inputs.rolled_from_plan_json):
             base = corrected(base, _read_base_plan(name, brief.periods, held), brief)
         program = ExternalProgram.from_solver(only_solver or "")
-        return replace(cls.over_horizon(name, file, brief, base), program=program)
+        return replace(cls.over_horizon(name, file, brief, base, stored=stored), program=program)
 
     @classmethod
     def from_study(

@@ -6,6 +6,7 @@ behind them. One that is on record is not counted again, and stays counted whate
 One that is not is followed forward by the published changes of level, which include the spill.
 """
 
+from copy import deepcopy
 from dataclasses import replace
 
 import numpy as np
@@ -118,6 +119,47 @@ def with_readings(
     return record.model_copy(update={"accounts": accounts, "storage": levels_mwh})
 
 
+def without_waiting_readings(plan: Plan) -> Plan:
+    """Leave out those that the plan's levels do not follow from."""
+    if not plan.initial:
+        return plan
+    accounts = {
+        name: account.model_copy(
+            update={"readings": [r for r in account.readings if r.counted_from is not None]}
+        )
+        for name, account in plan.initial.accounts.items()
+    }
+    return replace(plan, initial=plan.initial.model_copy(update={"accounts": accounts}))
+
+
+def after_a_gap(plan: Plan, file: AreaFile, brief: Brief) -> dict[str, StoreAccount]:
+    """The accounts for a horizon that begins after this plan has ended.
+
+    Nothing was committed since, so each store has kept its last level. That counts as a reading,
+    which a later one overrules. So does a file that begins later.
+    """
+    horizon = _horizon_of(plan, brief)
+    ended_ms = horizon.start_unix_ms + brief.periods * brief.period_ms
+    if not plan.initial or brief.start_unix_ms <= ended_ms or unix_ms(file.start) > ended_ms:
+        return {}
+    gap = min((brief.start_unix_ms - ended_ms) // brief.period_ms, brief.periods)
+    record = with_readings(plan.area, file, horizon, plan.initial, plan)
+    return {
+        name: StoreAccount(
+            readings=[Reading(period=-gap, level_mwh=float(ledger.openings_mwh[-1]))],
+            earlier_changes_mwh=[0.0] * gap,
+        )
+        for name, ledger in ledgers(record, plan, brief.periods).items()
+    }
+
+
+def _horizon_of(plan: Plan, brief: Brief) -> Brief:
+    """With all of its periods past."""
+    horizon = deepcopy(brief)
+    horizon.start_unix_ms, horizon.from_period = unix_ms(plan.start), brief.periods
+    return horizon
+
+
 def with_accounts(plan: Plan, file: AreaFile, brief: Brief) -> Plan:
     """Give accounts to a plan that was stored without them.
 
@@ -125,9 +167,7 @@ def with_accounts(plan: Plan, file: AreaFile, brief: Brief) -> Plan:
     """
     if not (record := plan.initial) or record.accounts or not plan.storage:
         return plan
-    horizon, accounts = Brief(), {}
-    horizon.CopyFrom(brief)
-    horizon.start_unix_ms, horizon.from_period, h = unix_ms(plan.start), brief.periods, hours(brief)
+    horizon, h, accounts = _horizon_of(plan, brief), hours(brief), {}
     for name, done in plan.storage.items():
         if reading := _stated_reading(plan.area, name, file, horizon):
             store = file.storage[name]

@@ -10,7 +10,8 @@ from collections.abc import Collection
 from tieline.area.model.level_price import level_price
 from tieline.area.model.plan import Initial, Plan
 from tieline.area.model.store_account import Ledger
-from tieline.study import AreaFile, InputError
+from tieline.study import AreaFile, InputError, OwnFile
+from tieline.study.own_file import Start
 from tieline.study.store import Store
 from tieline.study.times import hours, unix_ms
 from tieline.v1.border_pb2 import Brief
@@ -29,6 +30,17 @@ def check_levels_known(name: str, file: AreaFile, brief: Brief, record: Initial)
             "that leads there, as after a restore or when it joins"
         )
         raise InputError(f"areas/{name}.json", f"storage.{store}.measured", reason)
+
+
+def check_own_levels_known(name: str, file: OwnFile, brief: Brief) -> None:
+    """The same for the formats that have no measurements, and so need a file that begins then."""
+    is_stated = unix_ms(Start.model_validate(file.document).start) == brief.start_unix_ms
+    if not (is_stated or brief.from_period) and (stores := file.stores_with_stated_levels()):
+        reason = (
+            f"must be the start of the run's horizon, and the file must give the level of "
+            f"{stores[0]} at that time, since the area has no plan that leads there"
+        )
+        raise InputError(f"areas/{name}.json", "start", reason)
 
 
 def carry_stores(

@@ -21,6 +21,7 @@ from tieline.area.model.inputs import AreaInputs
 from tieline.area.model.plan import SHED, Plan, StorePlan, UnitPlan
 from tieline.area.model.ramp_start import TOLERATED_MW
 from tieline.area.model.rolling import Row, roll
+from tieline.area.model.store_account import without_waiting_readings
 from tieline.area.tasks.standing import verdict_on_old_plan
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import TOLERANCE_MW
@@ -97,7 +98,8 @@ class FrozenJob:
         shift = self._brief.periods - self._brief.from_period
         tripped = (period for period in self._trips if period < self._brief.from_period)
         judged = self._inputs(self._file, max(self._run.from_period - shift, 0, *tripped))
-        inputs = self._inputs(_unmeasured(self._file), self._brief.from_period)
+        planned = without_waiting_readings(self._base)
+        inputs = self._inputs(_unmeasured(self._file), self._brief.from_period, planned)
         if self._hint:
             inputs = replace(inputs, base=_spliced(inputs, self._hint))
             yield from _if_checkable(judged, inputs.past)
@@ -132,10 +134,12 @@ class FrozenJob:
         periods = np.flatnonzero(excess_mw > TOLERANCE_MW).tolist()
         return [Violation("shortage", self._name, t, "it would shed load") for t in periods]
 
-    def _inputs(self, file: AreaFile | OwnFile, from_period: int) -> AreaInputs:
+    def _inputs(
+        self, file: AreaFile | OwnFile, from_period: int, base: Plan | None = None
+    ) -> AreaInputs:
         brief = deepcopy(self._brief)
         brief.from_period = from_period
-        inputs = AreaInputs.over_horizon(self._name, file, brief, self._base)
+        inputs = AreaInputs.over_horizon(self._name, file, brief, base or self._base)
         return replace(inputs, program=self._program)
 
     def _read(self, plan_json: bytes) -> Plan:

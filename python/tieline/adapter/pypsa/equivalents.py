@@ -1,0 +1,69 @@
+"""Rewriting a network in the attributes that a file has, so that its dispatch stays the same."""
+
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+if TYPE_CHECKING:
+    import pypsa
+
+# In the place of infinity. Solvers need finite limits, and lose precision on far larger ones.
+_AMPLE = {"p_nom": 1e6, "s_nom": 1e6, "e_nom": 1e8}
+
+
+def simplify(network: "pypsa.Network") -> None:
+    """Change a network whose dependent values have been calculated."""
+    _in_megawatts(network)
+    for kind in ("Generator", "Link", "Line", "Store", "StorageUnit"):
+        static = network.components[kind].static
+        for capacity in static.columns.intersection(list(_AMPLE)):
+            static[capacity] = static[capacity].replace(np.inf, _AMPLE[capacity])
+    for components in network.components:
+        static = components.static  # Once they are built, modules matter only if each has a status.
+        for size in static.columns.intersection([f"{capacity}_mod" for capacity in _AMPLE]):
+            static[size] *= static.get("committable", 0)
+    for kind in ("Line", "Transformer"):
+        _angles_as_ratings(network, kind)
+    network.transformers["x"] *= network.transformers.tap_ratio
+    network.transformers["tap_ratio"] = 1.0
+
+
+def _in_megawatts(network: "pypsa.Network") -> None:
+    """A `sign` gives the unit of power, such as the kW in which PyPSA sheds load."""
+    loads, generators = network.components["Load"], network.components["Generator"]
+    _scale(loads, "p_set", -loads.static.sign)
+    loads.static["sign"] = -1.0
+    static = generators.static
+    is_limited = static.carrier.isin(network.global_constraints.carrier_attribute)
+    mw = static.sign.where((static.sign > 0) & ~is_limited, 1)
+    for attribute in ("p_nom", "p_set", "p_init", "efficiency"):
+        _scale(generators, attribute, mw)
+    _scale(generators, "marginal_cost", 1 / mw)
+    static["sign"] /= mw
+
+
+def _scale(components: Any, attribute: str, factors: Any) -> None:
+    components.static[attribute] *= factors
+    for name in factors.index[factors != 1]:
+        if name in components.dynamic.get(attribute, ()):
+            components.dynamic[attribute][name] *= factors[name]
+
+
+def _angles_as_ratings(network: "pypsa.Network", kind: str) -> None:
+    """A limit on a branch's angle is one on its flow. With a phase shift it must never bind."""
+    components = network.components[kind]
+    static = components.static
+    ratings_pu = network.get_switchable_as_dense(kind, "s_max_pu")
+    shifts = network.get_switchable_as_dense("Transformer", "phase_shift").abs().max()
+    for name, branch in static[np.isfinite(static.v_ang_max)].iterrows():
+        shift = 0 if kind == "Line" else shifts[name]
+        radians = abs(branch.x_pu_eff) * branch.s_nom  # at its nominal flow
+        applies = radians and (kind != "Line" or branch.carrier == "AC")
+        most_pu = np.radians(branch.v_ang_max - shift) / radians if applies else np.inf
+        if most_pu < ratings_pu[name].max():
+            if shift:
+                continue
+            if name in components.dynamic["s_max_pu"]:
+                components.dynamic["s_max_pu"][name] = ratings_pu[name].clip(upper=most_pu)
+            static.loc[name, "s_max_pu"] = most_pu
+        static.loc[name, "v_ang_max"] = np.inf

@@ -1,0 +1,101 @@
+"""A network is read as PyPSA means it, or refused by name."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+from tieline.adapter.pypsa import attributes, file, write_area
+from tieline.area.validator import validate
+from tieline.study import InputError
+
+from tests.adapter.price_taker import PERIODS, by_built_in_solver, inputs
+
+pypsa = pytest.importorskip("pypsa", reason="`make test` installs it")
+pytestmark = pytest.mark.xdist_group("pypsa")
+
+HOURS = pd.date_range("2090-01-01", periods=PERIODS + 3, freq="h")
+
+
+def network():
+    """Cheap power lies behind a line and a transformer."""
+    n = pypsa.Network()
+    n.set_snapshots(HOURS[3:])
+    n.add("Bus", ["x", "y"], v_nom=380)
+    n.add("Load", "town", bus="x", p_set=np.linspace(100, 400, PERIODS))
+    n.add("Generator", ["gas", "coal"], bus=["x", "y"], p_nom=400, marginal_cost=[80, 5])
+    n.add("Line", "l", bus0="x", bus1="y", x=100, s_nom=60)
+    n.add("Transformer", "t", bus0="x", bus1="y", x=0.1, s_nom=100)
+    return n
+
+
+def optimum(n):
+    n.optimize(log_to_console=False, include_objective_constant=False, threads=1)
+    return n.objective
+
+
+def harmless(n):
+    n.lines[["v_ang_min", "v_ang_max"]] = -360.0, 360.0
+    n.transformers[["tap_side", "tap_position"]] = 1, 2
+    n.generators["p_nom_mod"] = 50.0
+
+
+def taps_and_angles(n):
+    n.lines["v_ang_max"], n.transformers["tap_ratio"] = 1.0, 1.1
+
+
+def infinite_capacity(n):
+    n.add("Generator", "slack", bus="x", p_nom=np.inf, marginal_cost=70)
+
+
+def shedding_behind_a_line_without_capacity(n):
+    n.lines["s_nom"], n.generators["p_nom"] = 0.0, 390.0
+    n.optimize.add_load_shedding()
+
+
+def forecast_with_other_hours(n):
+    n.loads_t.p_set = pd.DataFrame({"town": 30.0 * np.arange(len(HOURS))}, HOURS)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        harmless,
+        taps_and_angles,
+        infinite_capacity,
+        shedding_behind_a_line_without_capacity,
+        forecast_with_other_hours,
+    ],
+)
+def test_the_cost_is_pypsas_own(change, tmp_path):
+    change(n := network())
+    write_area(n, tmp_path / "a.json", {"t": "x"})
+    given = inputs(json.loads((tmp_path / "a.json").read_text()))
+    assert validate(given, by_built_in_solver(given)).cost == pytest.approx(optimum(n))
+
+
+@pytest.mark.parametrize(("kind", "name"), file.COMPONENTS.items())
+def test_every_attribute_of_pypsas_is_accounted_for(kind, name):
+    defaults = pypsa.Network().components[name].defaults
+    assert not set(defaults.index[defaults.status.str.startswith("Input")]).difference(
+        getattr(file, name).model_fields,
+        attributes.IDLE | attributes.ABSORBED | attributes.UNSUPPORTED,
+        attributes.ALSO_IDLE.get(kind, ()),
+        attributes.ALSO_UNSUPPORTED.get(kind, ()),
+    )
+
+
+@pytest.mark.parametrize(
+    ("attribute", "value"), [("sign", -1), ("p_nom_mod", 50), ("e_sum_max", 9)]
+)
+def test_what_is_not_supported_is_named(attribute, value, tmp_path):
+    (n := network()).add("Generator", "g", bus="x", committable=True, **{attribute: value})
+    with pytest.raises(InputError, match=f"generators.g.{attribute}: is not supported"):
+        write_area(n, tmp_path / "a.json", {"t": "x"})
+
+
+def test_a_capacity_that_was_added_after_the_optimisation_is_refused(tmp_path):
+    optimum(n := network())
+    n.add("Generator", "wind", bus="x", p_nom=80, p_nom_extendable=True)
+    with pytest.raises(InputError, match=r"not been optimised.*generators\.wind"):
+        write_area(n, tmp_path / "a.json", {"t": "x"})

@@ -1,0 +1,22 @@
+"""Stores in the plans on which a standing vote rests."""
+
+import json
+
+import pytest
+
+from tests.area.model.test_stores import STORE
+from tests.area.tasks.test_frozen import DAY, FILE, PERIODS, brief, confirmed, frozen, plan_of, tail
+
+
+def test_a_tail_does_not_count_a_measurement_that_its_plan_has_yet_to_count():
+    base = json.loads(confirmed(file := FILE | {"storage": {"s": STORE}}))
+    base["initial"]["x-accounts"]["s"]["readings"] = [{"period": DAY + 1, "level_mwh": 1}]
+    levels_mwh = plan_of(tail(file, json.dumps(base).encode()))["storage"]["s"]["level_mwh"]
+    assert levels_mwh[-1] == pytest.approx(50)
+
+
+def test_an_absent_area_plans_again_for_a_higher_final_level():
+    base = confirmed(FILE | {"storage": {"s": STORE}})
+    file = FILE | {"storage": {"s": STORE | {"final_mwh": 55}}}
+    plan = plan_of(frozen(file, base, brief([20] * PERIODS, first=2)))
+    assert plan["storage"]["s"]["level_mwh"][-1] == pytest.approx(55)
