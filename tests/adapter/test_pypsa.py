@@ -167,7 +167,7 @@ def test_flows_that_pypsa_divides_by_resistance_are_refused(bus: str, tmp_path: 
 def test_what_cannot_be_checked_is_refused(tmp_path: Path) -> None:
     n = network()
     n.links["committable"] = True
-    with pytest.raises(InputError, match=r"links\.ac\.committable: is an"):
+    with pytest.raises(InputError, match=r"links\.ac\.committable: is not supported"):
         study(tmp_path, n)
     n.set_investment_periods([2030])
     with pytest.raises(InputError, match="investment_periods"):
