@@ -89,15 +89,18 @@ def test_hours_are_not_taken_from_a_version_that_was_gone_back_on():
 def test_a_receiver_that_keeps_the_highest_revision_has_the_day_in_force(seed, zone):
     draw, room = Random(seed), Room()
     days: dict[int, date] = {}
+    continued: dict[int, set[int]] = {0: set()}
     received: dict[str, tuple[int, object]] = {}
 
     def commit(day, back_to=0):
         days[number := max(days, default=0) + 1] = day
+        continued[number] = {number, *continued[back_to or max(room.details, default=0)]}
         room.details[number] = detail(number, str(day))
         room.details[number].run.request.back_to_version = back_to
-        for name in {str(day + timedelta(k)) for k in range(-2, 2)}:
+        for name in {str(day + timedelta(k)) for k in range(-2, 7)}:
             with suppress(BadRequestError):
                 found = room.day(name, zone=zone)
+                assert set(found.flows_mw["t"]) <= continued[number]
                 last = received.get(name, (0, None))
                 received[name] = found.revision, found.flows_mw
                 assert found.revision > last[0] or received[name] == last, (name, days)

@@ -25,6 +25,8 @@ def beginning_after(room: ControlRoom, newest: int | None, start: datetime) -> V
             if run and run.HasField("start") and run.start.ToDatetime(UTC) <= start:
                 break
             found[number] = run
+        if not found:  # The newest is too early, so none of the others is in force.
+            break
     return found
 
 
