@@ -49,12 +49,13 @@ func pack(file string, document []byte) ([]byte, error) {
 type heldFile struct {
 	revision    uint64
 	file, aside []byte
+	mixed       []byte
 	hasMoved    bool
 }
 
 func readHeld(ctx context.Context, s store.Store) (held heldFile, err error) {
 	err = store.Read(ctx, s, store.Count(revisionKey, &held.revision), store.Bytes(areaKey, &held.file),
-		store.Bytes(setAsideKey, &held.aside), store.Has(movedKey, &held.hasMoved))
+		store.Bytes(setAsideKey, &held.aside), store.Bytes(mixedKey, &held.mixed), store.Has(movedKey, &held.hasMoved))
 	if err == nil {
 		held.file, err = decompress(held.file)
 	}
@@ -81,6 +82,9 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 	marks, err := marksOfMove(ctx, s, h.file, file)
 	if err != nil {
 		return nextFile{}, err
+	}
+	if reclaimed := h.reclaim(file); reclaimed != nil {
+		file, marks = reclaimed, append(marks, store.Entry{Key: mixedKey})
 	}
 	compressed, err := pack(path, file)
 	entries := []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, h.revision+1), {Key: setAsideKey, Value: aside}}
