@@ -46,7 +46,8 @@ func withoutSpares(s store.Store, node *config.Node) publish.Archive {
 	if node.Archive == nil {
 		return publish.Archive{Store: s, Area: node.Area}
 	}
-	return publish.Archive{Store: s, Shelf: Folder(node.Archive.Dir), Area: node.Area}
+	folder := Folder(node.Archive.Dir)
+	return publish.Archive{Store: s, Shelf: folder, LostThrough: folder.lostThrough, Area: node.Area}
 }
 
 // Group is a replica that can put questions to the others. See replica.Replica.

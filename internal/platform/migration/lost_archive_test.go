@@ -1,18 +1,24 @@
 package migration
 
 import (
-	"strings"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 )
 
-func TestAnUpgradeFinishesThoughTheArchiveIsLostForGood(t *testing.T) {
-	for _, build := range groups {
+func TestAnUpgradeFinishesOnceItsArchiveIsSaidToBeLostForGood(t *testing.T) {
+	for name, build := range groups {
 		o := build(t)
 		o.unmount()
-		err := o.migrateThrough(o.Memory)
-		if err != nil && strings.Contains(err.Error(), "Mount the archive") {
-			t.Skip("known issue KH13: nobody can say that the state before the last roll is to be given up")
+		must(t, os.Mkdir(o.node.Archive.Dir, 0o700))
+		mark := regexp.MustCompile(`lost-through-\d+`).FindString(fmt.Sprint(o.migrateThrough(o.Memory)))
+		must(t, os.WriteFile(filepath.Join(o.node.Archive.Dir, mark), nil, 0o600))
+		must(t, Check(t.Context(), o.Memory, o.node))
+		o.migrate()
+		if plan, err := o.rolledFrom(1, 3); err != nil || plan != "" {
+			t.Errorf("a run of the %s gets %q: %v", name, plan, err)
 		}
-		must(t, err)
 	}
 }

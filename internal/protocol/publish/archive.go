@@ -47,6 +47,8 @@ type Archive struct {
 	Shelf Shelf
 	// Spare, if set, is asked for a file that has left the store, and that the shelf lacks.
 	Spare func(key string) (File, error)
+	// LostThrough, if set, returns the number up to which missing versions have been given up: see LostMark.
+	LostThrough func() uint64
 	// Area is empty at the coordinator.
 	Area string
 }

@@ -177,7 +177,7 @@ func (a Archive) CheckOldest(ctx context.Context) error {
 // checkNewest catches a shelf that is not mounted, not shared between the replicas, or another group's.
 func (a Archive) checkNewest(ctx context.Context, gone extent) error {
 	if _, err := a.get(versionKey(gone.versions), gone); err != nil {
-		return err
+		return a.unlessLost(gone.versions, err)
 	}
 	return a.checkHistory(ctx, gone)
 }

@@ -30,7 +30,7 @@ func (a Archive) Walk(ctx context.Context, visit func(key string, file File) err
 				return nil
 			}
 		}
-		err = a.walkVersion(number, gone, visit)
+		err = a.unlessLost(number, a.walkVersion(number, gone, visit))
 	}
 	return err
 }
