@@ -44,11 +44,13 @@ func fromArchive(ctx context.Context, a publish.Archive) ([]store.Entry, error) 
 		find = planBeforeRoll
 	}
 	entries, err := find(ctx, a)
-	if err != nil && !isOfStore(err) {
-		err = fmt.Errorf("the upgrade has not begun, because it needs the versions from before the last roll: %w. "+
-			"Mount the archive. If it is lost, first roll the horizon with the earlier release", err)
+	if err == nil {
+		return entries, nil
 	}
-	return entries, err
+	if err = a.UnlessLost(ctx, err); err != nil && !isOfStore(err) {
+		err = fmt.Errorf("the upgrade has not begun, because it needs the versions from before the last roll: %w", err)
+	}
+	return nil, err
 }
 
 func isOfStore(err error) bool {
