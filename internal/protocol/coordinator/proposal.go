@@ -12,6 +12,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/method"
+	"tieline/internal/protocol/frozen"
 	"tieline/internal/protocol/publish"
 )
 
@@ -30,10 +31,6 @@ const (
 func (l *Leader) propose(r *run, agreement *method.Agreement) {
 	r.progress.Stage, r.progress.WaitingFor = pb.Progress_STAGE_PUBLISH, nil
 	if r.phase == negotiating {
-		if err := checkKept(r.grid, agreement.Flows, int(r.Request.FromPeriod)); err != nil {
-			r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, err.Error())
-			return
-		}
 		r.enter(preparing)
 		r.agreement = agreement
 		past := l.pastOfProposal(r)
@@ -57,8 +54,12 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 		r.proposal.Flows = publish.PricedFlows(r.proposal.Flows, r.proposal.Basis.Prices)
 		l.addTail(r, r.proposal)
 		r.keepAbsentFlows(r.proposal.Flows)
+		if err := frozen.CheckFlows(r.grid, r.proposal.Flows, int(r.Request.FromPeriod)); err != nil {
+			r.refuse(pb.Run_REFUSAL_COORDINATOR_FAILED, err.Error())
+			return
+		}
 		l.Ledger.Secret.Draft(r.proposal, l.Ledger.Service, l.latest.Version, l.Secret)
-		r.votes = map[string]pb.Vote{}
+		r.votes = map[string]*pb.Report{}
 		clear(r.orders)
 	}
 	for _, area := range without(r.grid.Areas, r.absent) {
@@ -80,10 +81,10 @@ func (l *Leader) propose(r *run, agreement *method.Agreement) {
 }
 
 // count takes an area's vote on the proposal.
-func (r *run) count(area string, vote pb.Vote) {
-	switch vote {
+func (r *run) count(area string, report *pb.Report) {
+	switch report.GetVote() {
 	case pb.Vote_VOTE_PREPARED, pb.Vote_VOTE_STANDING, pb.Vote_VOTE_STANDING_WITH_TAIL:
-		r.votes[area] = vote
+		r.votes[area] = report
 		delete(r.orders, area)
 	case pb.Vote_VOTE_PLAN_LOST:
 		r.withdraw()

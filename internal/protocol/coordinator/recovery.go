@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
@@ -36,7 +37,7 @@ func Start(ctx context.Context, term Term) (Machine, error) {
 		return nil, err
 	}
 	if !restored {
-		heard := attendance{heardAfter: map[string]time.Duration{}, revoked: map[string]uint64{}}
+		heard := attendance{heardAfter: map[string]time.Duration{}, revoked: map[string]*records.Revocation{}}
 		return &Leader{Term: term, attendance: heard, steps: machine.Semaphore[*run]{Limit: 1}}, nil
 	}
 	base, err := term.Ledger.LatestBase(ctx)

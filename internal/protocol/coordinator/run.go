@@ -74,7 +74,7 @@ type run struct {
 	// These count only while the run is preparing or publishing.
 	agreement *method.Agreement
 	proposal  *records.Proposal
-	votes     map[string]pb.Vote
+	votes     map[string]*pb.Report
 	// proposals counts those that this leader has made for the run.
 	proposals uint64
 	// refusal and refusedIn count only while it is refusing.
@@ -185,7 +185,7 @@ func (l *Leader) restore(r *run, checkpoint *records.Checkpoint) bool {
 		return false
 	}
 	r.negotiation, r.base, r.earlier = negotiation, checkpoint.BaseVersion, checkpoint.Earlier
-	r.held, r.absent = checkpoint.Held, checkpoint.Absent
+	r.held, r.absent, r.replanned = checkpoint.Held, checkpoint.Absent, checkpoint.Replanned
 	r.past = past
 	r.startingFlows = r.past.StartingFlows(r.grid.Ties, r.horizon(), int(r.Request.FromPeriod))
 	return true
@@ -264,7 +264,7 @@ func (l *Leader) receive(r *run, area string, open *pb.Instruction, report *pb.R
 	case r.isAboutHolding(area, open, report.GetVote()):
 		r.countHoldVote(area, open, report.GetVote())
 	case order.GetPrepare() != nil:
-		r.count(area, report.GetVote())
+		r.count(area, report)
 	}
 	l.advance(r)
 }
@@ -372,7 +372,8 @@ func (l *Leader) save(r *run, interval time.Duration) (bytes int) {
 	if !r.unsaved || !r.saving.Due(l.Host.Now()) {
 		return 0
 	}
-	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier, Held: r.held, Absent: r.absent}
+	checkpoint := &records.Checkpoint{BaseVersion: r.base, Negotiation: r.negotiation.Checkpoint(), Earlier: r.earlier}
+	checkpoint.Held, checkpoint.Absent, checkpoint.Replanned = r.held, r.absent, r.replanned
 	interval = max(interval, interval*time.Duration(len(checkpoint.Negotiation))/usualCheckpointBytes)
 	progress, page := r.progress, nextPage(r.progress.GetHistory(), r.pagedLines)
 	checkpoint.PagedLines, r.unsaved = max(r.pagedLines, lastLine(page)), false

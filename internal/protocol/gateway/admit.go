@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
@@ -24,10 +25,11 @@ func (l *Leader) admit(r *run, b *branch) {
 		l.stopAllSolving(r)
 	}
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
-		given, err := readConsent(ctx, l.Area.Store, brief)
-		if err != nil {
+		var copied *records.Inputs
+		if err := store.Read(ctx, l.Area.Store, store.One(publish.InputsKey(brief), &copied)); err != nil {
 			return nil, err
 		}
+		given, files := consentOf(copied), filesDigest(copied)
 		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, given.marketFlows, now)
 		if err == nil && objection == nil && (entry.Calls == 0 || !acceptance.KeepsItsLimits(entry, now)) {
 			before := given
@@ -39,7 +41,7 @@ func (l *Leader) admit(r *run, b *branch) {
 			repeated := entry.Declined == r.answered.GetDeclined()
 			r.answered = entry
 			if objection == nil {
-				r.admitted, r.consent, b.admitted = brief, given, instruction
+				r.admitted, r.consent, r.files, b.admitted = brief, given, files, instruction
 				return
 			}
 			if proto.Equal(brief, r.admitted) { // The operator has withdrawn its limits or its consent.

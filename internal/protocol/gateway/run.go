@@ -42,8 +42,9 @@ type run struct {
 	// are given. answered is the run's entry in the list of answered runs, as it was last stored.
 	admitted *pb.Brief
 	answered *pb.AnsweredRun
-	// consent is that of the admitted brief's files.
+	// consent is that of the admitted brief's files, and files is their digest.
 	consent consent
+	files   []byte
 	// results has those that are kept, least recently used first.
 	results  []*records.Result
 	unstored unstored
@@ -110,6 +111,10 @@ func (l *Leader) effect(r *run, busy *bool, work func(context.Context) (then fun
 				then()
 			case errors.Is(err, publish.ErrRunOver):
 				r.leave() // The next agenda ends it.
+			case errors.Is(err, publish.ErrPlanAwaited): // The run must wait for that plan, and cannot hold the area meanwhile.
+				if b := r.branch(publish.HoldBranch); b != nil && b.unanswered() && b.order.GetOrder().GetHold() != nil {
+					l.respond(b, b.order, voting(pb.Vote_VOTE_FILES_REVISED))
+				}
 			case !errors.Is(err, publish.ErrBaseMoved): // A new order follows.
 				l.Log.Warn("cannot carry out an order", "run", r.id, "error", err)
 			}
@@ -165,7 +170,7 @@ func (l *Leader) join(r *run, b *branch) {
 				return decline(pb.Decline_CAUSE_FILES_UNCONFIRMED), err
 			}
 		}
-		results, err := joinRun(ctx, l.Area.Store, instruction.GetOrder())
+		results, err := joinRun(ctx, l.Area, instruction.GetOrder())
 		if errors.Is(err, store.ErrFull) {
 			return decline(pb.Decline_CAUSE_STORE_FULL), nil
 		}
@@ -181,17 +186,18 @@ func (l *Leader) join(r *run, b *branch) {
 
 // jobID names a job by its content, so that the name outlives a leader of either group. The time
 // allowed is left out: a new coordinator that repeats a round has less of it.
-func jobID(order *pb.Order) string {
+func jobID(order *pb.Order, files []byte) string {
 	task := proto.CloneOf(order.GetTask())
 	task.SearchSeconds = 0
 	sum := sha256.Sum256(store.Record("", task).Value)
-	return fmt.Sprintf("%s/%x", InputsName(order.Brief), sum[:12])
+	return fmt.Sprintf("%s/%x", InputsName(order.Brief, files), sum[:12])
 }
 
 // InputsName is the name under which a worker keeps a run's model. It covers the whole brief, or else a coordinator
 // could show a narrower one to be admitted, and be answered from the model of limits that have been withdrawn.
-func InputsName(brief *pb.Brief) string {
-	return fmt.Sprintf("%s/%d-%.12x", brief.Run, brief.BaseVersion, sha256.Sum256(store.Record("", brief).Value))
+// It covers the digest of the files too, since a restored gateway may copy other ones for the same brief.
+func InputsName(brief *pb.Brief, files []byte) string {
+	return fmt.Sprintf("%s/%d-%.12x", brief.Run, brief.BaseVersion, sha256.Sum256(slices.Concat(store.Record("", brief).Value, files)))
 }
 
 // jobOf names what the workers are offered. Two branches may have the same task, and each has it solved.
@@ -208,7 +214,7 @@ func (l *Leader) solve(r *run, b *branch) {
 		return
 	}
 	wanted := &records.Result{
-		Job: jobID(order), Epoch: instruction.Epoch, Branch: order.Branch, Round: order.Round, BaseVersion: order.Brief.BaseVersion,
+		Job: jobID(order, r.files), Epoch: instruction.Epoch, Branch: order.Branch, Round: order.Round, BaseVersion: order.Brief.BaseVersion,
 	}
 	if result := r.resultFor(wanted); result != nil {
 		// A job of an earlier epoch stays: a new coordinator that is repeating old rounds will soon want it.
@@ -253,7 +259,7 @@ func (l *Leader) offer(r *run, b *branch, wanted *records.Result, state []byte) 
 		r.results = append(slices.Delete(r.results, i, i+1), used)
 	}
 	b.solving = wanted
-	l.pool.Offer(b.pooled, &pb.Job{Id: jobOf(wanted), Run: r.id, Inputs: InputsName(order.Brief), Task: order.GetTask(), State: state})
+	l.pool.Offer(b.pooled, &pb.Job{Id: jobOf(wanted), Run: r.id, Inputs: InputsName(order.Brief, r.files), Task: order.GetTask(), State: state})
 	l.pool.Dispatch()
 }
 

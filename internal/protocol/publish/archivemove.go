@@ -48,10 +48,11 @@ func (a Archive) Fingerprint(keys []string) (string, error) {
 func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack) (bool, error) {
 	var gone extent
 	var latest uint64
-	var restored bool // Until it has been reconciled, the store may be another group's.
-	err := store.Read(ctx, a.Store, append(gone.queries(),
+	var restored bool   // Until it has been reconciled, the store may be another group's.
+	var missed []string // They have yet to get their plans.
+	err := store.Read(ctx, a.Store, append(gone.queries(), store.LastNames(missedPrefix, 1, &missed),
 		store.Count(latestKey, &latest), store.Count(installedKey, &latest), store.Has(store.RestoredKey, &restored))...)
-	if err != nil || restored || gone.versions+keep >= latest {
+	if err != nil || restored || len(missed) > 0 || gone.versions+keep >= latest {
 		return false, err
 	}
 	number := gone.versions + 1

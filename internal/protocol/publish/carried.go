@@ -167,8 +167,9 @@ const LastOldPlanKey = "last-old-plan"
 func RolledFromKey(number uint64) string { return numbered("rolled-from", number) }
 
 // RolledFromPlan reads the area's plan for a brief's rolled_from_version, gzipped, from which its workers check the
-// starting state in the plan that they continue. Only an old plan's can be wrong, so only its run waits for the archive.
-// After a roll without the area's solver there is none: that state may follow from a later plan, which no version has.
+// starting state in the plan that they continue. Only an old plan's can be wrong, so there is none for a later roll, and only
+// an old plan's run waits for the archive. Nor is there one after a roll that may have gone on without the area's solver:
+// that state may follow from a plan which no version has.
 func (a Area) RolledFromPlan(ctx context.Context, brief *pb.Brief) ([]byte, error) {
 	number := brief.RolledFromVersion
 	if number == 0 {
@@ -179,7 +180,7 @@ func (a Area) RolledFromPlan(ctx context.Context, brief *pb.Brief) ([]byte, erro
 	var roll *pb.Version
 	err := store.Read(ctx, unshelved(a.Store), store.Count(archivedKey, &archived), store.Count(LastOldPlanKey, &lastOld),
 		store.One(RolledFromKey(number), &plan), store.One(versionKey(number+1), &roll))
-	if key := roll.GetKey(); slices.Contains(key.GetAbsent(), a.Name) || slices.Contains(key.GetHeld(), a.Name) {
+	if key := roll.GetKey(); number > lastOld || roll.GetUnread() || slices.Contains(key.GetAbsent(), a.Name) || slices.Contains(key.GetHeld(), a.Name) {
 		return nil, err
 	}
 	if err == nil && plan == nil && (number > archived || PastVersion(brief) <= lastOld) {

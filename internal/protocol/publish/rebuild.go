@@ -14,6 +14,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/store"
+	"tieline/internal/protocol/frozen"
 )
 
 // ErrNeedsPerson means that a restore cannot go on without losing a version, or believing one that it cannot verify.
@@ -162,7 +163,7 @@ func (r *recovery) assemble(claim *pb.Version, known Base) (_ Base, whole bool) 
 // frozenPieces copies the ties of a version's absent areas from the version before, since neither end need have heard of
 // them. The signed key proves their flows. Their salts are lost, and so is the price at an end that was present.
 func frozenPieces(version *pb.Version, before Base) (pieces []piece) {
-	shift, absent := ShiftBetween(before.Version.Key, version.Key), version.Key.Absent
+	shift, absent := frozen.ShiftBetween(before.Version.Key, version.Key), version.Key.Absent
 	for _, flow := range FrozenFlows(before.Version.Flows, shift) {
 		tie := tieNamed(before.Basis.GetGrid().GetTies(), flow.Tie)
 		if before.Version.Number+1 != version.Number || tie == nil || !IsHeld(tie, absent) {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/protocol/frozen"
 )
 
 // Recollections has every area's reply to one Recall. Any field of any reply may be false, or missing.
@@ -84,7 +85,7 @@ func allowed(memory *pb.Recollection) uint64 {
 		highest = max(highest, memory.InstalledVersion+1, plan.Version.GetStandingThrough())
 	}
 	if mayHaveVoted(memory) {
-		return max(highest, memory.InstalledVersion+1+VoteLasts)
+		return max(highest, memory.InstalledVersion+1+frozen.VoteLasts)
 	}
 	return highest
 }
@@ -98,7 +99,7 @@ func (t Recollections) ceiling(newest uint64, members []string) uint64 {
 	ceiling := newest
 	forgot := slices.ContainsFunc(members, func(area string) bool { return !intact(t[area]) && !t[area].GetKnowsVotes() })
 	if forgot && len(witnesses) > 0 {
-		ceiling += 1 + VoteLasts
+		ceiling += 1 + frozen.VoteLasts
 	} else if len(t.that(func(memory *pb.Recollection) bool {
 		return memory.InstalledVersion == newest && len(memory.Prepared) > 0
 	})) > 0 {
@@ -106,7 +107,7 @@ func (t Recollections) ceiling(newest uint64, members []string) uint64 {
 	}
 	for _, area := range members { // One that may have left sets no bound, but its votes may have counted.
 		if forgot && t[area].GetKnowsVotes() {
-			ceiling = max(ceiling, min(allowed(t[area]), newest+1+VoteLasts))
+			ceiling = max(ceiling, min(allowed(t[area]), newest+1+frozen.VoteLasts))
 		}
 	}
 	for _, area := range witnesses {

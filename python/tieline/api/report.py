@@ -46,15 +46,17 @@ class Report(Account):
     @property
     def output(self) -> DataFrame:
         """MW by generator and store over the horizon, or the series of an operator's own model."""
-        thermal = {name: unit.output_mw for name, unit in self.plan.thermal.items()}
-        stores = {name: store.output_mw for name, store in self.plan.storage.items()}
-        series = {**thermal, **self.plan.renewable_mw, **stores, **self.plan.series}
+        plan = self.plan.published or self.plan
+        thermal = {name: unit.output_mw for name, unit in plan.thermal.items()}
+        stores = {name: store.output_mw for name, store in plan.storage.items()}
+        series = {**thermal, **plan.renewable_mw, **stores, **plan.series}
         return self.schedule.table({name: mw.tolist() for name, mw in series.items()}, "generator")
 
     @property
     def levels(self) -> DataFrame:
         """MWh by store, at the end of each period."""
-        levels = {name: store.level_mwh.tolist() for name, store in self.plan.storage.items()}
+        stores = (self.plan.published or self.plan).storage
+        levels = {name: store.level_mwh.tolist() for name, store in stores.items()}
         return self.schedule.table(levels, "store")
 
     @cached_property
@@ -76,7 +78,7 @@ class Report(Account):
         return {name: mwh for name, mwh in missed_mwh.items() if round(mwh, 1) > 0}
 
     def to_csv(self) -> str:
-        return plan_csv(self.plan, self.schedule)
+        return plan_csv(self.plan.published or self.plan, self.schedule)
 
     @property
     def congestion_income(self) -> DataFrame:

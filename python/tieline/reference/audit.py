@@ -1,16 +1,20 @@
 """Checks a whole result against a study, for tests and benchmarks: no operator holds both."""
 
+import json
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from itertools import combinations
+from typing import Any
 
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import OVERLOAD, RESERVE_SHORT, SHED, Plan
+from tieline.area.model.plan import FOLLOWED, OVERLOAD, RESERVE_SHORT, SHED, Plan
+from tieline.area.model.rolling import roll
 from tieline.area.validator import Violation, validate
 from tieline.area.validator.findings import Findings
 from tieline.area.validator.physical import injections_at_mw
+from tieline.area.validator.shape import check_past
 from tieline.area.validator.system import check_flow, surplus_mw
 from tieline.common.arrays import Floats
 from tieline.reference.physics import Loaded, check_physics
@@ -83,13 +87,9 @@ def audit(
         except InputError as error:
             findings.violations.append(Violation("format", area, None, str(error)))
             continue
+        if plan.published or inputs.past.published:
+            inputs = _after_an_absence(findings, study, inputs, plan, result, base)
         verdict = validate(inputs, plan)
-        changed = [each.period or 0 for each in verdict.violations if each.rule == "past"]
-        if changed and area in (*result.held, *result.absent) and _gives_votes(inputs):
-            # It may have planned again by itself, in periods that had begun by the time of the run.
-            verdict = replace(
-                validate(_inputs(study, area, min(changed), base, day_ms), plan), cost=verdict.cost
-            )
         findings.violations += verdict.violations
         if also and verdict.valid:
             findings.violations += also(inputs, plan, result)
@@ -124,6 +124,38 @@ def _inputs(
     before = _base_plan(base, area, study.grid.periods, from_period) if base else None
     starting = starting_flows(study, area, from_period, base) if base else []
     return AreaInputs.from_study(study, area, from_period, before, starting, day_ms=day_ms)
+
+
+def _after_an_absence(
+    findings: Findings,
+    study: Study,
+    inputs: AreaInputs,
+    plan: Plan,
+    result: Result,
+    base: Result | None,
+) -> AreaInputs:
+    """Check the published past of an area that has followed another, and return the inputs by
+    which its open periods are judged."""
+    area, start, brief = inputs.name, findings.from_period, inputs.brief
+    own, published = Findings(area, start, findings.violations), plan.published or plan
+    if before := base and _base_plan(base, area, brief.periods, start):
+        check_past(own, replace(inputs, base=roll(before.published or before, brief)), published)
+    if not plan.published:
+        return inputs
+    # An absence in which no version was committed leaves no trace in a schedule.
+    was_absent = area in result.absent or inputs.past.published or (base and area in base.absent)
+    if not (was_absent or _gives_votes(inputs)):
+        own.add("past", FOLLOWED, "is only for an area that was cut off with a standing vote")
+    if base and _longest(json.loads(result.plan_json[area])[FOLLOWED]) > start:
+        own.add("format", FOLLOWED, "goes beyond the periods that the run keeps")
+    return AreaInputs.from_study(
+        study, area, start, plan, brief.starting_flows, day_ms=brief.day_ms
+    )
+
+
+def _longest(series: Any) -> int:
+    is_group = isinstance(series, dict)
+    return max(map(_longest, series.values()), default=0) if is_group else len(series)
 
 
 def _gives_votes(inputs: AreaInputs) -> bool:

@@ -143,18 +143,15 @@ class OwnFile:
         The length of each series that it reads is added to `lengths`, and so many of its first
         values are then `skipped`. That shows a later horizon without inventing a past for it.
         """
-        period, start, first = brief.period_ms * MS, start_of(brief), brief.from_period
+        period, start, first = brief.period_ms * MS, start_of(brief), self.first_period(brief)
         document = deepcopy(self.document)  # The next engine must read the same file.
         timeline = None
         if not self._start and since_midnight_ms(brief):
             timeline = Timeline.of(None, brief.periods, brief)
-            first = self._first_since_midnight(timeline)
         if start:
             start += brief.from_period * period
         if start and timeline:
             document["start"] = time_text(start - first * period)
-        if start and self._start:
-            first = self.first_open_period(brief)
         area = Area(
             file=document,
             ties=[tie.name for tie in brief.ties],
@@ -198,6 +195,14 @@ class OwnFile:
         ends = self.solver in ("model-file", SOLVER) or self.document.get("global_constraints")
         if ends and not self._start and since_midnight_ms(horizon):
             _check_within(Timeline.of(None, horizon.periods, horizon))
+
+    def first_period(self, brief: border_pb2.Brief) -> int:
+        """What the solver calls a run's first open period."""
+        if self._start:
+            return self.first_open_period(brief) if brief.start_unix_ms else brief.from_period
+        if since_midnight_ms(brief):
+            return self._first_since_midnight(Timeline.of(None, brief.periods, brief))
+        return brief.from_period
 
     def first_open_period(self, horizon: border_pb2.Brief) -> int:
         """Where a dated horizon's first open period is in a dated file."""

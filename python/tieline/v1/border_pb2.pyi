@@ -52,6 +52,8 @@ class _VoteEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[_Vote.ValueType],
     """The area can be held. Or else it cannot, because its plan is for another horizon or other tie limits."""
     VOTE_OTHER_PERIODS: _Vote.ValueType  # 21
     VOTE_OTHER_TIES: _Vote.ValueType  # 22
+    VOTE_NEW_PLAN_STANDS: _Vote.ValueType  # 23
+    """It can be held, but has planned again since the base version, whose end prices therefore no longer apply."""
 
 class Vote(_Vote, metaclass=_VoteEnumTypeWrapper):
     """Vote replies to a Prepare, or to a HoldQuestion."""
@@ -77,6 +79,8 @@ VOTE_PLAN_STANDS: Vote.ValueType  # 20
 """The area can be held. Or else it cannot, because its plan is for another horizon or other tie limits."""
 VOTE_OTHER_PERIODS: Vote.ValueType  # 21
 VOTE_OTHER_TIES: Vote.ValueType  # 22
+VOTE_NEW_PLAN_STANDS: Vote.ValueType  # 23
+"""It can be held, but has planned again since the base version, whose end prices therefore no longer apply."""
 Global___Vote: _TypeAlias = Vote  # noqa: Y015
 
 @_typing.final
@@ -1383,7 +1387,10 @@ class Agenda(_message.Message):
     OPEN_ORDERS_FIELD_NUMBER: _builtins.int
     GIVING_WAY_FIELD_NUMBER: _builtins.int
     SERVICE_FIELD_NUMBER: _builtins.int
+    TIME_UNIX_MS_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
+    time_unix_ms: _builtins.int
+    """The time by the clocks that date the versions, or 0 if the leader has yet to confirm it."""
     @_builtins.property
     def open_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -1408,10 +1415,11 @@ class Agenda(_message.Message):
         open_orders: _abc.Iterable[Global___Agenda.OpenOrder] | None = ...,
         giving_way: _abc.Iterable[_builtins.int] | None = ...,
         service: Global___Token | None = ...,
+        time_unix_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["giving_way", b"giving_way", "latest_version", b"latest_version", "open_orders", b"open_orders", "open_runs", b"open_runs", "service", b"service"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["giving_way", b"giving_way", "latest_version", b"latest_version", "open_orders", b"open_orders", "open_runs", b"open_runs", "service", b"service", "time_unix_ms", b"time_unix_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1583,10 +1591,15 @@ class Report(_message.Message):
     RECOLLECTION_FIELD_NUMBER: _builtins.int
     DECLINE_FIELD_NUMBER: _builtins.int
     GRID_VERDICT_FIELD_NUMBER: _builtins.int
+    KEPT_PERIODS_COVERED_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """The epoch of the Instruction that this replies to, and its sequence."""
     sequence: _builtins.int
     vote: Global___Vote.ValueType
+    kept_periods_covered: _builtins.int
+    """With a standing vote: how many of the periods that the run keeps it covers too, counted back from the last.
+    The area has confirmed those earlier, on the same files.
+    """
     @_builtins.property
     def receipt(self) -> Global___Receipt: ...
     @_builtins.property
@@ -1608,10 +1621,11 @@ class Report(_message.Message):
         recollection: Global___Recollection | None = ...,
         decline: Global___Decline | None = ...,
         grid_verdict: Global___GridVerdict | None = ...,
+        kept_periods_covered: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "vote", b"vote"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "kept_periods_covered", b"kept_periods_covered", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline", "grid_verdict"]  # noqa: Y015
     _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015
@@ -1733,6 +1747,7 @@ class Receipt(_message.Message):
     UPGRADE_FIELD_NUMBER: _builtins.int
     INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
     REVOKED_THROUGH_FIELD_NUMBER: _builtins.int
+    REVOKED_RUNS_FIELD_NUMBER: _builtins.int
     ahead: _builtins.bool
     """The area has seen a later epoch than the agenda's, or has a version that the ledger lacks. It
     learnt both from a coordinator, so this says nothing of its own.
@@ -1748,9 +1763,13 @@ class Receipt(_message.Message):
     installed_version: _builtins.int
     """The area has installed at least so many versions."""
     revoked_through: _builtins.int
-    """The area revokes the standing votes that it gave with the versions up to this one. It never says why."""
+    """The area revokes the standing votes that it gave with the versions up to this one, which it has installed, and any
+    that it gives in these runs. It never says why.
+    """
     @_builtins.property
     def orders_in_hand(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
+    @_builtins.property
+    def revoked_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
         self,
         *,
@@ -1761,10 +1780,11 @@ class Receipt(_message.Message):
         upgrade: Global___Receipt.Upgrade.ValueType = ...,
         installed_version: _builtins.int = ...,
         revoked_through: _builtins.int = ...,
+        revoked_runs: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "revoked_through", b"revoked_through", "upgrade", b"upgrade"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "revoked_runs", b"revoked_runs", "revoked_through", b"revoked_through", "upgrade", b"upgrade"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

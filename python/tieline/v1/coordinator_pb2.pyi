@@ -507,6 +507,8 @@ class StandingVote(_message.Message):
     REVOKED_FIELD_NUMBER: _builtins.int
     TROUBLE_FIELD_NUMBER: _builtins.int
     REPLANNING_FIELD_NUMBER: _builtins.int
+    RUN_FIELD_NUMBER: _builtins.int
+    FROM_PERIOD_FIELD_NUMBER: _builtins.int
     area: _builtins.str
     version: _builtins.int
     """The version with which the area gave it, and the last that it can count for."""
@@ -517,6 +519,10 @@ class StandingVote(_message.Message):
     """Only at a gateway: why the area has revoked it, or has not confirmed the tail."""
     replanning: _builtins.bool
     """Only at a gateway: the files have changed since its plan was confirmed, and the area has yet to plan again."""
+    run: _builtins.str
+    """The run in which the area gave it."""
+    from_period: _builtins.int
+    """The first period of the latest version that the area has confirmed. It covers no run that opens an earlier one."""
     @_builtins.property
     def rolled_start(self) -> _timestamp_pb2.Timestamp:
         """If the area has confirmed the tail: when the horizon of the next roll begins. No other roll is covered."""
@@ -536,10 +542,12 @@ class StandingVote(_message.Message):
         revoked: _builtins.bool = ...,
         trouble: _builtins.str = ...,
         replanning: _builtins.bool = ...,
+        run: _builtins.str = ...,
+        from_period: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["rolled_start", b"rolled_start", "until", b"until"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "trouble", b"trouble", "until", b"until", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "from_period", b"from_period", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "run", b"run", "trouble", b"trouble", "until", b"until", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

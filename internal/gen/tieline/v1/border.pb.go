@@ -51,6 +51,8 @@ const (
 	Vote_VOTE_PLAN_STANDS   Vote = 20
 	Vote_VOTE_OTHER_PERIODS Vote = 21
 	Vote_VOTE_OTHER_TIES    Vote = 22
+	// It can be held, but has planned again since the base version, whose end prices therefore no longer apply.
+	Vote_VOTE_NEW_PLAN_STANDS Vote = 23
 )
 
 // Enum value maps for Vote.
@@ -66,6 +68,7 @@ var (
 		20: "VOTE_PLAN_STANDS",
 		21: "VOTE_OTHER_PERIODS",
 		22: "VOTE_OTHER_TIES",
+		23: "VOTE_NEW_PLAN_STANDS",
 	}
 	Vote_value = map[string]int32{
 		"VOTE_UNSPECIFIED":        0,
@@ -78,6 +81,7 @@ var (
 		"VOTE_PLAN_STANDS":        20,
 		"VOTE_OTHER_PERIODS":      21,
 		"VOTE_OTHER_TIES":         22,
+		"VOTE_NEW_PLAN_STANDS":    23,
 	}
 )
 
@@ -2931,7 +2935,9 @@ type Agenda struct {
 	// later one is short of time.
 	GivingWay []uint32 `protobuf:"varint,4,rep,packed,name=giving_way,json=givingWay,proto3" json:"giving_way,omitempty"`
 	// As in a Certificate.
-	Service       *Token `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`
+	Service *Token `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`
+	// The time by the clocks that date the versions, or 0 if the leader has yet to confirm it.
+	TimeUnixMs    int64 `protobuf:"varint,6,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2999,6 +3005,13 @@ func (x *Agenda) GetService() *Token {
 		return x.Service
 	}
 	return nil
+}
+
+func (x *Agenda) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
 }
 
 // Order is all that the coordinator wants from the area in one branch of a run. It replaces the earlier
@@ -3350,9 +3363,12 @@ type Report struct {
 	//	*Report_Recollection
 	//	*Report_Decline
 	//	*Report_GridVerdict
-	Body          isReport_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isReport_Body `protobuf_oneof:"body"`
+	// With a standing vote: how many of the periods that the run keeps it covers too, counted back from the last.
+	// The area has confirmed those earlier, on the same files.
+	KeptPeriodsCovered uint32 `protobuf:"varint,31,opt,name=kept_periods_covered,json=keptPeriodsCovered,proto3" json:"kept_periods_covered,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -3458,6 +3474,13 @@ func (x *Report) GetGridVerdict() *GridVerdict {
 		}
 	}
 	return nil
+}
+
+func (x *Report) GetKeptPeriodsCovered() uint32 {
+	if x != nil {
+		return x.KeptPeriodsCovered
+	}
+	return 0
 }
 
 type isReport_Body interface {
@@ -3571,8 +3594,10 @@ type Receipt struct {
 	Upgrade Receipt_Upgrade `protobuf:"varint,10,opt,name=upgrade,proto3,enum=tieline.v1.Receipt_Upgrade" json:"upgrade,omitempty"`
 	// The area has installed at least so many versions.
 	InstalledVersion uint64 `protobuf:"varint,21,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"`
-	// The area revokes the standing votes that it gave with the versions up to this one. It never says why.
-	RevokedThrough uint64 `protobuf:"varint,22,opt,name=revoked_through,json=revokedThrough,proto3" json:"revoked_through,omitempty"`
+	// The area revokes the standing votes that it gave with the versions up to this one, which it has installed, and any
+	// that it gives in these runs. It never says why.
+	RevokedThrough uint64   `protobuf:"varint,22,opt,name=revoked_through,json=revokedThrough,proto3" json:"revoked_through,omitempty"`
+	RevokedRuns    []string `protobuf:"bytes,23,rep,name=revoked_runs,json=revokedRuns,proto3" json:"revoked_runs,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3654,6 +3679,13 @@ func (x *Receipt) GetRevokedThrough() uint64 {
 		return x.RevokedThrough
 	}
 	return 0
+}
+
+func (x *Receipt) GetRevokedRuns() []string {
+	if x != nil {
+		return x.RevokedRuns
+	}
+	return nil
 }
 
 type LocateRequest struct {
@@ -4947,7 +4979,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tkept_ties\x18\x04 \x03(\rR\bkeptTies\x12!\n" +
 	"\fkept_version\x18\x1e \x01(\x04R\vkeptVersion\"<\n" +
 	"\vGridVerdict\x12-\n" +
-	"\adecline\x18\x01 \x01(\v2\x13.tieline.v1.DeclineR\adecline\"\x8e\x02\n" +
+	"\adecline\x18\x01 \x01(\v2\x13.tieline.v1.DeclineR\adecline\"\xb0\x02\n" +
 	"\x06Agenda\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12\x1b\n" +
 	"\topen_runs\x18\x02 \x03(\tR\bopenRuns\x12=\n" +
@@ -4955,7 +4987,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"openOrders\x12\x1d\n" +
 	"\n" +
 	"giving_way\x18\x04 \x03(\rR\tgivingWay\x12+\n" +
-	"\aservice\x18\x05 \x01(\v2\x11.tieline.v1.TokenR\aservice\x1a5\n" +
+	"\aservice\x18\x05 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12 \n" +
+	"\ftime_unix_ms\x18\x06 \x01(\x03R\n" +
+	"timeUnixMs\x1a5\n" +
 	"\tOpenOrder\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06branch\x18\x02 \x01(\rR\x06branch\"\xdc\x02\n" +
@@ -4981,7 +5015,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\ftail_seconds\x18\x06 \x01(\x01R\vtailSeconds\"-\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\xf8\x02\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\xaa\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
@@ -4990,7 +5024,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04vote\x18\x05 \x01(\x0e2\x10.tieline.v1.VoteH\x00R\x04vote\x12>\n" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
 	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adecline\x12<\n" +
-	"\fgrid_verdict\x18\x1e \x01(\v2\x17.tieline.v1.GridVerdictH\x00R\vgridVerdictB\x06\n" +
+	"\fgrid_verdict\x18\x1e \x01(\v2\x17.tieline.v1.GridVerdictH\x00R\vgridVerdict\x120\n" +
+	"\x14kept_periods_covered\x18\x1f \x01(\rR\x12keptPeriodsCoveredB\x06\n" +
 	"\x04body\"\x86\x03\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
@@ -5009,7 +5044,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10CAUSE_NO_CONSENT\x10\x1e\x12\x17\n" +
 	"\x13CAUSE_OPERATORS_CAP\x10n\x12\x12\n" +
 	"\x0eCAUSE_NO_PATCH\x10o\x12\x12\n" +
-	"\rCAUSE_NO_PAST\x10\x82\x01\"\xea\x02\n" +
+	"\rCAUSE_NO_PAST\x10\x82\x01\"\x8d\x03\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
@@ -5018,7 +5053,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aupgrade\x18\n" +
 	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\x12+\n" +
 	"\x11installed_version\x18\x15 \x01(\x04R\x10installedVersion\x12'\n" +
-	"\x0frevoked_through\x18\x16 \x01(\x04R\x0erevokedThrough\"L\n" +
+	"\x0frevoked_through\x18\x16 \x01(\x04R\x0erevokedThrough\x12!\n" +
+	"\frevoked_runs\x18\x17 \x03(\tR\vrevokedRuns\"L\n" +
 	"\aUpgrade\x12\x17\n" +
 	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fUPGRADE_WORKERS\x10\x01\x12\x13\n" +
@@ -5114,7 +5150,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x10standing_through\x18\x18 \x01(\x04R\x0fstandingThrough\"i\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17*\xe5\x01\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17*\xff\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVOTE_PREPARED\x10\x01\x12\x11\n" +
@@ -5125,7 +5161,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12VOTE_FILES_REVISED\x10\x04\x12\x14\n" +
 	"\x10VOTE_PLAN_STANDS\x10\x14\x12\x16\n" +
 	"\x12VOTE_OTHER_PERIODS\x10\x15\x12\x13\n" +
-	"\x0fVOTE_OTHER_TIES\x10\x162\x80\x02\n" +
+	"\x0fVOTE_OTHER_TIES\x10\x16\x12\x18\n" +
+	"\x14VOTE_NEW_PLAN_STANDS\x10\x172\x80\x02\n" +
 	"\rBorderService\x129\n" +
 	"\x06Attend\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x128\n" +
 	"\x05Relay\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x12C\n" +

@@ -1198,7 +1198,11 @@ type StandingVote struct {
 	// Only at a gateway: why the area has revoked it, or has not confirmed the tail.
 	Trouble string `protobuf:"bytes,7,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Only at a gateway: the files have changed since its plan was confirmed, and the area has yet to plan again.
-	Replanning    bool `protobuf:"varint,8,opt,name=replanning,proto3" json:"replanning,omitempty"`
+	Replanning bool `protobuf:"varint,8,opt,name=replanning,proto3" json:"replanning,omitempty"`
+	// The run in which the area gave it.
+	Run string `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
+	// The first period of the latest version that the area has confirmed. It covers no run that opens an earlier one.
+	FromPeriod    uint32 `protobuf:"varint,10,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1287,6 +1291,20 @@ func (x *StandingVote) GetReplanning() bool {
 		return x.Replanning
 	}
 	return false
+}
+
+func (x *StandingVote) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *StandingVote) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
 }
 
 // Progress is where an unfinished run stood at its last checkpoint, so a failover does not set it back.
@@ -4798,7 +4816,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x12\n" +
 	"\x04held\x18\x14 \x03(\tR\x04held\x12!\n" +
 	"\fabsent_areas\x18\x15 \x03(\tR\vabsentAreas\x12<\n" +
-	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"\xa4\x02\n" +
+	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"\xd7\x02\n" +
 	"\fStandingVote\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -4809,7 +4827,11 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\atrouble\x18\a \x01(\tR\atrouble\x12\x1e\n" +
 	"\n" +
 	"replanning\x18\b \x01(\bR\n" +
-	"replanning\"\xd0\a\n" +
+	"replanning\x12\x10\n" +
+	"\x03run\x18\t \x01(\tR\x03run\x12\x1f\n" +
+	"\vfrom_period\x18\n" +
+	" \x01(\rR\n" +
+	"fromPeriod\"\xd0\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +

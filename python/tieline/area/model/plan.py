@@ -1,7 +1,7 @@
 """An area's plan for the whole horizon, and its dispatch document."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import datetime
 from functools import lru_cache
 from typing import Annotated, Any, NamedTuple, Self
@@ -13,6 +13,7 @@ from pydantic_core import to_json
 from tieline.area.model.overhead import overhead
 from tieline.common.arrays import Bools, Floats
 from tieline.study.documents import Source, parse
+from tieline.study.errors import FieldError
 from tieline.study.fields import Count, FiniteSeries, Model, Number, Series, Time, forbid
 from tieline.study.times import time_text
 
@@ -100,6 +101,8 @@ class StoreAccount(Model):
 
 # A plan has these fields of `Initial` only if they are set, and as notes that readers may skip.
 _NOTES = {"aligned_to_day": "x-aligned_to_day", "accounts": "x-accounts"}
+# The kept periods of the series in which an area that was cut off did otherwise than published.
+FOLLOWED = "followed"
 
 
 class Initial(Model):
@@ -132,6 +135,8 @@ class Plan:
     storage: Mapping[str, StorePlan] = field(default_factory=dict)
     # The scale of border prices, by which the next run prices a final level. See level_price.py.
     typical_per_mwh: float | None = None
+    # A plan is read as the area follows it. This is as its version has it, if the two pasts differ.
+    published: "Plan | None" = None
 
     def shortage(self, name: str) -> Floats | float:
         """A shortage that the plan does not list is zero."""
@@ -177,6 +182,10 @@ class Plan:
         """Read an area's dispatch document, or raise InputError."""
 
         def validate(document: dict[str, Any]) -> Plan:
+            if FOLLOWED in document:
+                rest = {key: part for key, part in document.items() if key != FOLLOWED}
+                published = validate(rest)
+                return replace(validate(_overlaid(rest, document[FOLLOWED])), published=published)
             if isinstance(initial := document.get("initial"), dict):
                 noted = {name: initial[note] for name, note in _NOTES.items() if note in initial}
                 document = document | {"initial": initial | noted}
@@ -205,6 +214,14 @@ class Plan:
             )
 
         return parse(validate, Source(f"dispatch/{area}.json", plan_json))
+
+
+def _overlaid(whole: Any, followed: object, *path: str) -> Any:
+    if isinstance(whole, dict) and isinstance(followed, dict):
+        return whole | {k: _overlaid(whole.get(k), part, *path, k) for k, part in followed.items()}
+    if isinstance(whole, list) and isinstance(followed, list):
+        return followed + whole[len(followed) :]
+    raise FieldError("must have the first periods of some of the plan's series", FOLLOWED, *path)
 
 
 class _UnitDispatch(Model):

@@ -180,13 +180,15 @@ def _if_checkable(inputs: AreaInputs, old: Plan) -> Iterator[_Candidate]:
 
 
 def _first_broken(inputs: AreaInputs, old: Plan) -> int:
-    """Of the checks that answer in text, only these two are known to number periods as we do."""
-    verdict, file = verdict_on_old_plan(inputs, old), inputs.content
-    is_ours = isinstance(file, OwnFile) and file.solver in ("pypsa", "model-file")
+    """Of the checks that answer in text, only these two are known to name periods, by the file."""
+    verdict, file, brief = verdict_on_old_plan(inputs, old), inputs.content, inputs.brief
 
     def period(fault: Violation) -> int:
-        named = re.search(r" in period (\d+)", fault.message) if is_ours else None
-        return int(named[1]) if named else fault.period or 0
+        named = re.search(r" in period (\d+)", fault.message)
+        if named and isinstance(file, OwnFile) and file.solver in ("pypsa", "model-file"):
+            in_horizon = int(named[1]) - file.first_period(brief) + brief.from_period
+            return min(in_horizon, brief.periods - 1)
+        return fault.period or 0
 
     return min(map(period, verdict.violations if verdict else ()), default=0)
 

@@ -25,6 +25,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Replans_Replan_State int32
+
+const (
+	// The area has yet to find a plan.
+	Replans_Replan_STATE_UNSPECIFIED Replans_Replan_State = 0
+	Replans_Replan_STATE_PLANNED     Replans_Replan_State = 1
+	Replans_Replan_STATE_FAILED      Replans_Replan_State = 2
+	// There were plans from this time on, which are no longer kept.
+	Replans_Replan_STATE_DROPPED Replans_Replan_State = 3
+)
+
+// Enum value maps for Replans_Replan_State.
+var (
+	Replans_Replan_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_PLANNED",
+		2: "STATE_FAILED",
+		3: "STATE_DROPPED",
+	}
+	Replans_Replan_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_PLANNED":     1,
+		"STATE_FAILED":      2,
+		"STATE_DROPPED":     3,
+	}
+)
+
+func (x Replans_Replan_State) Enum() *Replans_Replan_State {
+	p := new(Replans_Replan_State)
+	*p = x
+	return p
+}
+
+func (x Replans_Replan_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Replans_Replan_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_tieline_records_v1_records_proto_enumTypes[0].Descriptor()
+}
+
+func (Replans_Replan_State) Type() protoreflect.EnumType {
+	return &file_tieline_records_v1_records_proto_enumTypes[0]
+}
+
+func (x Replans_Replan_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Replans_Replan_State.Descriptor instead.
+func (Replans_Replan_State) EnumDescriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16, 0, 0}
+}
+
 // Counter is a version number or an epoch.
 type Counter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -601,8 +655,10 @@ type Checkpoint struct {
 	// The run's trace is stored in pages up to this line.
 	PagedLines uint32 `protobuf:"varint,4,opt,name=paged_lines,json=pagedLines,proto3" json:"paged_lines,omitempty"`
 	// The areas whose flows the negotiation keeps, and those of them that are absent.
-	Held          []string `protobuf:"bytes,10,rep,name=held,proto3" json:"held,omitempty"`
-	Absent        []string `protobuf:"bytes,11,rep,name=absent,proto3" json:"absent,omitempty"`
+	Held   []string `protobuf:"bytes,10,rep,name=held,proto3" json:"held,omitempty"`
+	Absent []string `protobuf:"bytes,11,rep,name=absent,proto3" json:"absent,omitempty"`
+	// The held areas whose plans are not those of the base version.
+	Replanned     []string `protobuf:"bytes,12,rep,name=replanned,proto3" json:"replanned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +731,13 @@ func (x *Checkpoint) GetHeld() []string {
 func (x *Checkpoint) GetAbsent() []string {
 	if x != nil {
 		return x.Absent
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetReplanned() []string {
+	if x != nil {
+		return x.Replanned
 	}
 	return nil
 }
@@ -1059,18 +1122,24 @@ func (x *Prepared) GetPlanGzip() []byte {
 	return nil
 }
 
-// StandingPlan is what an area follows in the versions that commit without it.
+// StandingPlan is what an area's validator has confirmed at the flows of a standing vote, on one set of files.
+// It is stored whole, and never changed.
 type StandingPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Vote  *v1.StandingVote       `protobuf:"bytes,1,opt,name=vote,proto3" json:"vote,omitempty"`
-	// Those of the version with which the vote was given, with their tails. Unset if a restore has lost the plan.
+	// What it covers. After the area has planned again, that may be less than the vote does.
+	Vote *v1.StandingVote `protobuf:"bytes,1,opt,name=vote,proto3" json:"vote,omitempty"`
+	// The horizon and the ties, and their flows with the tails.
 	Brief *v1.Brief  `protobuf:"bytes,2,opt,name=brief,proto3" json:"brief,omitempty"`
 	Flows []*v1.Flow `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
-	// For that horizon, and for that of the next roll if the vote covers it.
+	// For that horizon, with the past that it continues. The second continues the first over the horizon of the next roll.
 	PlanGzip       []byte `protobuf:"bytes,4,opt,name=plan_gzip,json=planGzip,proto3" json:"plan_gzip,omitempty"`
 	RolledPlanGzip []byte `protobuf:"bytes,5,opt,name=rolled_plan_gzip,json=rolledPlanGzip,proto3" json:"rolled_plan_gzip,omitempty"`
 	// A digest of the files that both were confirmed on.
-	Files         []byte `protobuf:"bytes,6,opt,name=files,proto3" json:"files,omitempty"`
+	Files []byte `protobuf:"bytes,6,opt,name=files,proto3" json:"files,omitempty"`
+	// Only in the vote's own: the digest in the key of its proposal, and how far the coordinator's time was then ahead
+	// of the gateway's clock.
+	Proposal      uint64 `protobuf:"fixed64,7,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	ClockOffsetMs int64  `protobuf:"varint,8,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,6 +1216,129 @@ func (x *StandingPlan) GetFiles() []byte {
 	return nil
 }
 
+func (x *StandingPlan) GetProposal() uint64 {
+	if x != nil {
+		return x.Proposal
+	}
+	return 0
+}
+
+func (x *StandingPlan) GetClockOffsetMs() int64 {
+	if x != nil {
+		return x.ClockOffsetMs
+	}
+	return 0
+}
+
+// Replans lists the times at which an area has had to plan again at the flows of one standing vote.
+type Replans struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replans []*Replans_Replan      `protobuf:"bytes,1,rep,name=replans,proto3" json:"replans,omitempty"`
+	// The number of the one whose plan the last missed version has, or 0 for the vote's own.
+	Published     uint64 `protobuf:"varint,2,opt,name=published,proto3" json:"published,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replans) Reset() {
+	*x = Replans{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replans) ProtoMessage() {}
+
+func (x *Replans) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replans.ProtoReflect.Descriptor instead.
+func (*Replans) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Replans) GetReplans() []*Replans_Replan {
+	if x != nil {
+		return x.Replans
+	}
+	return nil
+}
+
+func (x *Replans) GetPublished() uint64 {
+	if x != nil {
+		return x.Published
+	}
+	return 0
+}
+
+// Revocation ends some of an area's standing votes.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the committed versions up to this one.
+	ThroughVersion uint64 `protobuf:"varint,1,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
+	// Those that it gives in these runs, whatever their versions turn out to be.
+	Runs          []string `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Revocation) GetThroughVersion() uint64 {
+	if x != nil {
+		return x.ThroughVersion
+	}
+	return 0
+}
+
+func (x *Revocation) GetRuns() []string {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // Answer is what a group said to a request that changes something.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1164,7 +1356,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1368,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1381,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answer) GetRequest() []byte {
@@ -1233,7 +1425,7 @@ type Carried_Tie struct {
 
 func (x *Carried_Tie) Reset() {
 	*x = Carried_Tie{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1437,7 @@ func (x *Carried_Tie) String() string {
 func (*Carried_Tie) ProtoMessage() {}
 
 func (x *Carried_Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,6 +1479,104 @@ func (x *Carried_Tie) GetMw() float64 {
 		return x.Mw
 	}
 	return 0
+}
+
+type Replans_Replan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts from 1, and names the StandingPlan and its files.
+	Number uint64               `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	State  Replans_Replan_State `protobuf:"varint,2,opt,name=state,proto3,enum=tieline.records.v1.Replans_Replan_State" json:"state,omitempty"`
+	// A digest of those files.
+	Files []byte `protobuf:"bytes,3,opt,name=files,proto3" json:"files,omitempty"`
+	// When they changed, in the coordinator's time.
+	SinceUnixMs int64 `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	// Unless 0, that time is a guess by the leader with this name, which had yet to hear from the coordinator.
+	GuessedBy uint64 `protobuf:"fixed64,5,opt,name=guessed_by,json=guessedBy,proto3" json:"guessed_by,omitempty"`
+	// When the plan first differs from the one that the area followed before, or 0 if the clock never gets there.
+	DepartsUnixMs int64 `protobuf:"varint,6,opt,name=departs_unix_ms,json=departsUnixMs,proto3" json:"departs_unix_ms,omitempty"`
+	// The area was cut off with this plan in force, so later plans continue it.
+	Followed      bool `protobuf:"varint,7,opt,name=followed,proto3" json:"followed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replans_Replan) Reset() {
+	*x = Replans_Replan{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replans_Replan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replans_Replan) ProtoMessage() {}
+
+func (x *Replans_Replan) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replans_Replan.ProtoReflect.Descriptor instead.
+func (*Replans_Replan) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *Replans_Replan) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Replans_Replan) GetState() Replans_Replan_State {
+	if x != nil {
+		return x.State
+	}
+	return Replans_Replan_STATE_UNSPECIFIED
+}
+
+func (x *Replans_Replan) GetFiles() []byte {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Replans_Replan) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *Replans_Replan) GetGuessedBy() uint64 {
+	if x != nil {
+		return x.GuessedBy
+	}
+	return 0
+}
+
+func (x *Replans_Replan) GetDepartsUnixMs() int64 {
+	if x != nil {
+		return x.DepartsUnixMs
+	}
+	return 0
+}
+
+func (x *Replans_Replan) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
 }
 
 var File_tieline_records_v1_records_proto protoreflect.FileDescriptor
@@ -1343,7 +1633,7 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x0fgive_up_through\x18\x01 \x01(\x04R\rgiveUpThrough\x12#\n" +
 	"\rbelieved_area\x18\x02 \x01(\tR\fbelievedArea\x12\x1c\n" +
 	"\trefounded\x18\x03 \x01(\bR\trefounded\x12\x14\n" +
-	"\x05ahead\x18\x04 \x01(\bR\x05ahead\"\xce\x01\n" +
+	"\x05ahead\x18\x04 \x01(\bR\x05ahead\"\xec\x01\n" +
 	"\n" +
 	"Checkpoint\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12 \n" +
@@ -1353,7 +1643,8 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"pagedLines\x12\x12\n" +
 	"\x04held\x18\n" +
 	" \x03(\tR\x04held\x12\x16\n" +
-	"\x06absent\x18\v \x03(\tR\x06absent\"B\n" +
+	"\x06absent\x18\v \x03(\tR\x06absent\x12\x1c\n" +
+	"\treplanned\x18\f \x03(\tR\treplanned\"B\n" +
 	"\tTracePage\x125\n" +
 	"\asamples\x18\x01 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\"\x97\x01\n" +
 	"\x05Login\x12)\n" +
@@ -1380,14 +1671,37 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x06branch\x18\a \x01(\rR\x06branch\"V\n" +
 	"\bPrepared\x12-\n" +
 	"\aholding\x18\x01 \x01(\v2\x13.tieline.v1.HoldingR\aholding\x12\x1b\n" +
-	"\tplan_gzip\x18\x02 \x01(\fR\bplanGzip\"\xea\x01\n" +
+	"\tplan_gzip\x18\x02 \x01(\fR\bplanGzip\"\xae\x02\n" +
 	"\fStandingPlan\x12,\n" +
 	"\x04vote\x18\x01 \x01(\v2\x18.tieline.v1.StandingVoteR\x04vote\x12'\n" +
 	"\x05brief\x18\x02 \x01(\v2\x11.tieline.v1.BriefR\x05brief\x12&\n" +
 	"\x05flows\x18\x03 \x03(\v2\x10.tieline.v1.FlowR\x05flows\x12\x1b\n" +
 	"\tplan_gzip\x18\x04 \x01(\fR\bplanGzip\x12(\n" +
 	"\x10rolled_plan_gzip\x18\x05 \x01(\fR\x0erolledPlanGzip\x12\x14\n" +
-	"\x05files\x18\x06 \x01(\fR\x05files\"t\n" +
+	"\x05files\x18\x06 \x01(\fR\x05files\x12\x1a\n" +
+	"\bproposal\x18\a \x01(\x06R\bproposal\x12&\n" +
+	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\"\xbd\x03\n" +
+	"\aReplans\x12<\n" +
+	"\areplans\x18\x01 \x03(\v2\".tieline.records.v1.Replans.ReplanR\areplans\x12\x1c\n" +
+	"\tpublished\x18\x02 \x01(\x04R\tpublished\x1a\xd5\x02\n" +
+	"\x06Replan\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12>\n" +
+	"\x05state\x18\x02 \x01(\x0e2(.tieline.records.v1.Replans.Replan.StateR\x05state\x12\x14\n" +
+	"\x05files\x18\x03 \x01(\fR\x05files\x12\"\n" +
+	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x12\x1d\n" +
+	"\n" +
+	"guessed_by\x18\x05 \x01(\x06R\tguessedBy\x12&\n" +
+	"\x0fdeparts_unix_ms\x18\x06 \x01(\x03R\rdepartsUnixMs\x12\x1a\n" +
+	"\bfollowed\x18\a \x01(\bR\bfollowed\"V\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rSTATE_PLANNED\x10\x01\x12\x10\n" +
+	"\fSTATE_FAILED\x10\x02\x12\x11\n" +
+	"\rSTATE_DROPPED\x10\x03\"I\n" +
+	"\n" +
+	"Revocation\x12'\n" +
+	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x12\n" +
+	"\x04runs\x18\x02 \x03(\tR\x04runs\"t\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x16\n" +
 	"\x06things\x18\x02 \x03(\tR\x06things\x12\x1c\n" +
@@ -1407,75 +1721,82 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 	return file_tieline_records_v1_records_proto_rawDescData
 }
 
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tieline_records_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tieline_records_v1_records_proto_goTypes = []any{
-	(*Counter)(nil),               // 0: tieline.records.v1.Counter
-	(*Presence)(nil),              // 1: tieline.records.v1.Presence
-	(*Run)(nil),                   // 2: tieline.records.v1.Run
-	(*Timetable)(nil),             // 3: tieline.records.v1.Timetable
-	(*Basis)(nil),                 // 4: tieline.records.v1.Basis
-	(*Carried)(nil),               // 5: tieline.records.v1.Carried
-	(*Proposal)(nil),              // 6: tieline.records.v1.Proposal
-	(*RestoreOrders)(nil),         // 7: tieline.records.v1.RestoreOrders
-	(*Checkpoint)(nil),            // 8: tieline.records.v1.Checkpoint
-	(*TracePage)(nil),             // 9: tieline.records.v1.TracePage
-	(*Login)(nil),                 // 10: tieline.records.v1.Login
-	(*Inputs)(nil),                // 11: tieline.records.v1.Inputs
-	(*WhatIfStarts)(nil),          // 12: tieline.records.v1.WhatIfStarts
-	(*Result)(nil),                // 13: tieline.records.v1.Result
-	(*Prepared)(nil),              // 14: tieline.records.v1.Prepared
-	(*StandingPlan)(nil),          // 15: tieline.records.v1.StandingPlan
-	(*Answer)(nil),                // 16: tieline.records.v1.Answer
-	(*Carried_Tie)(nil),           // 17: tieline.records.v1.Carried.Tie
-	(*v1.Run)(nil),                // 18: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 19: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 20: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 22: tieline.v1.Grid
-	(*v1.Price)(nil),              // 23: tieline.v1.Price
-	(*v1.Flow)(nil),               // 24: tieline.v1.Flow
-	(*v1.ShadowPrice)(nil),        // 25: tieline.v1.ShadowPrice
-	(*v1.StandingVote)(nil),       // 26: tieline.v1.StandingVote
-	(*v1.Progress)(nil),           // 27: tieline.v1.Progress
-	(*v1.Certificate)(nil),        // 28: tieline.v1.Certificate
-	(*v1.Token)(nil),              // 29: tieline.v1.Token
-	(*v1.Progress_Sample)(nil),    // 30: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 31: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 32: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 33: tieline.v1.Holding
+	(Replans_Replan_State)(0),     // 0: tieline.records.v1.Replans.Replan.State
+	(*Counter)(nil),               // 1: tieline.records.v1.Counter
+	(*Presence)(nil),              // 2: tieline.records.v1.Presence
+	(*Run)(nil),                   // 3: tieline.records.v1.Run
+	(*Timetable)(nil),             // 4: tieline.records.v1.Timetable
+	(*Basis)(nil),                 // 5: tieline.records.v1.Basis
+	(*Carried)(nil),               // 6: tieline.records.v1.Carried
+	(*Proposal)(nil),              // 7: tieline.records.v1.Proposal
+	(*RestoreOrders)(nil),         // 8: tieline.records.v1.RestoreOrders
+	(*Checkpoint)(nil),            // 9: tieline.records.v1.Checkpoint
+	(*TracePage)(nil),             // 10: tieline.records.v1.TracePage
+	(*Login)(nil),                 // 11: tieline.records.v1.Login
+	(*Inputs)(nil),                // 12: tieline.records.v1.Inputs
+	(*WhatIfStarts)(nil),          // 13: tieline.records.v1.WhatIfStarts
+	(*Result)(nil),                // 14: tieline.records.v1.Result
+	(*Prepared)(nil),              // 15: tieline.records.v1.Prepared
+	(*StandingPlan)(nil),          // 16: tieline.records.v1.StandingPlan
+	(*Replans)(nil),               // 17: tieline.records.v1.Replans
+	(*Revocation)(nil),            // 18: tieline.records.v1.Revocation
+	(*Answer)(nil),                // 19: tieline.records.v1.Answer
+	(*Carried_Tie)(nil),           // 20: tieline.records.v1.Carried.Tie
+	(*Replans_Replan)(nil),        // 21: tieline.records.v1.Replans.Replan
+	(*v1.Run)(nil),                // 22: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 23: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 24: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 26: tieline.v1.Grid
+	(*v1.Price)(nil),              // 27: tieline.v1.Price
+	(*v1.Flow)(nil),               // 28: tieline.v1.Flow
+	(*v1.ShadowPrice)(nil),        // 29: tieline.v1.ShadowPrice
+	(*v1.StandingVote)(nil),       // 30: tieline.v1.StandingVote
+	(*v1.Progress)(nil),           // 31: tieline.v1.Progress
+	(*v1.Certificate)(nil),        // 32: tieline.v1.Certificate
+	(*v1.Token)(nil),              // 33: tieline.v1.Token
+	(*v1.Progress_Sample)(nil),    // 34: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 35: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 36: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 37: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	18, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	19, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	20, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	21, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	22, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	23, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	24, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
-	5,  // 7: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	25, // 8: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	26, // 9: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
-	17, // 10: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	19, // 11: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	24, // 12: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	4,  // 13: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	27, // 14: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	28, // 15: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
-	29, // 16: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
-	27, // 17: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	30, // 18: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	21, // 19: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	31, // 20: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	32, // 21: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	33, // 22: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	26, // 23: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
-	31, // 24: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
-	24, // 25: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	23, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	24, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	25, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	26, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	27, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	28, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	6,  // 7: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
+	29, // 8: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	30, // 9: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
+	20, // 10: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	23, // 11: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	28, // 12: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	5,  // 13: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	31, // 14: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	32, // 15: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
+	33, // 16: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
+	31, // 17: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	34, // 18: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	25, // 19: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	35, // 20: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	36, // 21: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	37, // 22: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	30, // 23: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
+	35, // 24: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
+	28, // 25: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
+	21, // 26: tieline.records.v1.Replans.replans:type_name -> tieline.records.v1.Replans.Replan
+	0,  // 27: tieline.records.v1.Replans.Replan.state:type_name -> tieline.records.v1.Replans.Replan.State
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -1489,13 +1810,14 @@ func file_tieline_records_v1_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   18,
+			NumEnums:      1,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tieline_records_v1_records_proto_goTypes,
 		DependencyIndexes: file_tieline_records_v1_records_proto_depIdxs,
+		EnumInfos:         file_tieline_records_v1_records_proto_enumTypes,
 		MessageInfos:      file_tieline_records_v1_records_proto_msgTypes,
 	}.Build()
 	File_tieline_records_v1_records_proto = out.File
