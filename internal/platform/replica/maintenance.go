@@ -16,6 +16,7 @@ import (
 	records "tieline/internal/gen/tieline/records/v1"
 	"tieline/internal/host/store"
 	"tieline/internal/platform/config"
+	"tieline/internal/platform/identity"
 	"tieline/internal/platform/replica/disk"
 	"tieline/internal/platform/replica/rejoin"
 )
@@ -38,22 +39,9 @@ func Found(node *config.Node) error {
 // of `then` may read that state once it has been written and checked.
 func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(store.Store) error) (rejoin.Report, error) {
 	group := newPeers(node)
-	var source rejoin.Report
-	survey, failedCalls := group.survey(ctx, reportPath, group.all(), rejoin.Survey.HasLeader)
-	strangers, err := rejoin.Strangers(slices.Collect(maps.Values(survey)), len(node.Group()))
+	source, err := backupSource(ctx, node, group)
 	if err != nil {
 		return source, err
-	}
-	for _, name := range strangers {
-		delete(survey, name)
-	}
-	for _, report := range survey {
-		if source.State != rejoin.Leading && (report.State == rejoin.Leading || report.Last.Compare(source.Last) > 0) {
-			source = report
-		}
-	}
-	if source.Member == "" {
-		return source, errors.Join(errors.New("no member with a readable disk answers"), errors.Join(failedCalls...))
 	}
 	transfer, err := group.post(ctx, source.Member, transferPath)
 	if err != nil {
@@ -72,6 +60,27 @@ func Backup(ctx context.Context, node *config.Node, w io.Writer, then ...func(st
 		return source, fmt.Errorf("copying from %s: %w", source.Member, err)
 	}
 	return source, afterwards
+}
+
+func backupSource(ctx context.Context, node *config.Node, group peers) (rejoin.Report, error) {
+	var source rejoin.Report
+	survey, failedCalls := group.survey(ctx, reportPath, group.all(), rejoin.Survey.HasLeader)
+	strangers, err := rejoin.Strangers(slices.Collect(maps.Values(survey)), len(node.Group()))
+	if err != nil {
+		return source, err
+	}
+	for _, name := range strangers {
+		delete(survey, name)
+	}
+	for _, report := range survey {
+		if source.State != rejoin.Leading && (report.State == rejoin.Leading || report.Last.Compare(source.Last) > 0) {
+			source = report
+		}
+	}
+	if source.Member == "" {
+		return source, errors.Join(errors.New("no member with a readable disk answers"), errors.Join(failedCalls...))
+	}
+	return source, rejoin.CheckRestored(source, slices.Collect(maps.Values(survey)), len(node.Group()))
 }
 
 // Restore writes a backup to the empty data directory of one member of a stopped
@@ -107,12 +116,23 @@ func accept(node *config.Node, image disk.Image, orders *records.RestoreOrders) 
 	case err != nil && !orders.Refounded:
 		return nil, fmt.Errorf("%w. If it is the right backup, add --refounded", err)
 	}
+	if hasForkedTrust(node, image) && !orders.Refounded {
+		return nil, errors.New("its trust file and this replica's each have changes that the other lacks, so it may be a drill's. " +
+			"If it is the right backup, add --refounded, and its trust file will replace the replica's")
+	}
 	noted := notedIdentity(node)
 	if image.Log.Identity(stored) == rejoin.Unnamed && isOfParty(node, noted) { // The backup is older than identities.
 		puts = append(puts, store.Entry{Key: store.IdentityKey, Value: noted})
 	}
 	orders.Refounded = orders.Refounded || hasEmptyNote(node) || image.Bears(noted)
 	return append(puts, store.Record(store.RestoreOrdersKey, orders)), nil
+}
+
+// hasForkedTrust reports whether a backup would undo changes of trust, such as revocations: see config.Node.OfferStored.
+func hasForkedTrust(node *config.Node, image disk.Image) bool {
+	document, _ := image.Latest(trustKey) // The inspection has read every record.
+	stored, err := identity.ParseTrust(document)
+	return err == nil && errors.Is(node.Credentials.Trust().Allows(stored), identity.ErrForked)
 }
 
 // ViewBackup shows a backup's state, from a temporary file in the node's data directory.

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/machine"
 	"tieline/internal/host/store"
@@ -24,10 +25,11 @@ func (l *Leader) admit(r *run, b *branch) {
 		l.stopAllSolving(r)
 	}
 	l.effect(r, &r.writing, func(ctx context.Context) (func(), error) {
-		given, err := readConsent(ctx, l.Area.Store, brief)
-		if err != nil {
+		var copied *records.Inputs
+		if err := store.Read(ctx, l.Area.Store, store.One(publish.InputsKey(brief), &copied)); err != nil {
 			return nil, err
 		}
+		given, files := consentOf(copied), filesDigest(copied)
 		entry, objection, err := acceptance.Admit(ctx, l.Area, brief, given.marketFlows, now)
 		if err == nil && objection == nil && (entry.Calls == 0 || !acceptance.KeepsItsLimits(entry, now)) {
 			before := given
@@ -39,7 +41,7 @@ func (l *Leader) admit(r *run, b *branch) {
 			repeated := entry.Declined == r.answered.GetDeclined()
 			r.answered = entry
 			if objection == nil {
-				r.admitted, r.consent, b.admitted = brief, given, instruction
+				r.admitted, r.consent, r.files, b.admitted = brief, given, files, instruction
 				return
 			}
 			if proto.Equal(brief, r.admitted) { // The operator has withdrawn its limits or its consent.
@@ -76,18 +78,18 @@ func (l *Leader) declineTask(r *run, b *branch, objection *acceptance.Objection)
 }
 
 // VerdictOn answers the coordinator's question. The objection's text stays in the area.
-func VerdictOn(ctx context.Context, s store.Store, area string, question *pb.GridQuestion) (*pb.GridVerdict, error) {
-	grid := &pb.Grid{Periods: question.Periods, PeriodMinutes: question.PeriodMinutes, Areas: []string{area}, Ties: question.Ties}
+func VerdictOn(ctx context.Context, area publish.Area, question *pb.GridQuestion) (*pb.GridVerdict, error) {
+	grid := &pb.Grid{Periods: question.Periods, PeriodMinutes: question.PeriodMinutes, Areas: []string{area.Name}, Ties: question.Ties, KeptVersion: question.KeptVersion}
 	for _, i := range question.KeptTies {
 		if int(i) < len(grid.Ties) {
 			grid.KeptTies = append(grid.KeptTies, grid.Ties[i].Name)
 		}
 	}
-	accepted, err := acceptance.Read(ctx, s)
+	accepted, err := acceptance.Read(ctx, area.Store)
 	if err != nil {
 		return nil, err
 	}
-	objection, err := ObjectionTo(ctx, s, area, grid, accepted)
+	objection, err := ObjectionTo(ctx, area, grid, accepted)
 	if errors.As(err, &machine.InputError{}) {
 		return &pb.GridVerdict{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_MALFORMED}}, nil
 	} else if objection == nil {
@@ -97,13 +99,23 @@ func VerdictOn(ctx context.Context, s store.Store, area string, question *pb.Gri
 }
 
 // ObjectionTo says why the area would decline a run on a grid without a scenario, or returns nil.
-func ObjectionTo(ctx context.Context, s store.Store, area string, grid *pb.Grid, accepted *pb.Acceptance) (*acceptance.Objection, error) {
+func ObjectionTo(ctx context.Context, area publish.Area, grid *pb.Grid, accepted *pb.Acceptance) (*acceptance.Objection, error) {
 	var given consent
 	var err error
-	if hasReactance := func(tie *pb.Tie) bool { return tie.Reactance != nil }; slices.ContainsFunc(publish.TiesOf(area, grid), hasReactance) {
-		if given, err = (consent{marketFlows: true}).stillGiven(ctx, s, ""); err != nil {
+	if hasReactance := func(tie *pb.Tie) bool { return tie.Reactance != nil }; slices.ContainsFunc(publish.TiesOf(area.Name, grid), hasReactance) {
+		if given, err = (consent{marketFlows: true}).stillGiven(ctx, area.Store, ""); err != nil {
 			return nil, err
 		}
 	}
-	return acceptance.CheckGrid(grid, area, accepted, given.marketFlows)
+	objection, err := acceptance.CheckGrid(grid, area.Name, accepted, given.marketFlows)
+	if err != nil || objection != nil || grid.KeptVersion == 0 {
+		return objection, err
+	}
+	if installed, err := area.Installed(ctx); err != nil || installed < grid.KeptVersion { // It has yet to hear of it.
+		return nil, err
+	}
+	if _, _, err = area.Plan(ctx, grid.KeptVersion); errors.Is(err, publish.ErrNotFound) {
+		return &acceptance.Objection{Decline: &pb.Decline{Cause: pb.Decline_CAUSE_NO_PAST}, Text: "it " + publish.HasNoPast}, nil
+	}
+	return nil, err
 }

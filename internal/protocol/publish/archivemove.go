@@ -48,10 +48,11 @@ func (a Archive) Fingerprint(keys []string) (string, error) {
 func (a Archive) MoveOne(ctx context.Context, keep uint64, readBack ReadBack) (bool, error) {
 	var gone extent
 	var latest uint64
-	var restored bool // Until it has been reconciled, the store may be another group's.
-	err := store.Read(ctx, a.Store, append(gone.queries(),
+	var restored bool   // Until it has been reconciled, the store may be another group's.
+	var missed []string // They have yet to get their plans.
+	err := store.Read(ctx, a.Store, append(gone.queries(), store.LastNames(missedPrefix, 1, &missed),
 		store.Count(latestKey, &latest), store.Count(installedKey, &latest), store.Has(store.RestoredKey, &restored))...)
-	if err != nil || restored || gone.versions+keep >= latest {
+	if err != nil || restored || len(missed) > 0 || gone.versions+keep >= latest {
 		return false, err
 	}
 	number := gone.versions + 1
@@ -149,8 +150,8 @@ func (a Archive) existing(version *pb.Version, gone extent) (File, error) {
 	if err == nil {
 		err = proto.Unmarshal(file.Value, &other)
 	}
-	// A void version gives way to the original, on a shelf that has the group's earlier ones. So does an unread one.
-	if err == nil && !sameVersion(&other, version) && !version.Unread && !(version.Void && gone.versions > 0) {
+	// A void version gives way to the original, on a shelf that has the group's earlier ones. An unread one contradicts none.
+	if err == nil && !sameVersion(&other, version) && !version.Unread && !other.Unread && !(version.Void && gone.versions > 0) {
 		err = fmt.Errorf("it already has another version %d", version.Number)
 	}
 	return file, err

@@ -60,7 +60,7 @@ func (l Ledger) Publish(ctx context.Context, run *pb.Run, proposal *records.Prop
 		}
 		return l.keepLatest(ctx, &records.Run{Run: run, Key: proposal.Key}, store.Record(evaluatedPrefix+run.Id, basis))
 	}
-	unrevoked, err := l.countStandingVotes(ctx, proposal)
+	unrevoked, err := l.checkFrozenAreas(ctx, proposal, int(run.Request.FromPeriod))
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,11 @@ func (l Ledger) commit(ctx context.Context, run *pb.Run, next Base, provided ...
 	if len(run.ShadowPrices) > 0 {
 		entries = append(entries, store.Entry{Key: shadowPricedKey})
 	}
-	return l.decide(ctx, &records.Run{Run: run, Key: version.Key}, number-1, entries, provided...)
+	abandoned, err := l.abandoningLatest(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	return l.decide(ctx, &records.Run{Run: run, Key: version.Key}, number-1, append(entries, abandoned...), provided...)
 }
 
 // Refuse decides against a run, and returns the outcome: this call's, or that of whoever decided

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -94,8 +94,7 @@ func (r *recovery) step(ctx context.Context, latest uint64, last func(context.Co
 	if change.Delete = append(change.Delete, store.Key(latestVotesKey)); latest > 0 {
 		change.Put = append(change.Put, store.Counter(allRevokedKey, latest))
 	}
-	_, err = r.Store.Write(ctx, change)
-	return err
+	return writeWithdrawingQuotas(ctx, r.Store, change)
 }
 
 // next appends the version with a number and returns it, or returns none if nobody knows of one. The archive can know
@@ -104,7 +103,7 @@ func (r *recovery) next(ctx context.Context, number uint64, known Base) (Base, e
 	base, err := r.fromArchive(ctx, number, known)
 	if err == nil && base.Version == nil && r.areas.anyHas(number) {
 		if base, err = r.rebuild(ctx, number, known); err == nil {
-			err = r.appendRebuilt(ctx, base)
+			err = r.appendRebuilt(ctx, base, known)
 		}
 	}
 	if err != nil {
@@ -114,7 +113,10 @@ func (r *recovery) next(ctx context.Context, number uint64, known Base) (Base, e
 }
 
 // appendRebuilt also gives the version's run its outcome, or a record if the backup is older than the run.
-func (r *recovery) appendRebuilt(ctx context.Context, base Base) error {
+func (r *recovery) appendRebuilt(ctx context.Context, base, known Base) error {
+	if err := r.checkWitnessed(base, "The backup of a gateway"); err != nil {
+		return err
+	}
 	version := base.Version
 	open, err := r.Resume(ctx, version.Key.GetRun())
 	if err != nil {
@@ -122,6 +124,7 @@ func (r *recovery) appendRebuilt(ctx context.Context, base Base) error {
 	}
 	if len(open) == 0 {
 		change := appending(base)
+		change.Put = append(change.Put, abandoning(known.Version, version)...)
 		if rebuilt := rebuiltRun(base); rebuilt != nil { // The backup's log may end with a refusal that never reached a majority.
 			change.Put = append(change.Put, rebuilt...)
 			change.Delete = []store.Span{store.Key(spentPrefix + version.Key.Run), store.Key(refusedPrefix + version.Key.Run)}
@@ -133,11 +136,8 @@ func (r *recovery) appendRebuilt(ctx context.Context, base Base) error {
 		return err
 	}
 	run := open[0].Run
-	run.Decided, run.Flows, run.GapBound = timestamppb.New(read.Latest), WithoutTails(version.Flows), math.Inf(1)
-	run.Held, run.Absent, run.NoGapBound = version.Key.Held, version.Key.Absent, lostInRestore
-	if version.Origin != nil {
-		run.Decided = fromUnixMS(version.Origin.DecidedUnixMs)
-	}
+	run.Decided = timestamppb.New(read.Latest)
+	asCommitted(run, base)
 	version.Origin = cmp.Or(version.Origin, originOf(run))
 	_, err = r.commit(ctx, run, base)
 	return err
@@ -152,6 +152,9 @@ func appending(bases ...Base) store.Change {
 	for _, base := range bases {
 		number := base.Version.Number
 		change.Put = append(change.Put, store.Record(versionKey(number), base.Version), store.Record(basisKey(number), base.Basis))
+	}
+	if slices.ContainsFunc(bases, func(base Base) bool { return len(base.Basis.GetShadowPrices()) > 0 }) {
+		change.Put = append(change.Put, store.Entry{Key: shadowPricedKey})
 	}
 	return change
 }

@@ -46,20 +46,25 @@ class Report(Account):
     @property
     def output(self) -> DataFrame:
         """MW by generator and store over the horizon, or the series of an operator's own model."""
-        thermal = {name: unit.output_mw for name, unit in self.plan.thermal.items()}
-        stores = {name: store.output_mw for name, store in self.plan.storage.items()}
-        series = {**thermal, **self.plan.renewable_mw, **stores, **self.plan.series}
+        plan = self.plan.published or self.plan
+        thermal = {name: unit.output_mw for name, unit in plan.thermal.items()}
+        stores = {name: store.output_mw for name, store in plan.storage.items()}
+        series = {**thermal, **plan.renewable_mw, **stores, **plan.series}
         return self.schedule.table({name: mw.tolist() for name, mw in series.items()}, "generator")
 
     @property
     def levels(self) -> DataFrame:
         """MWh by store, at the end of each period."""
-        levels = {name: store.level_mwh.tolist() for name, store in self.plan.storage.items()}
+        stores = (self.plan.published or self.plan).storage
+        levels = {name: store.level_mwh.tolist() for name, store in stores.items()}
         return self.schedule.table(levels, "store")
 
     @cached_property
     def missed_final_mwh(self) -> dict[str, float]:
-        """How far each store ends below its final level, if events have put that out of reach."""
+        """How far each store ends below its final level, if events have put that out of reach.
+
+        For PyPSA it is the most by which a store misses a cyclic or set level, in either direction.
+        """
         sources = self._sources
         file = parse_area(
             self.area, sources.brief, sources.area_json, sources.patch_json, stored=True
@@ -68,10 +73,12 @@ class Report(Account):
             name: store.least_final_mwh - float(self.plan.storage[name].level_mwh[-1])
             for name, store in (file.storage if isinstance(file, AreaFile) else {}).items()
         }
+        if self._inputs.own:
+            missed_mwh = {n: miss.mwh for n, miss in self._verdict.missed.items()}
         return {name: mwh for name, mwh in missed_mwh.items() if round(mwh, 1) > 0}
 
     def to_csv(self) -> str:
-        return plan_csv(self.plan, self.schedule)
+        return plan_csv(self.plan.published or self.plan, self.schedule)
 
     @property
     def congestion_income(self) -> DataFrame:

@@ -93,9 +93,10 @@ def load_patch(
 def load_keeping_outages(gateway: Gateway, checked: bytes) -> int:
     """A new forecast must not put a broken unit back in service."""
     held = gateway.area()
-    if b'outages"' in held.json:  # Most files have none, and need not be decoded.
-        new = json.loads(checked)
-        kept = unit_outages.carried_over(json.loads(held.json), new)
+    # Most files have none, and need not be decoded.
+    if b'outages"' in held.json or unit_outages.RECORDED.encode() in checked:
+        unit_outages.warn_of_copied("the file", new := json.loads(checked))
+        kept = unit_outages.carried_over(json.loads(held.json or b"{}"), new)
         checked = checked if kept == new else json.dumps(kept).encode()
     return _load(gateway, checked, held)
 
@@ -106,7 +107,7 @@ def misfit(gateway: Gateway, brief: Brief) -> str:
     try:
         file = _held(gateway)[1]
         _check(_as_consented(undated, file.decode()), file)
-    except (BadRequestError, EngineError, InputError) as error:
+    except (BadRequestError, EngineError) as error:
         return str(error)
     return ""
 

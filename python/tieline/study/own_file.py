@@ -8,7 +8,7 @@ from copy import deepcopy
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
 from pkgutil import resolve_name
-from typing import Any
+from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -35,6 +35,13 @@ SHIPPED = {
     "model-file": "tieline.adapter.model_file.solver:ModelFileSolver",
     SOLVER: "tieline.external.engine:ProgramEngine",
 }
+
+
+@runtime_checkable
+class ChecksPlannable(Protocol):
+    """An own solver that refuses some files for new plans, but still reads their stored ones."""
+
+    def check_plannable(self) -> None: ...
 
 
 @dataclass(frozen=True)
@@ -70,6 +77,18 @@ class OwnFile:
         periods = brief.periods - brief.from_period if self._start else brief.periods
         trial = border_pb2.Brief(periods=periods, period_ms=brief.period_ms, ties=brief.ties)
         return self._read_whole(trial) if self._start and not brief.run else self.open(trial, {})
+
+    def stores_with_stated_levels(self) -> list[str]:
+        """Those whose level the file gives for its own start, in the formats that Tieline knows."""
+        if self.solver == "model-file":
+            return list(self.document.get("stores") or ())
+        cyclic = {"storage_units": "cyclic_state_of_charge", "stores": "e_cyclic"}
+        return [
+            name
+            for kind in (cyclic if self.solver == "pypsa" else ())
+            for name, store in self.document.get(kind, {}).items()
+            if not store.get(cyclic[kind])
+        ]
 
     def has_relaxation(self, engine: Engine) -> bool:
         """A model file has one even if some of its integers are no decisions that can be fixed."""
@@ -124,20 +143,15 @@ class OwnFile:
         The length of each series that it reads is added to `lengths`, and so many of its first
         values are then `skipped`. That shows a later horizon without inventing a past for it.
         """
-        period, start, first = brief.period_ms * MS, start_of(brief), brief.from_period
+        period, start, first = brief.period_ms * MS, start_of(brief), self.first_period(brief)
         document = deepcopy(self.document)  # The next engine must read the same file.
         timeline = None
         if not self._start and since_midnight_ms(brief):
             timeline = Timeline.of(None, brief.periods, brief)
-            first = self._first_since_midnight(timeline)
         if start:
             start += brief.from_period * period
         if start and timeline:
             document["start"] = time_text(start - first * period)
-        if start and self._start:
-            first, rest = divmod(start - self._start, period)
-            if rest or first < 0:
-                raise FieldError(f"leads to no period that begins at {time_text(start)}", "start")
         area = Area(
             file=document,
             ties=[tie.name for tie in brief.ties],
@@ -181,6 +195,24 @@ class OwnFile:
         ends = self.solver in ("model-file", SOLVER) or self.document.get("global_constraints")
         if ends and not self._start and since_midnight_ms(horizon):
             _check_within(Timeline.of(None, horizon.periods, horizon))
+
+    def first_period(self, brief: border_pb2.Brief) -> int:
+        """What the solver calls a run's first open period."""
+        if self._start:
+            return self.first_open_period(brief) if brief.start_unix_ms else brief.from_period
+        if since_midnight_ms(brief):
+            return self._first_since_midnight(Timeline.of(None, brief.periods, brief))
+        return brief.from_period
+
+    def first_open_period(self, horizon: border_pb2.Brief) -> int:
+        """Where a dated horizon's first open period is in a dated file."""
+        period, start = horizon.period_ms * MS, start_of(horizon)
+        assert start and self._start
+        start += horizon.from_period * period
+        first, rest = divmod(start - self._start, period)
+        if rest or first < 0:
+            raise FieldError(f"leads to no period that begins at {time_text(start)}", "start")
+        return first
 
     def _first_since_midnight(self, timeline: Timeline) -> int:
         """Where the first open period is in a file without a start."""
@@ -239,6 +271,12 @@ class _MeasuringArea(Area):
             self.lengths.append(len(values))
             return super().series(values[self.skipped :])
         return super().series(value)
+
+
+def begins_again(area: Area) -> bool:
+    """Whether a file without a start is at its first period, although plans came before that."""
+    is_undated = area.file.get("start") is None or isinstance(area, _DailyArea)
+    return is_undated and area.from_period == 0 and bool(area.past)
 
 
 def _reading_limit_s(engine: type[Engine]) -> float:

@@ -52,6 +52,8 @@ class _VoteEnumTypeWrapper(_enum_type_wrapper._EnumTypeWrapper[_Vote.ValueType],
     """The area can be held. Or else it cannot, because its plan is for another horizon or other tie limits."""
     VOTE_OTHER_PERIODS: _Vote.ValueType  # 21
     VOTE_OTHER_TIES: _Vote.ValueType  # 22
+    VOTE_NEW_PLAN_STANDS: _Vote.ValueType  # 23
+    """It can be held, but has planned again since the base version, whose end prices therefore no longer apply."""
 
 class Vote(_Vote, metaclass=_VoteEnumTypeWrapper):
     """Vote replies to a Prepare, or to a HoldQuestion."""
@@ -77,6 +79,8 @@ VOTE_PLAN_STANDS: Vote.ValueType  # 20
 """The area can be held. Or else it cannot, because its plan is for another horizon or other tie limits."""
 VOTE_OTHER_PERIODS: Vote.ValueType  # 21
 VOTE_OTHER_TIES: Vote.ValueType  # 22
+VOTE_NEW_PLAN_STANDS: Vote.ValueType  # 23
+"""It can be held, but has planned again since the base version, whose end prices therefore no longer apply."""
 Global___Vote: _TypeAlias = Vote  # noqa: Y015
 
 @_typing.final
@@ -1296,8 +1300,11 @@ class GridQuestion(_message.Message):
     PERIOD_MINUTES_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
     KEPT_TIES_FIELD_NUMBER: _builtins.int
+    KEPT_VERSION_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
+    kept_version: _builtins.int
+    """The version of which the run would keep some periods, or 0."""
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own, sorted by name."""
@@ -1313,10 +1320,11 @@ class GridQuestion(_message.Message):
         period_minutes: _builtins.float = ...,
         ties: _abc.Iterable[Global___Tie] | None = ...,
         kept_ties: _abc.Iterable[_builtins.int] | None = ...,
+        kept_version: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["kept_ties", b"kept_ties", "period_minutes", b"period_minutes", "periods", b"periods", "ties", b"ties"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["kept_ties", b"kept_ties", "kept_version", b"kept_version", "period_minutes", b"period_minutes", "periods", b"periods", "ties", b"ties"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1379,7 +1387,10 @@ class Agenda(_message.Message):
     OPEN_ORDERS_FIELD_NUMBER: _builtins.int
     GIVING_WAY_FIELD_NUMBER: _builtins.int
     SERVICE_FIELD_NUMBER: _builtins.int
+    TIME_UNIX_MS_FIELD_NUMBER: _builtins.int
     latest_version: _builtins.int
+    time_unix_ms: _builtins.int
+    """The time by the clocks that date the versions, or 0 if the leader has yet to confirm it."""
     @_builtins.property
     def open_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -1404,10 +1415,11 @@ class Agenda(_message.Message):
         open_orders: _abc.Iterable[Global___Agenda.OpenOrder] | None = ...,
         giving_way: _abc.Iterable[_builtins.int] | None = ...,
         service: Global___Token | None = ...,
+        time_unix_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["giving_way", b"giving_way", "latest_version", b"latest_version", "open_orders", b"open_orders", "open_runs", b"open_runs", "service", b"service"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["giving_way", b"giving_way", "latest_version", b"latest_version", "open_orders", b"open_orders", "open_runs", b"open_runs", "service", b"service", "time_unix_ms", b"time_unix_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1579,10 +1591,15 @@ class Report(_message.Message):
     RECOLLECTION_FIELD_NUMBER: _builtins.int
     DECLINE_FIELD_NUMBER: _builtins.int
     GRID_VERDICT_FIELD_NUMBER: _builtins.int
+    KEPT_PERIODS_COVERED_FIELD_NUMBER: _builtins.int
     epoch: _builtins.int
     """The epoch of the Instruction that this replies to, and its sequence."""
     sequence: _builtins.int
     vote: Global___Vote.ValueType
+    kept_periods_covered: _builtins.int
+    """With a standing vote: how many of the periods that the run keeps it covers too, counted back from the last.
+    The area has confirmed those earlier, on the same files.
+    """
     @_builtins.property
     def receipt(self) -> Global___Receipt: ...
     @_builtins.property
@@ -1604,10 +1621,11 @@ class Report(_message.Message):
         recollection: Global___Recollection | None = ...,
         decline: Global___Decline | None = ...,
         grid_verdict: Global___GridVerdict | None = ...,
+        kept_periods_covered: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "vote", b"vote"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "body", b"body", "decline", b"decline", "epoch", b"epoch", "grid_verdict", b"grid_verdict", "kept_periods_covered", b"kept_periods_covered", "receipt", b"receipt", "recollection", b"recollection", "sequence", b"sequence", "vote", b"vote"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_body: _TypeAlias = _typing.Literal["receipt", "answer", "vote", "recollection", "decline", "grid_verdict"]  # noqa: Y015
     _WhichOneofArgType_body: _TypeAlias = _typing.Literal["body", b"body"]  # noqa: Y015
@@ -1642,7 +1660,7 @@ class Decline(_message.Message):
         CAUSE_WHAT_IF_CAP: Decline._Cause.ValueType  # 6
         """The area answers no what-ifs, or has answered as many as its cap allows."""
         CAUSE_FILES_UNCONFIRMED: Decline._Cause.ValueType  # 7
-        """The run would publish, but the area was restored from a backup and its files await confirmation."""
+        """The area was restored from a backup, and its files await confirmation."""
         CAUSE_STORE_FULL: Decline._Cause.ValueType  # 10
         """The area's store has reached its quota."""
         CAUSE_NO_CONSENT: Decline._Cause.ValueType  # 30
@@ -1651,6 +1669,8 @@ class Decline(_message.Message):
         """As CAUSE_WHAT_IF_CAP, for the cap on other operators' what-ifs."""
         CAUSE_NO_PATCH: Decline._Cause.ValueType  # 111
         """The Brief needs a patch that the area does not have."""
+        CAUSE_NO_PAST: Decline._Cause.ValueType  # 130
+        """Only in a GridVerdict: the area lacks its plan of `kept_version`, as after a restore."""
 
     class Cause(_Cause, metaclass=_CauseEnumTypeWrapper): ...
     CAUSE_UNSPECIFIED: Decline.Cause.ValueType  # 0
@@ -1666,7 +1686,7 @@ class Decline(_message.Message):
     CAUSE_WHAT_IF_CAP: Decline.Cause.ValueType  # 6
     """The area answers no what-ifs, or has answered as many as its cap allows."""
     CAUSE_FILES_UNCONFIRMED: Decline.Cause.ValueType  # 7
-    """The run would publish, but the area was restored from a backup and its files await confirmation."""
+    """The area was restored from a backup, and its files await confirmation."""
     CAUSE_STORE_FULL: Decline.Cause.ValueType  # 10
     """The area's store has reached its quota."""
     CAUSE_NO_CONSENT: Decline.Cause.ValueType  # 30
@@ -1675,6 +1695,8 @@ class Decline(_message.Message):
     """As CAUSE_WHAT_IF_CAP, for the cap on other operators' what-ifs."""
     CAUSE_NO_PATCH: Decline.Cause.ValueType  # 111
     """The Brief needs a patch that the area does not have."""
+    CAUSE_NO_PAST: Decline.Cause.ValueType  # 130
+    """Only in a GridVerdict: the area lacks its plan of `kept_version`, as after a restore."""
 
     CAUSE_FIELD_NUMBER: _builtins.int
     TIE_FIELD_NUMBER: _builtins.int
@@ -1725,6 +1747,7 @@ class Receipt(_message.Message):
     UPGRADE_FIELD_NUMBER: _builtins.int
     INSTALLED_VERSION_FIELD_NUMBER: _builtins.int
     REVOKED_THROUGH_FIELD_NUMBER: _builtins.int
+    REVOKED_RUNS_FIELD_NUMBER: _builtins.int
     ahead: _builtins.bool
     """The area has seen a later epoch than the agenda's, or has a version that the ledger lacks. It
     learnt both from a coordinator, so this says nothing of its own.
@@ -1740,9 +1763,13 @@ class Receipt(_message.Message):
     installed_version: _builtins.int
     """The area has installed at least so many versions."""
     revoked_through: _builtins.int
-    """The area revokes the standing votes that it gave with the versions up to this one. It never says why."""
+    """The area revokes the standing votes that it gave with the versions up to this one, which it has installed, and any
+    that it gives in these runs. It never says why.
+    """
     @_builtins.property
     def orders_in_hand(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
+    @_builtins.property
+    def revoked_runs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     def __init__(
         self,
         *,
@@ -1753,10 +1780,11 @@ class Receipt(_message.Message):
         upgrade: Global___Receipt.Upgrade.ValueType = ...,
         installed_version: _builtins.int = ...,
         revoked_through: _builtins.int = ...,
+        revoked_runs: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "revoked_through", b"revoked_through", "upgrade", b"upgrade"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["ahead", b"ahead", "files_unconfirmed", b"files_unconfirmed", "installed_version", b"installed_version", "no_worker", b"no_worker", "orders_in_hand", b"orders_in_hand", "revoked_runs", b"revoked_runs", "revoked_through", b"revoked_through", "upgrade", b"upgrade"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2126,6 +2154,7 @@ class Origin(_message.Message):
     DECIDED_UNIX_MS_FIELD_NUMBER: _builtins.int
     SLOT_UNIX_MS_FIELD_NUMBER: _builtins.int
     DAY_AHEAD_SLOT_FIELD_NUMBER: _builtins.int
+    ALLOW_HOLD_FIELD_NUMBER: _builtins.int
     key_digest_high: _builtins.int
     """The first 128 bits of the SHA-256 of the run's idempotency key, or 0 if it had none."""
     key_digest_low: _builtins.int
@@ -2136,6 +2165,8 @@ class Origin(_message.Message):
     slot_unix_ms: _builtins.int
     """When its slot opened, or 0 if the timetable did not start it."""
     day_ahead_slot: _builtins.bool
+    allow_hold: _builtins.bool
+    """As in the request. It depends on no area."""
     def __init__(
         self,
         *,
@@ -2147,10 +2178,11 @@ class Origin(_message.Message):
         decided_unix_ms: _builtins.int = ...,
         slot_unix_ms: _builtins.int = ...,
         day_ahead_slot: _builtins.bool = ...,
+        allow_hold: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["day_ahead_slot", b"day_ahead_slot", "deadline_unix_ms", b"deadline_unix_ms", "decided_unix_ms", b"decided_unix_ms", "from_period", b"from_period", "key_digest_high", b"key_digest_high", "key_digest_low", b"key_digest_low", "slot_unix_ms", b"slot_unix_ms", "submitted_unix_ms", b"submitted_unix_ms"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["allow_hold", b"allow_hold", "day_ahead_slot", b"day_ahead_slot", "deadline_unix_ms", b"deadline_unix_ms", "decided_unix_ms", b"decided_unix_ms", "from_period", b"from_period", "key_digest_high", b"key_digest_high", "key_digest_low", b"key_digest_low", "slot_unix_ms", b"slot_unix_ms", "submitted_unix_ms", b"submitted_unix_ms"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2191,6 +2223,8 @@ class Recollection(_message.Message):
     PREPARED_FIELD_NUMBER: _builtins.int
     RESTORED_FIELD_NUMBER: _builtins.int
     LEAVING_FIELD_NUMBER: _builtins.int
+    KNOWS_VOTES_FIELD_NUMBER: _builtins.int
+    ARCHIVE_UNREADABLE_FIELD_NUMBER: _builtins.int
     EARLIER_FIELD_NUMBER: _builtins.int
     SERVICE_FIELD_NUMBER: _builtins.int
     LAST_FIELD_NUMBER: _builtins.int
@@ -2201,6 +2235,10 @@ class Recollection(_message.Message):
     """The area has been restored from a backup too, and may have forgotten some."""
     leaving: _builtins.bool
     """Versions may have committed without the area. It has agreed to leave, or its store is too new to know."""
+    knows_votes: _builtins.bool
+    """It has agreed to leave, but its store still knows every vote that it has given since its last version."""
+    archive_unreadable: _builtins.bool
+    """It cannot read its archive, so those of `installed` that are unread may still be there."""
     standing_through: _builtins.int
     """As in its last version."""
     @_builtins.property
@@ -2234,6 +2272,8 @@ class Recollection(_message.Message):
         prepared: _abc.Iterable[Global___Holding] | None = ...,
         restored: _builtins.bool = ...,
         leaving: _builtins.bool = ...,
+        knows_votes: _builtins.bool = ...,
+        archive_unreadable: _builtins.bool = ...,
         earlier: _abc.Iterable[Global___Version] | None = ...,
         service: Global___Token | None = ...,
         last: Global___Version | None = ...,
@@ -2241,7 +2281,7 @@ class Recollection(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["last", b"last", "service", b"service"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "last", b"last", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored", "service", b"service", "standing_through", b"standing_through"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["archive_unreadable", b"archive_unreadable", "earlier", b"earlier", "highest_epoch", b"highest_epoch", "installed", b"installed", "installed_version", b"installed_version", "knows_votes", b"knows_votes", "last", b"last", "leaving", b"leaving", "prepared", b"prepared", "restored", b"restored", "service", b"service", "standing_through", b"standing_through"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

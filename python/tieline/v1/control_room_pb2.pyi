@@ -187,24 +187,53 @@ class ListVersionsResponse(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     RUNS_FIELD_NUMBER: _builtins.int
+    ABANDONED_FIELD_NUMBER: _builtins.int
     @_builtins.property
     def runs(self) -> _containers.RepeatedCompositeFieldContainer[_coordinator_pb2.Run]:
         """The run that committed each version, without its flows and history. If a restore has lost a
         run's record, only `version` is set.
         """
 
+    @_builtins.property
+    def abandoned(self) -> _containers.RepeatedCompositeFieldContainer[Global___AbandonedHorizon]:
+        """Every version from which the next went back to an earlier one, oldest first, whatever the request's range."""
+
     def __init__(
         self,
         *,
         runs: _abc.Iterable[_coordinator_pb2.Run] | None = ...,
+        abandoned: _abc.Iterable[Global___AbandonedHorizon] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["runs", b"runs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["abandoned", b"abandoned", "runs", b"runs"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___ListVersionsResponse: _TypeAlias = ListVersionsResponse  # noqa: Y015
+
+@_typing.final
+class AbandonedHorizon(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    VERSION_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
+    version: _builtins.int
+    @_builtins.property
+    def start(self) -> _timestamp_pb2.Timestamp: ...
+    def __init__(
+        self,
+        *,
+        version: _builtins.int = ...,
+        start: _timestamp_pb2.Timestamp | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["start", b"start"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["start", b"start", "version", b"version"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___AbandonedHorizon: _TypeAlias = AbandonedHorizon  # noqa: Y015
 
 @_typing.final
 class GetDetailRequest(_message.Message):
@@ -239,6 +268,9 @@ class GetDetailResponse(_message.Message):
     FLOWS_FIELD_NUMBER: _builtins.int
     PRICES_FIELD_NUMBER: _builtins.int
     PHYSICAL_FLOWS_FIELD_NUMBER: _builtins.int
+    LIMITS_LOST_FIELD_NUMBER: _builtins.int
+    limits_lost: _builtins.bool
+    """A restore has rebuilt the version from the areas, so any shared limits and their shadow prices are lost."""
     @_builtins.property
     def run(self) -> _coordinator_pb2.Run:
         """With its history, and without its flows."""
@@ -269,10 +301,11 @@ class GetDetailResponse(_message.Message):
         flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
         prices: _abc.Iterable[Global___Price] | None = ...,
         physical_flows: _abc.Iterable[_border_pb2.Flow] | None = ...,
+        limits_lost: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["grid", b"grid", "run", b"run"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "grid", b"grid", "physical_flows", b"physical_flows", "prices", b"prices", "run", b"run"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["flows", b"flows", "grid", b"grid", "limits_lost", b"limits_lost", "physical_flows", b"physical_flows", "prices", b"prices", "run", b"run"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

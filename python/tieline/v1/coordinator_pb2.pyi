@@ -46,9 +46,12 @@ class Grid(_message.Message):
     DAY_FIELD_NUMBER: _builtins.int
     ROLLED_FIELD_NUMBER: _builtins.int
     KEPT_TIES_FIELD_NUMBER: _builtins.int
+    KEPT_VERSION_FIELD_NUMBER: _builtins.int
     LIMITS_FIELD_NUMBER: _builtins.int
     periods: _builtins.int
     period_minutes: _builtins.float
+    kept_version: _builtins.int
+    """Only in `next_grid`: the version of which the run would keep some periods, or 0."""
     @_builtins.property
     def areas(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -128,11 +131,12 @@ class Grid(_message.Message):
         day: _duration_pb2.Duration | None = ...,
         rolled: Global___Grid | None = ...,
         kept_ties: _abc.Iterable[_builtins.str] | None = ...,
+        kept_version: _builtins.int = ...,
         limits: _abc.Iterable[Global___Limit] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["day", b"day", "forgotten_outages", b"forgotten_outages", "rolled", b"rolled", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "kept_ties", b"kept_ties", "leaving_areas", b"leaving_areas", "limits", b"limits", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "rolled", b"rolled", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["areas", b"areas", "day", b"day", "forgotten_outages", b"forgotten_outages", "former_areas", b"former_areas", "kept_ties", b"kept_ties", "kept_version", b"kept_version", "leaving_areas", b"leaving_areas", "limits", b"limits", "listed_series", b"listed_series", "marked_outages", b"marked_outages", "outages", b"outages", "period_minutes", b"period_minutes", "periods", b"periods", "rolled", b"rolled", "start", b"start", "stated_reverse_limits", b"stated_reverse_limits", "ties", b"ties", "ties_before", b"ties_before"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -503,6 +507,8 @@ class StandingVote(_message.Message):
     REVOKED_FIELD_NUMBER: _builtins.int
     TROUBLE_FIELD_NUMBER: _builtins.int
     REPLANNING_FIELD_NUMBER: _builtins.int
+    RUN_FIELD_NUMBER: _builtins.int
+    FROM_PERIOD_FIELD_NUMBER: _builtins.int
     area: _builtins.str
     version: _builtins.int
     """The version with which the area gave it, and the last that it can count for."""
@@ -513,6 +519,10 @@ class StandingVote(_message.Message):
     """Only at a gateway: why the area has revoked it, or has not confirmed the tail."""
     replanning: _builtins.bool
     """Only at a gateway: the files have changed since its plan was confirmed, and the area has yet to plan again."""
+    run: _builtins.str
+    """The run in which the area gave it."""
+    from_period: _builtins.int
+    """The first period of the latest version that the area has confirmed. It covers no run that opens an earlier one."""
     @_builtins.property
     def rolled_start(self) -> _timestamp_pb2.Timestamp:
         """If the area has confirmed the tail: when the horizon of the next roll begins. No other roll is covered."""
@@ -532,10 +542,12 @@ class StandingVote(_message.Message):
         revoked: _builtins.bool = ...,
         trouble: _builtins.str = ...,
         replanning: _builtins.bool = ...,
+        run: _builtins.str = ...,
+        from_period: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["rolled_start", b"rolled_start", "until", b"until"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "trouble", b"trouble", "until", b"until", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["area", b"area", "from_period", b"from_period", "last_version", b"last_version", "replanning", b"replanning", "revoked", b"revoked", "rolled_start", b"rolled_start", "run", b"run", "trouble", b"trouble", "until", b"until", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1752,16 +1764,20 @@ class ListRunsRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     LIMIT_FIELD_NUMBER: _builtins.int
+    BEFORE_FIELD_NUMBER: _builtins.int
     limit: _builtins.int
-    """The newest this many, or 100."""
+    """The newest this many: 100 unless given, and at most 1,000."""
+    before: _builtins.str
+    """For more, the identifier of the last run that you have."""
     def __init__(
         self,
         *,
         limit: _builtins.int = ...,
+        before: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["limit", b"limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["before", b"before", "limit", b"limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -51,6 +51,8 @@ const (
 	Vote_VOTE_PLAN_STANDS   Vote = 20
 	Vote_VOTE_OTHER_PERIODS Vote = 21
 	Vote_VOTE_OTHER_TIES    Vote = 22
+	// It can be held, but has planned again since the base version, whose end prices therefore no longer apply.
+	Vote_VOTE_NEW_PLAN_STANDS Vote = 23
 )
 
 // Enum value maps for Vote.
@@ -66,6 +68,7 @@ var (
 		20: "VOTE_PLAN_STANDS",
 		21: "VOTE_OTHER_PERIODS",
 		22: "VOTE_OTHER_TIES",
+		23: "VOTE_NEW_PLAN_STANDS",
 	}
 	Vote_value = map[string]int32{
 		"VOTE_UNSPECIFIED":        0,
@@ -78,6 +81,7 @@ var (
 		"VOTE_PLAN_STANDS":        20,
 		"VOTE_OTHER_PERIODS":      21,
 		"VOTE_OTHER_TIES":         22,
+		"VOTE_NEW_PLAN_STANDS":    23,
 	}
 )
 
@@ -356,7 +360,7 @@ const (
 	Decline_CAUSE_WIDER_LIMIT Decline_Cause = 5
 	// The area answers no what-ifs, or has answered as many as its cap allows.
 	Decline_CAUSE_WHAT_IF_CAP Decline_Cause = 6
-	// The run would publish, but the area was restored from a backup and its files await confirmation.
+	// The area was restored from a backup, and its files await confirmation.
 	Decline_CAUSE_FILES_UNCONFIRMED Decline_Cause = 7
 	// The area's store has reached its quota.
 	Decline_CAUSE_STORE_FULL Decline_Cause = 10
@@ -366,6 +370,8 @@ const (
 	Decline_CAUSE_OPERATORS_CAP Decline_Cause = 110
 	// The Brief needs a patch that the area does not have.
 	Decline_CAUSE_NO_PATCH Decline_Cause = 111
+	// Only in a GridVerdict: the area lacks its plan of `kept_version`, as after a restore.
+	Decline_CAUSE_NO_PAST Decline_Cause = 130
 )
 
 // Enum value maps for Decline_Cause.
@@ -383,6 +389,7 @@ var (
 		30:  "CAUSE_NO_CONSENT",
 		110: "CAUSE_OPERATORS_CAP",
 		111: "CAUSE_NO_PATCH",
+		130: "CAUSE_NO_PAST",
 	}
 	Decline_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -397,6 +404,7 @@ var (
 		"CAUSE_NO_CONSENT":        30,
 		"CAUSE_OPERATORS_CAP":     110,
 		"CAUSE_NO_PATCH":          111,
+		"CAUSE_NO_PAST":           130,
 	}
 )
 
@@ -2798,7 +2806,9 @@ type GridQuestion struct {
 	// The area's own, sorted by name.
 	Ties []*Tie `protobuf:"bytes,3,rep,name=ties,proto3" json:"ties,omitempty"`
 	// The positions of those that the run lists only for the periods that it keeps.
-	KeptTies      []uint32 `protobuf:"varint,4,rep,packed,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
+	KeptTies []uint32 `protobuf:"varint,4,rep,packed,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
+	// The version of which the run would keep some periods, or 0.
+	KeptVersion   uint64 `protobuf:"varint,30,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2861,6 +2871,13 @@ func (x *GridQuestion) GetKeptTies() []uint32 {
 	return nil
 }
 
+func (x *GridQuestion) GetKeptVersion() uint64 {
+	if x != nil {
+		return x.KeptVersion
+	}
+	return 0
+}
+
 // GridVerdict says no more than the reply to that run's first Order would.
 type GridVerdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2918,7 +2935,9 @@ type Agenda struct {
 	// later one is short of time.
 	GivingWay []uint32 `protobuf:"varint,4,rep,packed,name=giving_way,json=givingWay,proto3" json:"giving_way,omitempty"`
 	// As in a Certificate.
-	Service       *Token `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`
+	Service *Token `protobuf:"bytes,5,opt,name=service,proto3" json:"service,omitempty"`
+	// The time by the clocks that date the versions, or 0 if the leader has yet to confirm it.
+	TimeUnixMs    int64 `protobuf:"varint,6,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2986,6 +3005,13 @@ func (x *Agenda) GetService() *Token {
 		return x.Service
 	}
 	return nil
+}
+
+func (x *Agenda) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
 }
 
 // Order is all that the coordinator wants from the area in one branch of a run. It replaces the earlier
@@ -3337,9 +3363,12 @@ type Report struct {
 	//	*Report_Recollection
 	//	*Report_Decline
 	//	*Report_GridVerdict
-	Body          isReport_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body isReport_Body `protobuf_oneof:"body"`
+	// With a standing vote: how many of the periods that the run keeps it covers too, counted back from the last.
+	// The area has confirmed those earlier, on the same files.
+	KeptPeriodsCovered uint32 `protobuf:"varint,31,opt,name=kept_periods_covered,json=keptPeriodsCovered,proto3" json:"kept_periods_covered,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -3445,6 +3474,13 @@ func (x *Report) GetGridVerdict() *GridVerdict {
 		}
 	}
 	return nil
+}
+
+func (x *Report) GetKeptPeriodsCovered() uint32 {
+	if x != nil {
+		return x.KeptPeriodsCovered
+	}
+	return 0
 }
 
 type isReport_Body interface {
@@ -3558,8 +3594,10 @@ type Receipt struct {
 	Upgrade Receipt_Upgrade `protobuf:"varint,10,opt,name=upgrade,proto3,enum=tieline.v1.Receipt_Upgrade" json:"upgrade,omitempty"`
 	// The area has installed at least so many versions.
 	InstalledVersion uint64 `protobuf:"varint,21,opt,name=installed_version,json=installedVersion,proto3" json:"installed_version,omitempty"`
-	// The area revokes the standing votes that it gave with the versions up to this one. It never says why.
-	RevokedThrough uint64 `protobuf:"varint,22,opt,name=revoked_through,json=revokedThrough,proto3" json:"revoked_through,omitempty"`
+	// The area revokes the standing votes that it gave with the versions up to this one, which it has installed, and any
+	// that it gives in these runs. It never says why.
+	RevokedThrough uint64   `protobuf:"varint,22,opt,name=revoked_through,json=revokedThrough,proto3" json:"revoked_through,omitempty"`
+	RevokedRuns    []string `protobuf:"bytes,23,rep,name=revoked_runs,json=revokedRuns,proto3" json:"revoked_runs,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3641,6 +3679,13 @@ func (x *Receipt) GetRevokedThrough() uint64 {
 		return x.RevokedThrough
 	}
 	return 0
+}
+
+func (x *Receipt) GetRevokedRuns() []string {
+	if x != nil {
+		return x.RevokedRuns
+	}
+	return nil
 }
 
 type LocateRequest struct {
@@ -4255,8 +4300,10 @@ type Origin struct {
 	DeadlineUnixMs  int64  `protobuf:"varint,5,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
 	DecidedUnixMs   int64  `protobuf:"varint,6,opt,name=decided_unix_ms,json=decidedUnixMs,proto3" json:"decided_unix_ms,omitempty"`
 	// When its slot opened, or 0 if the timetable did not start it.
-	SlotUnixMs    int64 `protobuf:"varint,7,opt,name=slot_unix_ms,json=slotUnixMs,proto3" json:"slot_unix_ms,omitempty"`
-	DayAheadSlot  bool  `protobuf:"varint,8,opt,name=day_ahead_slot,json=dayAheadSlot,proto3" json:"day_ahead_slot,omitempty"`
+	SlotUnixMs   int64 `protobuf:"varint,7,opt,name=slot_unix_ms,json=slotUnixMs,proto3" json:"slot_unix_ms,omitempty"`
+	DayAheadSlot bool  `protobuf:"varint,8,opt,name=day_ahead_slot,json=dayAheadSlot,proto3" json:"day_ahead_slot,omitempty"`
+	// As in the request. It depends on no area.
+	AllowHold     bool `protobuf:"varint,9,opt,name=allow_hold,json=allowHold,proto3" json:"allow_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4347,6 +4394,13 @@ func (x *Origin) GetDayAheadSlot() bool {
 	return false
 }
 
+func (x *Origin) GetAllowHold() bool {
+	if x != nil {
+		return x.AllowHold
+	}
+	return false
+}
+
 // Recall asks, for a coordinator restored from a backup, what the area has after a version.
 // It can do no harm, so it is answered in any epoch.
 type Recall struct {
@@ -4406,6 +4460,10 @@ type Recollection struct {
 	Restored bool `protobuf:"varint,5,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Versions may have committed without the area. It has agreed to leave, or its store is too new to know.
 	Leaving bool `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// It has agreed to leave, but its store still knows every vote that it has given since its last version.
+	KnowsVotes bool `protobuf:"varint,30,opt,name=knows_votes,json=knowsVotes,proto3" json:"knows_votes,omitempty"`
+	// It cannot read its archive, so those of `installed` that are unread may still be there.
+	ArchiveUnreadable bool `protobuf:"varint,31,opt,name=archive_unreadable,json=archiveUnreadable,proto3" json:"archive_unreadable,omitempty"`
 	// The last two versions that it has up to the one asked for, without their flows. They show whether
 	// the backup has the same history.
 	Earlier []*Version `protobuf:"bytes,21,rep,name=earlier,proto3" json:"earlier,omitempty"`
@@ -4487,6 +4545,20 @@ func (x *Recollection) GetRestored() bool {
 func (x *Recollection) GetLeaving() bool {
 	if x != nil {
 		return x.Leaving
+	}
+	return false
+}
+
+func (x *Recollection) GetKnowsVotes() bool {
+	if x != nil {
+		return x.KnowsVotes
+	}
+	return false
+}
+
+func (x *Recollection) GetArchiveUnreadable() bool {
+	if x != nil {
+		return x.ArchiveUnreadable
 	}
 	return false
 }
@@ -4899,14 +4971,15 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\tdecisions\x18\x05 \x01(\v2\x15.tieline.v1.DecisionsH\x00R\tdecisions\x12,\n" +
 	"\x06recall\x18\x06 \x01(\v2\x12.tieline.v1.RecallH\x00R\x06recall\x12?\n" +
 	"\rgrid_question\x18\x1e \x01(\v2\x18.tieline.v1.GridQuestionH\x00R\fgridQuestionB\x06\n" +
-	"\x04body\"\x91\x01\n" +
+	"\x04body\"\xb4\x01\n" +
 	"\fGridQuestion\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12#\n" +
 	"\x04ties\x18\x03 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\x1b\n" +
-	"\tkept_ties\x18\x04 \x03(\rR\bkeptTies\"<\n" +
+	"\tkept_ties\x18\x04 \x03(\rR\bkeptTies\x12!\n" +
+	"\fkept_version\x18\x1e \x01(\x04R\vkeptVersion\"<\n" +
 	"\vGridVerdict\x12-\n" +
-	"\adecline\x18\x01 \x01(\v2\x13.tieline.v1.DeclineR\adecline\"\x8e\x02\n" +
+	"\adecline\x18\x01 \x01(\v2\x13.tieline.v1.DeclineR\adecline\"\xb0\x02\n" +
 	"\x06Agenda\x12%\n" +
 	"\x0elatest_version\x18\x01 \x01(\x04R\rlatestVersion\x12\x1b\n" +
 	"\topen_runs\x18\x02 \x03(\tR\bopenRuns\x12=\n" +
@@ -4914,7 +4987,9 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"openOrders\x12\x1d\n" +
 	"\n" +
 	"giving_way\x18\x04 \x03(\rR\tgivingWay\x12+\n" +
-	"\aservice\x18\x05 \x01(\v2\x11.tieline.v1.TokenR\aservice\x1a5\n" +
+	"\aservice\x18\x05 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12 \n" +
+	"\ftime_unix_ms\x18\x06 \x01(\x03R\n" +
+	"timeUnixMs\x1a5\n" +
 	"\tOpenOrder\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06branch\x18\x02 \x01(\rR\x06branch\"\xdc\x02\n" +
@@ -4940,7 +5015,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\ftail_seconds\x18\x06 \x01(\x01R\vtailSeconds\"-\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04high\x18\x01 \x01(\x06R\x04high\x12\x10\n" +
-	"\x03low\x18\x02 \x01(\x06R\x03low\"\xf8\x02\n" +
+	"\x03low\x18\x02 \x01(\x06R\x03low\"\xaa\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
@@ -4949,11 +5024,12 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x04vote\x18\x05 \x01(\x0e2\x10.tieline.v1.VoteH\x00R\x04vote\x12>\n" +
 	"\frecollection\x18\x06 \x01(\v2\x18.tieline.v1.RecollectionH\x00R\frecollection\x12/\n" +
 	"\adecline\x18\f \x01(\v2\x13.tieline.v1.DeclineH\x00R\adecline\x12<\n" +
-	"\fgrid_verdict\x18\x1e \x01(\v2\x17.tieline.v1.GridVerdictH\x00R\vgridVerdictB\x06\n" +
-	"\x04body\"\xf2\x02\n" +
+	"\fgrid_verdict\x18\x1e \x01(\v2\x17.tieline.v1.GridVerdictH\x00R\vgridVerdict\x120\n" +
+	"\x14kept_periods_covered\x18\x1f \x01(\rR\x12keptPeriodsCoveredB\x06\n" +
+	"\x04body\"\x86\x03\n" +
 	"\aDecline\x12/\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x19.tieline.v1.Decline.CauseR\x05cause\x12\x10\n" +
-	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xa3\x02\n" +
+	"\x03tie\x18\x02 \x01(\rR\x03tie\"\xb7\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16CAUSE_NOTHING_ACCEPTED\x10\x01\x12\x13\n" +
@@ -4967,7 +5043,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12\x14\n" +
 	"\x10CAUSE_NO_CONSENT\x10\x1e\x12\x17\n" +
 	"\x13CAUSE_OPERATORS_CAP\x10n\x12\x12\n" +
-	"\x0eCAUSE_NO_PATCH\x10o\"\xea\x02\n" +
+	"\x0eCAUSE_NO_PATCH\x10o\x12\x12\n" +
+	"\rCAUSE_NO_PAST\x10\x82\x01\"\x8d\x03\n" +
 	"\aReceipt\x12$\n" +
 	"\x0eorders_in_hand\x18\x01 \x03(\x04R\fordersInHand\x12\x14\n" +
 	"\x05ahead\x18\x02 \x01(\bR\x05ahead\x12\x1b\n" +
@@ -4976,7 +5053,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\aupgrade\x18\n" +
 	" \x01(\x0e2\x1b.tieline.v1.Receipt.UpgradeR\aupgrade\x12+\n" +
 	"\x11installed_version\x18\x15 \x01(\x04R\x10installedVersion\x12'\n" +
-	"\x0frevoked_through\x18\x16 \x01(\x04R\x0erevokedThrough\"L\n" +
+	"\x0frevoked_through\x18\x16 \x01(\x04R\x0erevokedThrough\x12!\n" +
+	"\frevoked_runs\x18\x17 \x03(\tR\vrevokedRuns\"L\n" +
 	"\aUpgrade\x12\x17\n" +
 	"\x13UPGRADE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fUPGRADE_WORKERS\x10\x01\x12\x13\n" +
@@ -5040,7 +5118,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"tie_hashes\x18\x06 \x03(\v2\x11.tieline.v1.TokenR\ttieHashes\x12'\n" +
 	"\x05nonce\x18\a \x01(\v2\x11.tieline.v1.TokenR\x05nonce\x12\x16\n" +
 	"\x06signer\x18\b \x03(\x06R\x06signer\x12\x1c\n" +
-	"\tsignature\x18\t \x03(\x06R\tsignature\"\xbd\x02\n" +
+	"\tsignature\x18\t \x03(\x06R\tsignature\"\xdc\x02\n" +
 	"\x06Origin\x12&\n" +
 	"\x0fkey_digest_high\x18\x01 \x01(\x06R\rkeyDigestHigh\x12$\n" +
 	"\x0ekey_digest_low\x18\x02 \x01(\x06R\fkeyDigestLow\x12\x1f\n" +
@@ -5051,23 +5129,28 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x0fdecided_unix_ms\x18\x06 \x01(\x03R\rdecidedUnixMs\x12 \n" +
 	"\fslot_unix_ms\x18\a \x01(\x03R\n" +
 	"slotUnixMs\x12$\n" +
-	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\"-\n" +
+	"\x0eday_ahead_slot\x18\b \x01(\bR\fdayAheadSlot\x12\x1d\n" +
+	"\n" +
+	"allow_hold\x18\t \x01(\bR\tallowHold\"-\n" +
 	"\x06Recall\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xaa\x03\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xfa\x03\n" +
 	"\fRecollection\x12#\n" +
 	"\rhighest_epoch\x18\x01 \x01(\x04R\fhighestEpoch\x12+\n" +
 	"\x11installed_version\x18\x02 \x01(\x04R\x10installedVersion\x121\n" +
 	"\tinstalled\x18\x03 \x03(\v2\x13.tieline.v1.HoldingR\tinstalled\x12/\n" +
 	"\bprepared\x18\x04 \x03(\v2\x13.tieline.v1.HoldingR\bprepared\x12\x1a\n" +
 	"\brestored\x18\x05 \x01(\bR\brestored\x12\x18\n" +
-	"\aleaving\x18\x06 \x01(\bR\aleaving\x12-\n" +
+	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x1f\n" +
+	"\vknows_votes\x18\x1e \x01(\bR\n" +
+	"knowsVotes\x12-\n" +
+	"\x12archive_unreadable\x18\x1f \x01(\bR\x11archiveUnreadable\x12-\n" +
 	"\aearlier\x18\x15 \x03(\v2\x13.tieline.v1.VersionR\aearlier\x12+\n" +
 	"\aservice\x18\x16 \x01(\v2\x11.tieline.v1.TokenR\aservice\x12'\n" +
 	"\x04last\x18\x17 \x01(\v2\x13.tieline.v1.VersionR\x04last\x12)\n" +
 	"\x10standing_through\x18\x18 \x01(\x04R\x0fstandingThrough\"i\n" +
 	"\aHolding\x12-\n" +
 	"\aversion\x18\x01 \x01(\v2\x13.tieline.v1.VersionR\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17*\xe5\x01\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04tiesJ\x04\b\x15\x10\x16J\x04\b\x16\x10\x17*\xff\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x10VOTE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rVOTE_PREPARED\x10\x01\x12\x11\n" +
@@ -5078,7 +5161,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x12VOTE_FILES_REVISED\x10\x04\x12\x14\n" +
 	"\x10VOTE_PLAN_STANDS\x10\x14\x12\x16\n" +
 	"\x12VOTE_OTHER_PERIODS\x10\x15\x12\x13\n" +
-	"\x0fVOTE_OTHER_TIES\x10\x162\x80\x02\n" +
+	"\x0fVOTE_OTHER_TIES\x10\x16\x12\x18\n" +
+	"\x14VOTE_NEW_PLAN_STANDS\x10\x172\x80\x02\n" +
 	"\rBorderService\x129\n" +
 	"\x06Attend\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x128\n" +
 	"\x05Relay\x12\x12.tieline.v1.Report\x1a\x17.tieline.v1.Instruction(\x010\x01\x12C\n" +

@@ -359,6 +359,8 @@ type Grid struct {
 	Rolled *Grid `protobuf:"bytes,72,opt,name=rolled,proto3" json:"rolled,omitempty"`
 	// Only in `next_grid`: the closed ties that the run lists only for the periods that it keeps. An area need not accept them.
 	KeptTies []string `protobuf:"bytes,80,rep,name=kept_ties,json=keptTies,proto3" json:"kept_ties,omitempty"`
+	// Only in `next_grid`: the version of which the run would keep some periods, or 0.
+	KeptVersion uint64 `protobuf:"varint,81,opt,name=kept_version,json=keptVersion,proto3" json:"kept_version,omitempty"`
 	// Sorted by name.
 	Limits        []*Limit `protobuf:"bytes,90,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -505,6 +507,13 @@ func (x *Grid) GetKeptTies() []string {
 		return x.KeptTies
 	}
 	return nil
+}
+
+func (x *Grid) GetKeptVersion() uint64 {
+	if x != nil {
+		return x.KeptVersion
+	}
+	return 0
 }
 
 func (x *Grid) GetLimits() []*Limit {
@@ -1189,7 +1198,11 @@ type StandingVote struct {
 	// Only at a gateway: why the area has revoked it, or has not confirmed the tail.
 	Trouble string `protobuf:"bytes,7,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Only at a gateway: the files have changed since its plan was confirmed, and the area has yet to plan again.
-	Replanning    bool `protobuf:"varint,8,opt,name=replanning,proto3" json:"replanning,omitempty"`
+	Replanning bool `protobuf:"varint,8,opt,name=replanning,proto3" json:"replanning,omitempty"`
+	// The run in which the area gave it.
+	Run string `protobuf:"bytes,9,opt,name=run,proto3" json:"run,omitempty"`
+	// The first period of the latest version that the area has confirmed. It covers no run that opens an earlier one.
+	FromPeriod    uint32 `protobuf:"varint,10,opt,name=from_period,json=fromPeriod,proto3" json:"from_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1291,20 @@ func (x *StandingVote) GetReplanning() bool {
 		return x.Replanning
 	}
 	return false
+}
+
+func (x *StandingVote) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *StandingVote) GetFromPeriod() uint32 {
+	if x != nil {
+		return x.FromPeriod
+	}
+	return 0
 }
 
 // Progress is where an unfinished run stood at its last checkpoint, so a failover does not set it back.
@@ -3304,8 +3331,10 @@ func (x *GetTraceResponse) GetRedacted() bool {
 
 type ListRunsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest this many, or 100.
-	Limit         uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The newest this many: 100 unless given, and at most 1,000.
+	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// For more, the identifier of the last run that you have.
+	Before        string `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3345,6 +3374,13 @@ func (x *ListRunsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRunsRequest) GetBefore() string {
+	if x != nil {
+		return x.Before
+	}
+	return ""
 }
 
 type ListRunsResponse struct {
@@ -4704,7 +4740,7 @@ var File_tieline_v1_coordinator_proto protoreflect.FileDescriptor
 const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1ctieline/v1/coordinator.proto\x12\n" +
-	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\xf6\x05\n" +
+	"tieline.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16tieline/v1/audit.proto\x1a\x17tieline/v1/border.proto\x1a\x17tieline/v1/ticket.proto\x1a\x16tieline/v1/trust.proto\"\x99\x06\n" +
 	"\x04Grid\x12\x18\n" +
 	"\aperiods\x18\x01 \x01(\rR\aperiods\x12%\n" +
 	"\x0eperiod_minutes\x18\x02 \x01(\x01R\rperiodMinutes\x12\x14\n" +
@@ -4723,7 +4759,8 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\rlisted_series\x18F \x03(\v2\x15.tieline.v1.TieSeriesR\flistedSeries\x12+\n" +
 	"\x03day\x18G \x01(\v2\x19.google.protobuf.DurationR\x03day\x12(\n" +
 	"\x06rolled\x18H \x01(\v2\x10.tieline.v1.GridR\x06rolled\x12\x1b\n" +
-	"\tkept_ties\x18P \x03(\tR\bkeptTies\x12)\n" +
+	"\tkept_ties\x18P \x03(\tR\bkeptTies\x12!\n" +
+	"\fkept_version\x18Q \x01(\x04R\vkeptVersion\x12)\n" +
 	"\x06limits\x18Z \x03(\v2\x11.tieline.v1.LimitR\x06limitsJ\x04\b4\x105\"\xd5\x01\n" +
 	"\x05Limit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
@@ -4779,7 +4816,7 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x12\n" +
 	"\x04held\x18\x14 \x03(\tR\x04held\x12!\n" +
 	"\fabsent_areas\x18\x15 \x03(\tR\vabsentAreas\x12<\n" +
-	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"\xa4\x02\n" +
+	"\rshadow_prices\x18Z \x03(\v2\x17.tieline.v1.ShadowPriceR\fshadowPrices\"\xd7\x02\n" +
 	"\fStandingVote\x12\x12\n" +
 	"\x04area\x18\x01 \x01(\tR\x04area\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -4790,7 +4827,11 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\atrouble\x18\a \x01(\tR\atrouble\x12\x1e\n" +
 	"\n" +
 	"replanning\x18\b \x01(\bR\n" +
-	"replanning\"\xd0\a\n" +
+	"replanning\x12\x10\n" +
+	"\x03run\x18\t \x01(\tR\x03run\x12\x1f\n" +
+	"\vfrom_period\x18\n" +
+	" \x01(\rR\n" +
+	"fromPeriod\"\xd0\a\n" +
 	"\bProgress\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.tieline.v1.Progress.StageR\x05stage\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12\x1f\n" +
@@ -5005,9 +5046,10 @@ const file_tieline_v1_coordinator_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x125\n" +
 	"\asamples\x18\x02 \x03(\v2\x1b.tieline.v1.Progress.SampleR\asamples\x12\x18\n" +
 	"\athinned\x18\x03 \x01(\bR\athinned\x12\x1a\n" +
-	"\bredacted\x18\x04 \x01(\bR\bredacted\"'\n" +
+	"\bredacted\x18\x04 \x01(\bR\bredacted\"?\n" +
 	"\x0fListRunsRequest\x12\x14\n" +
-	"\x05limit\x18\x01 \x01(\rR\x05limit\"7\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\tR\x06before\"7\n" +
 	"\x10ListRunsResponse\x12#\n" +
 	"\x04runs\x18\x01 \x03(\v2\x0f.tieline.v1.RunR\x04runs\"$\n" +
 	"\x10CancelRunRequest\x12\x10\n" +

@@ -4,13 +4,14 @@ The order of the elements is the schema's. The codes are from ENTSO-E's code lis
 
 The sender's role is A16 (coordination centre operator), and the receiver's is A04 (system
 operator). A delivery day's `mRID` is the area's code and the date. Its `revisionNumber` counts the
-versions that have planned that day to its end, up to 999. Any other document has the area's code
+versions that may have changed that day, up to 999. Any other document has the area's code
 and the version's number, at revision 1. `matching_Time_Period` gives the periods that the run could
 change, if it kept some. Quantities are in MW, to three decimal places.
 """
 
 from __future__ import annotations
 
+import hashlib
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 from xml.etree.ElementTree import Element, SubElement, indent, tostring
@@ -88,7 +89,9 @@ def _header(schedule: ScheduleData, area: str, codes: Codes) -> Element:
 
 def _series(root: Element, tie: str, exporter: str, importer: str, codes: Codes) -> Element:
     series = SubElement(root, "TimeSeries")
-    _add(series, "mRID", str(len(root.findall("TimeSeries"))))
+    # A receiver follows a series through revisions by this, so it must not depend on the others.
+    meaning = "\n".join((tie, exporter, importer))
+    _add(series, "mRID", hashlib.sha256(meaning.encode()).hexdigest()[:16])
     _add(series, "version", root.findtext("revisionNumber", ""))
     _add(series, "businessType", EXTERNAL_TRADE_WITHOUT_EXPLICIT_CAPACITY)
     _add(series, "product", ACTIVE_POWER)
