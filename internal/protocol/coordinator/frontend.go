@@ -223,7 +223,7 @@ func (d Frontend) accept(ctx context.Context, request *pb.SubmitRunRequest, now 
 func (d Frontend) storeRun(ctx context.Context, work *publish.Work, provided []store.Condition) (*pb.Run, error) {
 	if given := work.Run.Request.Deadline.AsDuration(); given < longestSubmission {
 		if now, err := d.Clock(ctx); err == nil && now.Latest.Sub(work.Run.Submitted.AsTime()) >= given {
-			refusal := publish.Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: missedDeadline(work.Run.Progress, "")}
+			refusal := publish.Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: missedDeadline(work.Run.Progress, "", "")}
 			return d.Ledger.AcceptRefused(ctx, work, refusal, now.Latest, provided...)
 		}
 	}

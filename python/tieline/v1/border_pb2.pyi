@@ -774,6 +774,7 @@ class ConfirmTask(_message.Message):
     FROM_BASE_FIELD_NUMBER: _builtins.int
     BOUND_MULTIPLIERS_FIELD_NUMBER: _builtins.int
     TRIAL_PREMIUMS_FIELD_NUMBER: _builtins.int
+    AFRESH_FIELD_NUMBER: _builtins.int
     margin_periods: _builtins.int
     """The area may change its unit commitment within so many periods of a target that it would miss."""
     seed: _builtins.int
@@ -788,6 +789,8 @@ class ConfirmTask(_message.Message):
     """The area starts from the base version's unit commitment. Unless its state has a bound, it first proves one
     at these multipliers, as for a BoundTask.
     """
+    afresh: _builtins.bool
+    """The area decides all its units again, even if its latest unit commitment could meet the targets."""
     @_builtins.property
     def targets_mw(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """Tables. A premium is the price of a MW off target, in either direction."""
@@ -817,10 +820,11 @@ class ConfirmTask(_message.Message):
         from_base: _builtins.bool = ...,
         bound_multipliers: _abc.Iterable[_builtins.float] | None = ...,
         trial_premiums: _abc.Iterable[_builtins.float] | None = ...,
+        afresh: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bound_multipliers", b"bound_multipliers", "exact", b"exact", "from_base", b"from_base", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough", "trial_premiums", b"trial_premiums"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["afresh", b"afresh", "bound_multipliers", b"bound_multipliers", "exact", b"exact", "from_base", b"from_base", "margin_periods", b"margin_periods", "multipliers", b"multipliers", "premiums", b"premiums", "seed", b"seed", "targets_mw", b"targets_mw", "thorough", b"thorough", "trial_premiums", b"trial_premiums"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1094,7 +1098,7 @@ class Answer(_message.Message):
     state: _builtins.int
     """The gateway's random name for the private state that this call left behind."""
     residual: _builtins.float
-    """The optimality residual, rounded up to two digits."""
+    """The optimality residual, rounded up to two digits. It is negative only for a plan that beats the one it is measured against: see `unproven`."""
     excess_mw: _builtins.float
     """For a CertifyTask: a lower bound on the sum of direction * (exports - targets), whatever the cost."""
     bounded: _builtins.bool

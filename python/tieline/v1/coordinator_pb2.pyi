@@ -846,7 +846,7 @@ class Run(_message.Message):
     """
     no_gap_bound: _builtins.str
     wide_gap: _builtins.bool
-    """The run ended with its `gap_bound` still above the gap that would have been good enough."""
+    """The run ended with its `gap_bound` still above the gap that would have been good enough, or with none because an engine proves none."""
     frozen_gap_bound: _builtins.float
     """With held or absent areas: the schedule costs at most this much more than the best one in which those areas keep
     their plans, and their ties their flows. Unset if nothing is proven.

@@ -1905,6 +1905,8 @@ type ConfirmTask struct {
 	// If given, the area first searches under these lower premiums. That finds the periods in which its
 	// unit commitment could still meet the targets, but only at a high price.
 	TrialPremiums []float64 `protobuf:"fixed64,42,rep,packed,name=trial_premiums,json=trialPremiums,proto3" json:"trial_premiums,omitempty"`
+	// The area decides all its units again, even if its latest unit commitment could meet the targets.
+	Afresh        bool `protobuf:"varint,43,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2007,6 +2009,13 @@ func (x *ConfirmTask) GetTrialPremiums() []float64 {
 		return x.TrialPremiums
 	}
 	return nil
+}
+
+func (x *ConfirmTask) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
 }
 
 // KeepTask has the area's validator check its plan of the base version against today's files. The
@@ -2336,7 +2345,7 @@ type Answer struct {
 	// Tables: the area's exports, and the multipliers at which they are its best answer.
 	ExportsMw   []float64 `protobuf:"fixed64,3,rep,packed,name=exports_mw,json=exportsMw,proto3" json:"exports_mw,omitempty"`
 	Multipliers []float64 `protobuf:"fixed64,4,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
-	// The optimality residual, rounded up to two digits.
+	// The optimality residual, rounded up to two digits. It is negative only for a plan that beats the one it is measured against: see `unproven`.
 	Residual float64 `protobuf:"fixed64,5,opt,name=residual,proto3" json:"residual,omitempty"`
 	// For a CertifyTask: a lower bound on the sum of direction * (exports - targets), whatever the cost.
 	ExcessMw float64 `protobuf:"fixed64,6,opt,name=excess_mw,json=excessMw,proto3" json:"excess_mw,omitempty"`
@@ -4877,7 +4886,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\"5\n" +
 	"\n" +
 	"SettleTask\x12'\n" +
-	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xc8\x02\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xe0\x02\n" +
 	"\vConfirmTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -4889,7 +4898,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05exact\x18\a \x01(\bR\x05exact\x12\x1b\n" +
 	"\tfrom_base\x18( \x01(\bR\bfromBase\x12+\n" +
 	"\x11bound_multipliers\x18) \x03(\x01R\x10boundMultipliers\x12%\n" +
-	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\"z\n" +
+	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\x12\x16\n" +
+	"\x06afresh\x18+ \x01(\bR\x06afresh\"z\n" +
 	"\bKeepTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +

@@ -1448,7 +1448,7 @@ type Run struct {
 	// there is no bound, as for an outcome that a restore rebuilt, and `no_gap_bound` then says why.
 	GapBound   float64 `protobuf:"fixed64,13,opt,name=gap_bound,json=gapBound,proto3" json:"gap_bound,omitempty"`
 	NoGapBound string  `protobuf:"bytes,30,opt,name=no_gap_bound,json=noGapBound,proto3" json:"no_gap_bound,omitempty"`
-	// The run ended with its `gap_bound` still above the gap that would have been good enough.
+	// The run ended with its `gap_bound` still above the gap that would have been good enough, or with none because an engine proves none.
 	WideGap bool `protobuf:"varint,31,opt,name=wide_gap,json=wideGap,proto3" json:"wide_gap,omitempty"`
 	// The areas that kept their plans and flows of the version before. Empty unless the run has a schedule.
 	Held []string `protobuf:"bytes,32,rep,name=held,proto3" json:"held,omitempty"`

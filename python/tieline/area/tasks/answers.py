@@ -82,7 +82,7 @@ class Tasks:
         else:
             probes = task.HasField("plan")
             terms = reader.quadratic(task, task.plan.terms) if probes else reader.exact(task)
-            if probes or task.confirm.exact or not state.on.any():
+            if probes or task.confirm.exact or task.confirm.afresh or not state.on.any():
                 source, optimum = Answer.SOURCE_ENGINE, self._afresh(task, state, terms)
             else:
                 optimum = self._engine.solve(terms, state.on.astype(np.int8))
@@ -94,7 +94,7 @@ class Tasks:
         whole = FixTask(share=1, polish=True, seed=task.confirm.seed)
         on = self._fixed(task, state, terms, _nothing_fixed(state), whole)[1].on > 0.5
         optimum = self._engine.solve(terms, on.astype(np.int8))
-        if optimum.shortfall.any() and task.HasField("confirm"):
+        if task.confirm.afresh or (optimum.shortfall.any() and task.HasField("confirm")):
             return self._engine.nearest_plan(terms, on, task.confirm, task.search_seconds or np.inf)
         return optimum
 
@@ -328,7 +328,7 @@ def with_typical_price(inputs: AreaInputs, plan: Plan, verdict: Verdict, task: T
 
 def confirmed(state: State, answer: Answer, plan: Plan, *, remember: bool) -> FinishJobRequest:
     """Answer with a valid plan. Few areas remember it, since that makes a state large."""
-    answer.residual = round_up(state.residual()) if state.bound > -np.inf else 0
+    answer.residual = _plans_residual(state) if state.bound > -np.inf else 0
     answer.end_prices[:] = _flat(state.end_prices)
     plan_json = plan.to_json()
     if remember:
@@ -351,9 +351,7 @@ def kept(
         cost, exports_mw = standing
         reply.answer.exports_mw[:] = _flat(exports_mw)
         reply.answer.end_prices[:] = _flat(state.end_prices)
-        reply.answer.residual = round_up(
-            replace(state, cost=cost, exports_mw=exports_mw).residual()
-        )
+        reply.answer.residual = _plans_residual(replace(state, cost=cost, exports_mw=exports_mw))
         reply.plan_json = standing_json(inputs, base_plan_json)
     else:
         reply.answer.status = Answer.STATUS_NOT_CONFIRMED
@@ -372,9 +370,14 @@ def _has_one_price(state: State) -> Bools:
     return np.asarray(np.isclose(state.end_prices, state.end_prices[0], rtol=1e-4).all(axis=0))
 
 
-def round_up(residual: float) -> float:
+def _plans_residual(state: State) -> float:
+    """A plan that beats a guessed bound must say so, or it would seem no better than that guess."""
+    return round_up(state.residual(), -np.inf if state.guesses_bound() else 0.0)
+
+
+def round_up(residual: float, least: float = 0.0) -> float:
     """Round up to two digits, which keeps the gap bound valid and blurs the exact costs."""
-    return float(Context(2, ROUND_CEILING).create_decimal(max(residual, 0.0)))
+    return float(Context(2, ROUND_CEILING).create_decimal(max(residual, least)))
 
 
 def _gap(task: Task, state: State, found: Optimum) -> float | None:

@@ -40,6 +40,10 @@ class PlanState(State):
 
     proves: bool = False  # the engine's latest plan came with a bound
     lacks_prices: bool = False  # it came without prices
+    unproven: bool = False  # an earlier plan's value has taken the place of the bound
+
+    def guesses_bound(self) -> bool:
+        return self.unproven
 
     def shown_prices(self) -> Floats | None:
         """What its exports last showed of its prices, unless it reports them."""
@@ -91,7 +95,7 @@ class PlansOnlyTasks:
         if task.HasField("keep"):
             return self._keep(task, state)
         start = None
-        if state.plan.size and not task.confirm.exact:
+        if state.plan.size and not (task.confirm.exact or task.confirm.afresh):
             start = self._prices.as_start(self._remembered(state), state.planned_mw)
         return self._planned(task, self._reader.exact(task), state, start)
 
@@ -168,8 +172,9 @@ class PlansOnlyTasks:
         the place of the bound, so that a later plan's residual says how much dearer that is."""
         state = replace(state, bound_multipliers=self._reader.table(task.bound.multipliers))
         bound = self._lowest(task, state.bound_multipliers, state) if state.proves else None
-        state = replace(state, bound=state.value() if bound is None else bound)
-        residual, unproven = round_up(state.residual()), bound is None
+        unproven = bound is None
+        state = replace(state, bound=state.value() if bound is None else bound, unproven=unproven)
+        residual = round_up(state.residual())
         answer = Answer(residual=residual, unproven=unproven, no_solver_call=not state.proves)
         return solved(state, answer)
 
