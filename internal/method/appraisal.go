@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/method/coupling"
 	"tieline/internal/method/table"
 )
 
@@ -141,19 +142,20 @@ func (s *appraising) step(b *branch) event {
 func (s *appraising) proposals(b *branch) []table.Table {
 	r, m, proposals := b.run, b.Market, table.Each(b.Market.Areas, b.convergedPrices)
 	for t, free := range r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW) {
-		for _, zone := range r.zones(free) {
+		zones, scales := r.zones(free, t)
+		for _, zone := range zones {
 			var bounds []float64
 			sum := 0.0
 			for _, n := range zone {
 				for i := range m.Areas[n].Ties {
-					gross := r.gross(m.Areas[n], i, t)
+					gross := scales[n] * r.gross(m.Areas[n].Ends[i], t)
 					bounds, sum = append(bounds, s.Lowest[n][i][t]/gross, s.Highest[n][i][t]/gross), sum+proposals[n][i][t]/gross
 				}
 			}
 			common := median(append(bounds, 2*sum/float64(len(bounds))))
 			for _, n := range zone {
 				for i := range m.Areas[n].Ties {
-					proposals[n][i][t] = table.Clamp(common*r.gross(m.Areas[n], i, t), s.Lowest[n][i][t], s.Highest[n][i][t])
+					proposals[n][i][t] = table.Clamp(common*scales[n]*r.gross(m.Areas[n].Ends[i], t), s.Lowest[n][i][t], s.Highest[n][i][t])
 				}
 			}
 		}
@@ -188,26 +190,41 @@ func (r *Run) near(price, other, share float64) bool {
 }
 
 // gross is what an area must supply to export one more MW than is agreed at the middle of a tie.
-func (r *Run) gross(a *area, i, t int) float64 {
-	end := a.Ends[i]
+func (r *Run) gross(end coupling.End, t int) float64 {
 	if mw := end.Sign * r.Best.FlowsMW[end.Tie][t]; math.Abs(mw) > toleratedMW {
 		return 1 + math.Copysign(r.Coupling.Ties[end.Tie].LossFactor/2, mw)
 	}
 	return 1
 }
 
-func (r *Run) zones(free []bool) [][]int {
-	zones := table.Each(r.Names, func(name string) []int { return []int{slices.Index(r.Names, name)} })
-	for k, tie := range r.Coupling.Ties {
-		from := slices.IndexFunc(zones, func(zone []int) bool { return slices.Contains(zone, tie.Sides[0].Area) })
-		to := slices.IndexFunc(zones, func(zone []int) bool { return slices.Contains(zone, tie.Sides[1].Area) })
-		if from != to && free[k] && tie.LossFactor == 0 {
+// zones groups the areas that free ties join. Within a zone the areas' own prices are in proportion to their scales, which differ by
+// the losses on the way. Round a loop those may not add up, so the ties that have them come last. An idle one has a range of prices, and joins none.
+func (r *Run) zones(free []bool, t int) (zones [][]int, scales []float64) {
+	for n := range r.Names {
+		zones, scales = append(zones, []int{n}), append(scales, 1)
+	}
+	for _, lossy := range []bool{false, true} {
+		for k, tie := range r.Coupling.RealTies() {
+			zoneOf := func(side int) int {
+				return slices.IndexFunc(zones, func(zone []int) bool { return slices.Contains(zone, tie.Sides[side].Area) })
+			}
+			atMiddle := func(side coupling.Side) float64 {
+				return scales[side.Area] * r.gross(r.Coupling.Ends[side.Area][side.End], t)
+			}
+			from, to := zoneOf(0), zoneOf(1)
+			if from == to || !free[k] || (tie.LossFactor > 0) != lossy || lossy && math.Abs(r.Best.FlowsMW[k][t]) <= toleratedMW {
+				continue
+			}
+			factor := atMiddle(tie.Sides[0]) / atMiddle(tie.Sides[1])
+			for _, n := range zones[to] {
+				scales[n] *= factor
+			}
 			from, to = min(from, to), max(from, to)
 			zones[from] = append(zones[from], zones[to]...)
 			zones = slices.Delete(zones, to, to+1)
 		}
 	}
-	return zones
+	return zones, scales
 }
 
 // tiePrices puts the areas' last statements side by side, unaltered.
@@ -218,7 +235,8 @@ func (r *Run) tiePrices() map[string]TiePrices {
 		prices[tie.Name] = TiePrices{r.Best.EndPrices[from.Area][from.End], r.Best.EndPrices[to.Area][to.End], make([]bool, r.Coupling.Periods)}
 	}
 	for t, isFree := range r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW) {
-		for _, zone := range r.zones(isFree) {
+		zones, _ := r.zones(isFree, t)
+		for _, zone := range zones {
 			var free []TiePrices
 			for k, tie := range ties {
 				if isFree[k] && slices.Contains(zone, tie.Sides[0].Area) {

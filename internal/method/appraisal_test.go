@@ -47,7 +47,10 @@ func TestAFullTiePartsTheZones(t *testing.T) {
 	m.grid.Ties[0].LimitMw = []float64{0, 0}
 	r := New(Problem{Grid: m.grid})
 	r.Best = &agreement{FlowsMW: [][]float64{{-0.1, -100}, {100, 100}}}
-	if got := fmt.Sprint(r.zones(r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW)[0]), r.zones(r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW)[1])); got != "[[0 2] [1]] [[0 1 2]]" {
+	free := r.Coupling.FreeTies(r.Best.FlowsMW, toleratedMW)
+	first, _ := r.zones(free[0], 0)
+	second, _ := r.zones(free[1], 1)
+	if got := fmt.Sprint(first, second); got != "[[0 2] [1]] [[0 1 2]]" {
 		t.Errorf("the zones are %s", got)
 	}
 }

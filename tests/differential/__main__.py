@@ -15,7 +15,7 @@ from tieline.area.engines.solver_choice import load_solver
 
 from bench.main_job import add_checker_option
 from bench.rehearsal import build_negotiator
-from tests.differential.costs import cost_trial, linear_trial
+from tests.differential.costs import cost_trial, linear_trial, price_trial
 from tests.differential.trial import Finding, trial
 from tests.differential.verdict import HARMLESS, faults_among
 
@@ -41,7 +41,7 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="where each study with a finding is kept")
     parser.add_argument("--seeds", default="0:1000", help="FIRST:END, or a list with commas")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
-    kinds = "features", "costs", "linear"
+    kinds = "features", "costs", "linear", "prices"
     parser.add_argument("--trials", nargs="+", choices=kinds, default=kinds)
     add_checker_option(parser)
     options = parser.parse_args()
@@ -52,6 +52,7 @@ def main() -> int:
         "features": partial(trial, checker=options.checker),
         "costs": cost_trial,
         "linear": linear_trial,
+        "prices": price_trial,
     }
     one = partial(play, folder, build_negotiator(folder), [trials[name] for name in options.trials])
     load_solver("default")  # once, for all the processes that are forked from this one

@@ -12,6 +12,8 @@ from tieline.study import Study, load_study
 
 from bench.rehearsal import Rehearsal, Setting, rehearse
 from tests.differential.lumpy import LumpyDraw
+from tests.differential.shadow_prices import prices_unlike_savings
+from tests.differential.studies import Document
 from tests.differential.trial import Finding, central_cost
 
 KINDS = "quick", "slow", "engine", "twin"
@@ -73,6 +75,26 @@ def linear_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]
         traded, leeway = _value_traded(study, cold)
         if cost is not None and cost - reference > share * traded + leeway:
             yield kind, f"{KINDS[seed % len(KINDS)]}, by {cost - reference:.0f} of {traded:.0f}"
+
+
+def price_trial(seed: int, folder: Path, negotiator: Path) -> Iterator[Finding]:
+    """A shadow price is what one more MW saves."""
+    draw = LumpyDraw(seed, linear=True)
+    draw.grid["period_minutes"], limited = 60, draw.pick(*draw.grid["ties"])
+    draw.grid["ties"][limited]["ramp_mw"] = draw.pick(10, 20, 50)
+    limit: Document = {"ties": {limited: draw.pick(1, -1)}, "limit_mw": draw.series(5, 80)}
+    draw.grid["limits"] = {"cut": limit}
+    setting = Setting(negotiator, floor=lambda *_: QUICK_CALL_S, floors_only=True)
+    run = rehearse(_written(draw, folder / "priced"), setting)
+    yield "published" if run.result else "unfinished", f"{run.reason}, priced"
+    limit_mw = limit["limit_mw"]
+
+    def cost_with(_name: str, period: int, more_mw: float) -> float:
+        limit["limit_mw"] = [mw + more_mw * (t == period) for t, mw in enumerate(limit_mw)]
+        return central_cost(_written(draw, folder / "repriced")) or np.inf
+
+    for text in prices_unlike_savings(run.result, cost_with) if run.result else ():
+        yield "wrong price", text
 
 
 def _is_scarce(seed: int) -> bool:

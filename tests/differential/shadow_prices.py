@@ -1,6 +1,6 @@
 """Checks published shadow prices against their definition."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 from tieline.study import Result
@@ -10,14 +10,17 @@ REACH_MW = 1
 
 
 def wrong_shadow_prices(grid: GridFile, result: Result, first: int) -> Iterator[str]:
-    """None could move so as to explain more of the differences between the ties' end prices."""
+    """None could move so as to explain more of the differences between the ties' end prices.
+
+    Periods that a ramp joins are left to `prices_unlike_savings`.
+    """
     if not grid.limits or any(tie.reactance for tie in grid.ties.values()):
         return  # The loop law explains some too, and only the coordinator knows it.
     assert result.end_prices
     assert result.shadow_prices
     weights = {name: grid.limit_weights(name) for name in grid.limits}
     shadow = {name: np.array(result.shadow_prices[name], float) for name in grid.limits}
-    unexplained, noise = {}, 1e-6
+    unexplained, noise, apart = {}, 1e-6, np.ones(grid.periods, bool)
     for name, tie in grid.ties.items():
         mw, ends = np.array(result.flows_mw[name]), result.end_prices[name]
         left = np.array(ends["to"], float) - np.array(ends["from"], float)
@@ -27,14 +30,29 @@ def wrong_shadow_prices(grid: GridFile, result: Result, first: int) -> Iterator[
         )
         low, high = -tie.reverse_limit_mw, tie.limit_mw
         if tie.ramp_mw is not None:
-            before = np.array([tie.flow_t0_mw, *mw[:-1]], float), tie.ramp_mw
-            for other_mw, ramp_mw in before, (np.append(mw[1:], np.nan), np.roll(tie.ramp_mw, -1)):
-                low, high = np.fmax(low, other_mw - ramp_mw), np.fmin(high, other_mw + ramp_mw)
+            steps_mw = np.diff(np.array([tie.flow_t0_mw, *mw], float))
+            binds = np.abs(steps_mw) >= tie.ramp_mw - REACH_MW
+            apart &= ~(binds | np.append(binds[1:], False))
         is_full = np.where(left > 0, high - mw, mw - low) <= REACH_MW
         unexplained[name] = np.where(is_full, 0, np.nan_to_num(left))
     for name, limit in grid.limits.items():
         room_mw = limit.limit_mw - sum(w * result.flows_mw[tie] for tie, w in weights[name].items())
         pull = sum(w * unexplained[tie] for tie, w in weights[name].items())
         could_move = (pull > noise) | (pull < -noise) & (shadow[name] > 0) | (shadow[name] < 0)
-        if np.where(room_mw > REACH_MW, shadow[name] != 0, could_move)[first:].any():
+        if np.where(room_mw > REACH_MW, shadow[name] != 0, could_move & apart)[first:].any():
             yield f"limits/{name}: {shadow[name]}"
+
+
+def prices_unlike_savings(
+    result: Result, cost_with: Callable[[str, int, float], float]
+) -> Iterator[str]:
+    """Each lies between what a MW more saves and what a MW less costs, just beyond its reach.
+
+    `cost_with` solves a linear study of hours again, with so many MW more of a limit in a period.
+    """
+    for name, prices in (result.shadow_prices or {}).items():
+        for period, price in enumerate(prices):
+            costs = [cost_with(name, period, n * REACH_MW) for n in (-2, -1, 1, 2)]
+            least, most = costs[2] - costs[3], np.nan_to_num(costs[0] - costs[1], nan=np.inf)
+            if price is not None and not 0.9 * least - 1 <= price <= 1.1 * most + 1:
+                yield f"limits/{name}[{period}]: {price:.2f}, not from {least:.2f} to {most:.2f}"

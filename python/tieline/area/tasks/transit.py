@@ -31,7 +31,7 @@ def with_transit(
     transit_mw *= _within_ties(inputs, exports_mw, transit_mw)
     shares = _within_lines(inputs, plan, _with_exports(inputs, plan, exports_mw + transit_mw))
     exports_mw = exports_mw + transit_mw * _within_ramps(inputs, plan, transit_mw, shares)
-    return _with_overloads(inputs, _with_exports(inputs, plan, exports_mw)), exports_mw
+    return with_true_overloads(inputs, _with_exports(inputs, plan, exports_mw)), exports_mw
 
 
 def _signs(inputs: AreaInputs) -> Floats:
@@ -101,8 +101,8 @@ def _within_lines(inputs: AreaInputs, plan: Plan, moved: Plan) -> Floats:
     return np.asarray(shares[start:])
 
 
-def _with_overloads(inputs: AreaInputs, plan: Plan) -> Plan:
-    """A transit never adds to a priced overload, but may relieve one."""
+def with_true_overloads(inputs: AreaInputs, plan: Plan) -> Plan:
+    """A transit or a new rating may have relieved a priced overload."""
     network, start = inputs.file.network, inputs.brief.from_period
     if network is None or not plan.total_shortage_mw(OVERLOAD, start):
         return plan

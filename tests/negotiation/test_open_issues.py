@@ -1,0 +1,69 @@
+"""Known issues of the method. Each test asks for the right behaviour, and is expected to fail."""
+
+import json
+from dataclasses import replace
+
+import pytest
+from tieline.study import load_study
+from tieline.study.documents import write_json
+
+from bench.rehearsal import Setting, rehearse
+from tests.differential.costs import linear_trial
+from tests.negotiation.test_mismatched_past import day_ahead
+from tests.negotiation.test_when_to_stop import study_of, tie, unit
+
+
+def known_issue(reason):
+    return pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason)
+
+
+@known_issue("H220: with no quick area, whole plans that keep swinging never end pricing")
+def test_two_engines_agree_within_a_hundred_calls(tmp_path, negotiator):
+    small, large = unit(50, 70, 25, start=500, on=0, lasts=2), unit(400, 10, 240, start=2000, on=0)
+    others = unit(200, 60, 120, start=500), unit(400, 50, 200, start=500, on=0)
+    study_of(
+        tmp_path,
+        tie("ab", 200, ramp_mw=20),
+        a=([250, 290, 180, 390, 240, 240], small, large),
+        b=([260, 430, 410, 430, 220, 320], *others),
+    )
+    for path in tmp_path.glob("areas/*.json"):
+        area = json.loads(path.read_text())
+        del area["shedding_price"]
+        write_json(path, area)
+    study = load_study(tmp_path)
+    setting = Setting(negotiator, floor=lambda *_: 0.5, floors_only=True, bids_only=("a", "b"))
+    assert rehearse(study, replace(setting, deadline_s=50, improve_for_s=0)).result
+
+
+@known_issue("H19: a slow engine's weights grow until a ramping tie's flows only creep")
+def test_a_slow_engine_behind_a_ramp_is_priced_in_time(tmp_path, negotiator):
+    units = unit(200, 40, 80, on=0), unit(300, 45, 120, start=500)
+    study = study_of(
+        tmp_path,
+        tie("ab", 200, ramp_mw=50),
+        a=([534.092, 397.335], *units, unit(400, 80, 200, start=2000, lasts=2)),
+        b=([138.928, 213.761], unit(400, 75, 160, start=500, on=0, lasts=2)),
+    )
+    setting = Setting(negotiator, floor=lambda area, _: 40 if area == "b" else 0.25)
+    assert rehearse(study, replace(setting, floors_only=True, bids_only=("b",))).result
+
+
+@known_issue("W17: beside an area at 40 s a call, two minutes leave some schedules 1 to 2% dear")
+def test_a_wider_limit_makes_no_run_dearer_beside_a_slow_area(tmp_path, negotiator):
+    assert dict(linear_trial(4061, tmp_path, negotiator)).keys() == {"published"}
+
+
+@known_issue("B57: an end ramps from the published flow, if its own is further off than the ramp")
+def test_an_ends_first_step_keeps_a_ramp_of_a_tenth_of_a_mw(tmp_path, negotiator):
+    base = day_ahead(tmp_path, negotiator, {})
+    assert base.result
+    plan = json.loads(base.result.plan_json["a"])
+    plan["flows"]["link"][1] = own_mw = 100.2
+    plans = {**base.result.plan_json, "a": json.dumps(plan).encode()}
+    base = replace(base, result=replace(base.result, plan_json=plans))
+    write_json(tmp_path / "scenarios/later/grid.json", {"ties": {"link": {"ramp_mw": 0.1}}})
+    setting = Setting(negotiator, base=base, from_period=2, improve_for_s=0)
+    result = rehearse(load_study(tmp_path, "later"), setting).result
+    assert result
+    assert abs(json.loads(result.plan_json["a"])["flows"]["link"][2] - own_mw) <= 0.105
