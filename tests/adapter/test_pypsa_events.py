@@ -178,3 +178,29 @@ def test_a_level_from_the_files_start_does_not_serve_a_later_horizon(after_a_res
         AreaInputs.over_horizon("a", stale.content, stale.brief, base)
     plan = by_built_in_solver(AreaInputs.over_horizon("a", fresh.content, stale.brief, base))
     assert plan.series["stores/lake/p"].sum() == pytest.approx(500)
+
+
+@ROUTES
+def test_a_unit_that_is_added_starts_from_off(solve):
+    slow = {"ramp_limit_up": 0.2, "ramp_limit_start_up": 0.3}
+    plan = solve(inputs(network({"g": COAL | slow}), solve(inputs(network())), 3))
+    assert mw(plan) == [0, 0, 0, 60, 100, 140, 180, 200]
+
+
+@pytest.mark.parametrize("p_nom", [100, 0])
+@pytest.mark.parametrize(
+    ("solve", "committable"),
+    [(by_own_model, True), (by_own_model, False), (by_built_in_solver, False)],
+)
+def test_a_unit_that_is_derated_jumps_into_its_range(solve, committable, p_nom):
+    unit = COAL | {"committable": committable, "ramp_limit_down": 0.2, "min_up_time": 9}
+    plan = solve(
+        inputs(network({"g": unit | {"p_nom": p_nom}}), solve(inputs(network({"g": unit}))), 3)
+    )
+    assert mw(plan) == [200] * 3 + [p_nom] * 5
+
+
+def test_hours_whose_outages_were_forgotten_are_not_planned_again():
+    file = out(network(), "x-forgotten", START, "2090-01-01T04:00Z")
+    with pytest.raises(InputError, match="no longer kept"):
+        inputs(file, hour=0).own_solver()

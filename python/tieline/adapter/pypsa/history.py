@@ -45,6 +45,13 @@ class History:
         for series in (f"links/{name}/p" for name in file.links):
             if len(area.past.get(series, ())):
                 self.latest[series] = self._last(series)
+        # A generator that earlier plans of a network lacked was off, whatever its file says.
+        self._new = (
+            {n for n in file.generators if f"generators/{n}/p" not in self.latest}
+            if self._last(PLANNED)
+            else set()
+        )
+        self.latest |= {f"generators/{name}/p": 0 for name in self._new}
         self._planned = self._last(PLANNED) or self._length
         # How much of each budget the file's periods before the open ones have used.
         self.spent = {name: self._spent(name) for name in file.global_constraints}
@@ -88,6 +95,8 @@ class History:
             return max(counted, 1)
         if counted:
             return counted
+        if name in self._new:
+            return -(generator.down_time_before or _FOR_EVER) - self._area.from_period
         stated = -generator.down_time_before or generator.up_time_before or -_FOR_EVER
         if f"{item}/p" not in self.latest:
             return stated

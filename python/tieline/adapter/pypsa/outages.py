@@ -13,9 +13,11 @@ from tieline.adapter.pypsa.history import History
 from tieline.area.model.outage_rules import Course, course
 from tieline.area.model.stretch import windows
 from tieline.common.arrays import Bools, Floats
+from tieline.common.forgotten_outages import FORGOTTEN
 from tieline.common.pypsa_outages import LISTS_WITH_OUTAGES
 from tieline.solvers.problem import NOISE_MW
 from tieline.study.area_file import Outage
+from tieline.study.errors import FieldError
 
 _EXACT_MW = 1e-7
 
@@ -49,19 +51,26 @@ def taken_out(
 
     PyPSA has no attributes for the latter. Components that share a name share its outages.
     """
+    if area.start and out_periods(file, area, FORGOTTEN).any():
+        reason = "those of some open periods are no longer kept, so they cannot be planned again"
+        raise FieldError(reason, "recorded_outages")
     changes, courses = {kind: dict(getattr(file, kind)) for kind in LISTS_WITH_OUTAGES}, {}
     for kind, members in changes.items():
         for name, item in members.items():
-            out = out_periods(file, area, name)
+            out, before_mw = out_periods(file, area, name), history.latest.get(f"{kind}/{name}/p")
             if isinstance(item, Store):
                 update = {"p_set": np.where(out, 0, item.p_set)}
             elif isinstance(item, StorageUnit):
                 update = _idle(item, out)
             elif isinstance(item, Generator) and item.committable:
-                courses[name] = _course(name, item, history, out)
-                update = {"p_set": _set_points_kept(item, courses[name])}
+                is_on = history.periods_on(name, item) > 0
+                update = _jump_into_range(item, before_mw, out) if is_on else {}
+                courses[name] = _course(name, item.model_copy(update=update), history, out)
+                update["p_set"] = _set_points_kept(item, courses[name])
             else:
-                update = _idle(item, out) | _ramps(f"{kind}/{name}/p", item, history, out)
+                update = _jump_into_range(item, before_mw, out)
+                ramps = _ramps(f"{kind}/{name}/p", item.model_copy(update=update), history, out)
+                update |= _idle(item, out) | ramps
             members[name] = item.model_copy(update=update)
     return file.model_copy(update=changes), courses
 
@@ -74,6 +83,9 @@ def _idle(item: Generator | Link | StorageUnit, out: Bools) -> dict[str, Any]:
 def _course(name: str, generator: Generator, history: History, out: Bools) -> Course:
     held = history.periods_on(name, generator)
     before_mw = history.output_before(f"generators/{name}/p", generator)
+    is_lost = not np.any(_range_mw(generator)[1] > 0)
+    if is_lost and history.latest.get(f"generators/{name}/p", 0) > NOISE_MW:
+        out = np.ones_like(out)  # A unit whose maximum has become 0 has tripped.
     return course(
         out,
         running=held > 0,
@@ -106,7 +118,7 @@ def _set_points_kept(generator: Generator, outage: Course) -> Floats:
     those from which it could not stop for the next."""
     set_mw, off = np.where(outage.must_be_off, np.nan, generator.p_set), outage.must_be_off
     up_mw, down_mw = (
-        generator.p_nom * np.nan_to_num(pu, nan=np.inf) for pu in generator.ramps_pu()
+        np.nan_to_num(generator.p_nom * pu, nan=np.inf) for pu in generator.ramps_pu()
     )
     start_mw, stop_mw = (generator.p_nom * pu for pu in generator.switching_limits_pu())
     stopped = 0
@@ -125,14 +137,38 @@ def _set_points_kept(generator: Generator, outage: Course) -> Floats:
     return set_mw
 
 
+def _jump_into_range(
+    item: Generator | Link, before_mw: float | None, out: Bools
+) -> dict[str, Floats]:
+    """Ramps whose first step leads from a published output into a range that now excludes it.
+
+    That is also how a unit returns from an outage which has since been erased.
+    """
+    (low_mw, high_mw), (up, down) = _range_mw(item), (pu.copy() for pu in item.ramps_pu())
+    if before_mw is None or out[0] or np.isnan([up[0], down[0]]).all():
+        return {}
+    if before_mw and low_mw[0] - NOISE_MW <= before_mw <= high_mw[0] + NOISE_MW:
+        return {}
+    running = next(windows(~out & (low_mw <= high_mw)), None)
+    if not running or running.start:
+        return {}
+    step_mw = _nearest_start_mw(item, range(running.stop), before_mw) - before_mw
+    if not item.p_nom:
+        up[0] = down[0] = np.nan
+    elif step_mw > item.p_nom * up[0] + NOISE_MW:
+        up[0] = step_mw / item.p_nom
+    elif -step_mw > item.p_nom * down[0] + NOISE_MW:
+        down[0] = -step_mw / item.p_nom
+    return {"ramp_limit_up": up, "ramp_limit_down": down}
+
+
 def _ramps(series: str, item: Generator | Link, history: History, out: Bools) -> dict[str, Floats]:
     """For what has no status, and so runs whenever it is in service.
 
     Its steps to and from zero keep its ramps, unless its own range or a trip needs larger ones.
     """
     up, down = (ramp_pu.copy() for ramp_pu in item.ramps_pu())
-    was_stopped = abs(history.latest.get(series, np.inf)) <= NOISE_MW  # Its outage may be erased.
-    if not (item.p_nom and (out.any() or was_stopped)) or np.isnan([up, down]).all():
+    if not (item.p_nom and out.any()) or np.isnan([up, down]).all():
         return {}
 
     def allow(period: int, *steps_mw: float) -> None:
@@ -145,8 +181,8 @@ def _ramps(series: str, item: Generator | Link, history: History, out: Bools) ->
     for service in windows(~out):
         periods, last = range(service.start, service.stop), service.stop - 1
         from_mw = 0 if service.start else before_mw
-        if service.start or was_stopped:
-            allow(service.start, _least_start_mw(item, periods) - from_mw)
+        if service.start:
+            allow(service.start, _nearest_start_mw(item, periods, 0))
         if service.stop < len(out):
             allow(service.stop, -np.clip(0, low_mw[last], high_mw[last]))
             eased = item.model_copy(update={"ramp_limit_up": up, "ramp_limit_down": down})
@@ -163,14 +199,14 @@ def _can_ramp_to_zero(item: Generator | Link, first: int, before_mw: float, stop
     return not (low_mw > down_mw + _EXACT_MW or high_mw < -up_mw - _EXACT_MW)
 
 
-def _least_start_mw(item: Generator | Link, periods: range) -> float:
-    """The first output nearest to zero from which its ramps keep it in range in all these."""
+def _nearest_start_mw(item: Generator | Link, periods: range, before_mw: float) -> float:
+    """The nearest first output from which its ramps keep it in range in all these."""
     (low_mw, high_mw), (up, down) = _range_mw(item), item.ramps_pu()
     low, high = low_mw[periods[-1]], high_mw[periods[-1]]
     for period in reversed(periods[:-1]):
         low = np.fmax(low - item.p_nom * up[period + 1], low_mw[period])
         high = np.fmin(high + item.p_nom * down[period + 1], high_mw[period])
-    return float(np.clip(0, low, high))
+    return float(np.clip(before_mw, low, high))
 
 
 def _reach_mw(
