@@ -57,7 +57,8 @@ func checkBorrowedTies(grid *pb.Grid, from int, base publish.Base) error {
 	return nil
 }
 
-// leaveOut returns a copy of a grid without some areas and their ties, on which no limit then weighs.
+// leaveOut returns a copy of a grid without some areas and their ties, on which no limit then weighs. A limit that weighs
+// nothing else waits with them. Any other still binds, since they exchange nothing meanwhile.
 func leaveOut(grid *pb.Grid, areas []string) *pb.Grid {
 	grid = proto.CloneOf(grid)
 	grid.Areas = without(grid.Areas, areas)
@@ -66,7 +67,14 @@ func leaveOut(grid *pb.Grid, areas []string) *pb.Grid {
 		limit.Ties = slices.DeleteFunc(limit.Ties, func(tie *pb.Limit_Weight) bool { return tieNamed(grid, tie.Name) == nil })
 		limit.NetExports = slices.DeleteFunc(limit.NetExports, func(area *pb.Limit_Weight) bool { return slices.Contains(areas, area.Name) })
 	}
+	grid.Limits = slices.DeleteFunc(grid.Limits, func(limit *pb.Limit) bool {
+		return len(areas) > 0 && !slices.ContainsFunc(slices.Concat(limit.Ties, limit.NetExports), weighs)
+	})
 	return grid
+}
+
+func weighs(weight *pb.Limit_Weight) bool {
+	return slices.ContainsFunc(weight.Series, func(factor float64) bool { return factor != 0 })
 }
 
 // outgrown reports whether the latest version has an area that a grid lacks, and that has not left.

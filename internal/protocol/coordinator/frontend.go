@@ -75,6 +75,7 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 // Unless `expected` is nil, only that revision is replaced.
 func (d Frontend) reviseGrid(
 	ctx context.Context, describe func(before, after *pb.Grid) audit.Note, expected *uint64, revise func(*pb.Grid) (*pb.Grid, error),
+	conditions ...store.Condition,
 ) error {
 	for {
 		var current *pb.Grid
@@ -99,7 +100,7 @@ func (d Frontend) reviseGrid(
 		}
 		note := describe(current, next)
 		revised, err := audit.Write(ctx, d.Ledger.Store, store.Change{
-			If:  []store.Condition{store.CounterAt(gridRevisionKey, revision), {Key: shapeKey, Exists: shaped}},
+			If:  append([]store.Condition{store.CounterAt(gridRevisionKey, revision), {Key: shapeKey, Exists: shaped}}, conditions...),
 			Put: append(marks, store.Record(gridKey, next), store.Counter(gridRevisionKey, revision+1)),
 		}, audit.Note{Subject: note.Subject, Text: fmt.Sprintf("revision %d of the grid: %s", revision+1, note.Text)})
 		if err != nil || revised {

@@ -17,13 +17,7 @@ import (
 // Inquire answers an area's inquiry, once it has stored the news that the area is leaving.
 func (d Frontend) Inquire(ctx context.Context, area string, inquiry *pb.Inquiry) (*pb.Decisions, error) {
 	if inquiry.Leaving {
-		err := d.reviseGrid(ctx, filesNote(area+" is ready to leave"), nil, func(grid *pb.Grid) (*pb.Grid, error) {
-			if grid != nil && !slices.Contains(grid.LeavingAreas, area) && !slices.Contains(grid.FormerAreas, area) {
-				grid.LeavingAreas = append(grid.LeavingAreas, area)
-			}
-			return grid, nil
-		})
-		if err != nil {
+		if err := d.noteConsent(ctx, area, inquiry.InstalledVersion); err != nil {
 			return nil, err
 		}
 	}
@@ -38,23 +32,37 @@ func (d Frontend) Inquire(ctx context.Context, area string, inquiry *pb.Inquiry)
 	return decisions, err
 }
 
-// mustNotAnswerAlone tells a forgetful area whether its consent to leave still stands. The new store of an area that has
+// noteConsent heeds only an area that has the latest version. A later one may have used its consent up.
+func (d Frontend) noteConsent(ctx context.Context, area string, installed uint64) error {
+	return d.reviseGrid(ctx, filesNote(area+" is ready to leave"), nil, func(grid *pb.Grid) (*pb.Grid, error) {
+		if grid == nil || slices.Contains(grid.LeavingAreas, area) || slices.Contains(grid.FormerAreas, area) {
+			return grid, nil
+		}
+		var latest uint64
+		err := store.Read(ctx, d.Ledger.Store, store.Count(store.LatestKey, &latest))
+		if latest == installed {
+			grid.LeavingAreas = append(grid.LeavingAreas, area)
+		}
+		return grid, err
+	}, store.CounterAt(store.LatestKey, installed))
+}
+
+// mustNotAnswerAlone tells a forgetful area whether a version could commit without it. The new store of an area that has
 // gone becomes a member only by a vote. Unless a run from before is still open, that takes a grid which withdraws the consent.
 func (d Frontend) mustNotAnswerAlone(ctx context.Context, area string, inquiry *pb.Inquiry) (bool, error) {
 	if !inquiry.Forgetful {
 		return false, nil
 	}
 	var grid *pb.Grid
-	if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid)); err != nil {
+	var open []*pb.Grid
+	if err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid), store.All(store.Under(publish.OpenPrefix), &open)); err != nil {
 		return false, err
 	}
-	gone := slices.Contains(grid.GetFormerAreas(), area)
-	if !gone || !inquiry.Newcomer {
-		return gone || slices.Contains(grid.GetLeavingAreas(), area), nil
+	hasGone := func(grid *pb.Grid) bool { return slices.Contains(grid.GetFormerAreas(), area) }
+	if hasGone(grid) {
+		return !inquiry.Newcomer || slices.ContainsFunc(open, func(run *pb.Grid) bool { return slices.Contains(run.Areas, area) }), nil
 	}
-	var open []*pb.Grid
-	err := store.Read(ctx, d.Ledger.Store, store.One(gridKey, &grid), store.All(store.Under(publish.OpenPrefix), &open))
-	return slices.Contains(grid.GetFormerAreas(), area) && slices.ContainsFunc(open, func(run *pb.Grid) bool { return slices.Contains(run.Areas, area) }), err
+	return slices.Contains(grid.GetLeavingAreas(), area) || slices.ContainsFunc(open, hasGone), nil
 }
 
 // letLeave completes a new grid with the areas that have left, or says which of `members` it must keep.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -75,6 +76,18 @@ func checkKeepsWhatHasBegun(run *pb.Run, h publish.Horizon, latest publish.Base,
 // leavesItsPastOpen reports whether it was the coordinator that chose which periods a run keeps.
 func leavesItsPastOpen(run *pb.Run) bool {
 	return (run.Slot != nil || run.FromPeriodChosen) && run.Request.BackToVersion == 0
+}
+
+// unplannedUntilUnixMS is Brief's field of that name. The first version has no past, and a horizon with no future is a study.
+func unplannedUntilUnixMS(run *pb.Run, h publish.Horizon, base uint64) int64 {
+	if base == 0 || !h.Timed() || run.Slot == nil && !run.FromPeriodChosen {
+		return 0
+	}
+	passed := h.PeriodAt(cmp.Or(run.Slot.GetCloses(), run.Submitted).AsTime())
+	if passed <= int(run.Request.GetFromPeriod()) || passed >= h.Periods {
+		return 0
+	}
+	return h.Start.Add(time.Duration(passed) * h.Period).UnixMilli()
 }
 
 // caughtUp chooses the horizon and the past of such a run again, if a version that overtook it has outdated

@@ -47,11 +47,9 @@ func (a Area) answersAlone(ctx context.Context) (s position, alone bool, err err
 
 // knowsItsFlows reports whether no later version can have changed the flows on the area's ties.
 func (a Area) knowsItsFlows(ctx context.Context) (s position, knows bool, err error) {
-	doubted := a.Doubt.stands() // first, since it ends only after the writes that the read must see
+	// These come first, since they end only after the writes that the read must see.
+	doubted := a.MayBeExpelled != nil && a.MayBeExpelled(ctx) || a.Doubt.stands()
 	s, err = a.position(ctx)
-	if s.member && a.MayBeExpelled != nil && a.MayBeExpelled(ctx) {
-		return s, false, err
-	}
 	return s, s.member && len(s.prepared) == 0 && !doubted, err
 }
 

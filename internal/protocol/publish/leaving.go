@@ -2,7 +2,6 @@ package publish
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -10,28 +9,45 @@ import (
 	"tieline/internal/host/store"
 )
 
-// leavingKey says that versions may commit without the area, so that it must not answer reads alone. It is
-// never deleted, because the area cannot know that the coordinator will not yet act on an old inquiry. A store that
+// leavingKey says that versions may commit without the area, so that it must not answer reads alone. A store that
 // is new or has gone back learns it again from the coordinator: see relearnLeaving.
 const leavingKey = "leaving"
+
+// The values of leavingKey.
+const (
+	// consenting is the operator's word, which every inquiry passes on. A version without the area uses it up.
+	consenting uint64 = 1
+	// dispensable means that the coordinator may still act on an earlier consent. It lasts until a majority denies that.
+	dispensable uint64 = 2
+)
 
 // Leave lets the coordinator take the area out of the grid. It returns nil once the coordinator knows.
 func (a Area) Leave(ctx context.Context) error {
 	note := audit.Note{Subject: pb.AuditEntry_SUBJECT_TRUST, Text: "agreed to leave the grid"}
-	if err := audit.Put(ctx, a.Store, store.Counter(leavingKey, 1), note); err != nil {
+	consent := store.Counter(leavingKey, consenting)
+	if err := audit.Put(ctx, a.Store, consent, note); err != nil {
 		return err
 	}
-	if _, err := a.Latest(ctx); !errors.Is(err, errUnconfirmed) {
-		return err
+	for { // The coordinator takes the word of an area that has its latest version.
+		s, err := a.position(ctx)
+		if err != nil {
+			return err
+		}
+		if s.consent != consenting { // A version from before the consent has been installed.
+			if _, err := a.Store.Write(ctx, store.Change{Put: []store.Entry{consent}}); err != nil {
+				return err
+			}
+		} else if decisions, err := a.catchUp(ctx, s); err != nil || decisions.LatestVersion == s.installed {
+			return err
+		}
 	}
-	return nil
 }
 
 // AskWhetherLeaving comes before a vote for the first version, which would make the store a member. It may have replaced
 // one that agreed to leave. Before a vote for any later version, a new store has asked that as it caught up.
 func (a Area) AskWhetherLeaving(ctx context.Context) error {
 	s, err := a.position(ctx)
-	if err != nil || s.leaving {
+	if err != nil || s.leaving() {
 		return err
 	}
 	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL, Forgetful: true, Newcomer: true}
@@ -42,7 +58,56 @@ func (a Area) AskWhetherLeaving(ctx context.Context) error {
 	return a.relearnLeaving(ctx, inquiry)
 }
 
-// relearnLeaving follows a reply which says that the area has agreed to leave. That stays for good, so it needs a majority.
+// askWhetherStaying comes before a vote, and lets an area that has returned answer alone again. No old inquiry can bring
+// its consent back, since all of those name an earlier version. If there is no answer in time, the next vote asks again.
+func (a Area) askWhetherStaying(ctx context.Context, s position) {
+	if s.consent != dispensable {
+		return
+	}
+	asking, cancel := context.WithTimeout(ctx, doubtfulPatience)
+	defer cancel()
+	if reply, err := a.askMembership(asking, s); err == nil && !reply.Leaving && !reply.Unconfirmed && reply.LatestVersion >= s.installed {
+		_, _ = a.Store.Write(ctx, store.Change{
+			If:     []store.Condition{store.CounterAt(leavingKey, dispensable), store.CounterAt(installedKey, s.installed)},
+			Delete: []store.Span{store.Key(leavingKey)},
+		})
+	}
+}
+
+// ConfirmMembership has a member find out from the coordinator's ledger whether it has been taken out of the grid
+// without its consent. Once it has returned nil, the area's store says so.
+func (a Area) ConfirmMembership(ctx context.Context) error {
+	s, err := a.position(ctx)
+	if err != nil || !s.member {
+		return err
+	}
+	reply, err := a.askMembership(ctx, s)
+	switch {
+	case err != nil:
+	case reply.Leaving:
+		err = a.becomeDispensable(ctx)
+	case reply.LatestVersion > s.installed:
+		_, err = a.catchUp(ctx, s)
+	}
+	return err
+}
+
+func (a Area) askMembership(ctx context.Context, s position) (*pb.Decisions, error) {
+	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Archived: pb.Inquiry_ARCHIVED_SKIP_ALL, Forgetful: true}
+	if a.Poll == nil {
+		return a.Inquire(ctx, inquiry)
+	}
+	return a.inquireOfMajority(ctx, inquiry)
+}
+
+func (a Area) becomeDispensable(ctx context.Context) error {
+	_, err := a.Store.Write(ctx, store.Change{
+		If: []store.Condition{store.Absent(leavingKey)}, Put: []store.Entry{store.Counter(leavingKey, dispensable)},
+	})
+	return err
+}
+
+// relearnLeaving follows a reply which says that the area has agreed to leave. That outlasts the reply, so it needs a majority.
 // If a majority denies it, one replica's word holds nothing up.
 func (a Area) relearnLeaving(ctx context.Context, asked *pb.Inquiry) error {
 	if a.Poll != nil {
@@ -54,8 +119,7 @@ func (a Area) relearnLeaving(ctx context.Context, asked *pb.Inquiry) error {
 			return fmt.Errorf("the area may have agreed to leave: %w", err)
 		}
 	}
-	_, err := a.Store.Write(ctx, store.Change{Put: []store.Entry{store.Counter(leavingKey, 1)}})
-	return err
+	return a.becomeDispensable(ctx)
 }
 
 // noticingLeaving returns an area whose polls also note whether any replica says that it is leaving. So one replica

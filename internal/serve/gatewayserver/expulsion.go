@@ -8,7 +8,7 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-// refusalInterval bounds how often a coordinator that keeps refusing makes the gateway read its store.
+// refusalInterval bounds how often a replica that keeps refusing makes the gateway ask the others.
 const refusalInterval = 500 * time.Millisecond
 
 // isRefusal reports whether the other end did not accept our certificate. Package tls has no type for an alert that
@@ -19,24 +19,36 @@ func isRefusal(err error) bool {
 }
 
 // noteRefusal takes the error with which a stream has ended.
-func (u *uplink) noteRefusal(err error) {
+func (u *uplink) noteRefusal(stream int, err error) {
 	if isRefusal(err) {
 		select {
-		case u.refused <- struct{}{}:
+		case u.refused <- stream:
 		default:
 		}
 	}
 }
 
-// heedRefusals keeps an area that may have been expelled from showing its last version as the latest.
+// heedRefusals keeps an area that may have been expelled from showing its last version as the latest. One replica's
+// refusal may come from its own clock or trust file, so it counts only if no majority answers for the ledger.
 func (u *uplink) heedRefusals(ctx context.Context, area publish.Area) {
-	for {
+	for heeded := map[int]time.Time{}; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-u.refused:
-			_ = area.TurnedAway(ctx) // The next refusal tries again.
-			time.Sleep(refusalInterval)
+		case stream := <-u.refused:
+			if time.Since(heeded[stream]) < refusalInterval {
+				continue
+			}
+			if confirmMembership(ctx, area) != nil {
+				_ = area.TurnedAway(ctx) // The next refusal tries again.
+			}
+			heeded[stream] = time.Now()
 		}
 	}
+}
+
+func confirmMembership(ctx context.Context, area publish.Area) error {
+	ctx, cancel := context.WithTimeout(ctx, ledgerWait)
+	defer cancel()
+	return area.ConfirmMembership(ctx)
 }

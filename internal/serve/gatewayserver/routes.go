@@ -27,7 +27,6 @@ func (g *coordinatorGroup) probe(ctx context.Context, own *replica.Replica) {
 				}
 				expiring := slices.ContainsFunc(g.credentials.Expiries(), identity.Expiry.IsNear)
 				usage := own.Usage()
-				g.reception.beginWait()
 				distance, err := stream.locate(ctx, &pb.LocateRequest{
 					CertificateExpiring: expiring, StoreFilling: usage.Filling(), StoreFull: usage.Full(),
 					Replicas: uint32(1 + len(own.Others())),

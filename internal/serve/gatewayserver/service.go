@@ -90,7 +90,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 		area:       publish.Area{Name: node.Area, Store: archive.Behind(store.Reconciled(migration.Awaited(r, node)), node), Inquire: coordinator.inquire, Poll: coordinator.poll},
 		leadership: &leadership{node: node, coordinator: coordinator, workerLinks: workerLinks, keeper: archive.NewKeeper(r, node, log), log: log},
 	}
-	s.area.MayBeExpelled = coordinator.reception.mayBeExpelled
+	s.area.MayBeExpelled = coordinator.reception.mayBeExpelled(s.area)
 	if len(node.Group()) == 1 {
 		s.area.Doubt = &publish.Doubt{}
 		s.leadership.doubt = s.area.Doubt
@@ -121,6 +121,7 @@ func (s *Service) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	probing.Go(func() { s.leadership.coordinator.probe(ctx, s.replica) })
+	go s.leadership.coordinator.reception.confirm(ctx, s.area)
 	go s.leadership.keeper.Watch(ctx)
 	return s.replica.Lead(ctx, s.leadership.lead)
 }

@@ -128,12 +128,12 @@ type uplink struct {
 	// outboxes has one for each stream on which an instruction has come, which only a leader's do.
 	outboxes  []atomic.Pointer[rpc.Outbox[pb.Report]]
 	lastHeard atomic.Pointer[time.Time]
-	// refused signals that a replica has not accepted the gateway's certificate.
-	refused chan struct{}
+	// refused gives the streams on which a replica has not accepted the gateway's certificate.
+	refused chan int
 }
 
 func (g *coordinatorGroup) newUplink() *uplink {
-	return &uplink{coordinatorGroup: g, refused: make(chan struct{}, 1), outboxes: make([]atomic.Pointer[rpc.Outbox[pb.Report]], len(g.replicas)+1)}
+	return &uplink{coordinatorGroup: g, refused: make(chan int, len(g.replicas)+1), outboxes: make([]atomic.Pointer[rpc.Outbox[pb.Report]], len(g.replicas)+1)}
 }
 
 // send reaches every replica that believes it leads. Each ignores the reports for other epochs.
@@ -189,7 +189,7 @@ func (u *uplink) keepRouted(ctx context.Context, receive func(*pb.Instruction)) 
 func (u *uplink) keepOpen(ctx context.Context, i int, open opener, receive func(*pb.Instruction)) {
 	for lastCode := connect.Code(0); ctx.Err() == nil; time.Sleep(redialPause) {
 		err := u.stream(ctx, i, open, receive)
-		u.noteRefusal(err)
+		u.noteRefusal(i, err)
 		if heard := u.outboxes[i].Swap(nil) != nil; heard || connect.CodeOf(err) != lastCode {
 			u.log.Info("no stream to a replica of the coordinator", "replica", i, "error", fmt.Sprintf("%.2000v", err)) // The text is the coordinator's.
 		}

@@ -1,0 +1,63 @@
+"""Stores in the periods that passed with no schedule, after the latest version had run out.
+
+A version has a plan for every period, so a run fills those in too. But nobody can act on that part,
+so it must leave no store with more than it really has.
+"""
+
+import numpy as np
+
+from tieline.area.model.plan import Initial, Plan, Reading
+from tieline.area.model.store_account import Ledger
+from tieline.study import AreaFile
+from tieline.study.placing import measured_period
+from tieline.study.store import Store
+from tieline.study.times import hours
+from tieline.v1.border_pb2 import Brief
+
+
+def through_unplanned_periods(
+    area: str, stated: AreaFile, file: AreaFile, brief: Brief, record: Initial, base: Plan | None
+) -> tuple[AreaFile, Initial]:
+    """No store charges in those periods, and a level that was measured in them holds.
+
+    `file` is a working copy of `stated`, placed on the run's horizon.
+    """
+    first = brief.from_period
+    passed = (brief.unplanned_until_unix_ms - brief.start_unix_ms) // max(brief.period_ms, 1)
+    if passed <= first:
+        return file, record
+    stores, accounts = {}, dict(record.accounts)
+    for name, store in file.storage.items():
+        charge_mw = store.charge_mw.copy()
+        charge_mw[first:passed] = 0
+        stores[name] = store.model_copy(update={"charge_mw": charge_mw})
+        if not (measured := stated.storage[name].measured):
+            continue
+        if first < (at := measured_period(f"areas/{area}.json", name, stated, brief)) <= passed:
+            ledger = Ledger(name, record, base, brief.periods)
+            reading = Reading(period=at, level_mwh=measured.level_mwh, counted_from=first)
+            stores[name] = _led_to(reading, stores[name], ledger.openings_mwh[first], brief)
+            entries = {
+                "readings": [*(r for r in ledger.account.readings if r.period < at), reading],
+                "openings_mwh": ledger.account.openings_mwh | {first: reading.level_mwh},
+            }
+            accounts[name] = ledger.account.model_copy(update=entries)
+    record = record.model_copy(update={"accounts": accounts})
+    return file.model_copy(update={"storage": stores}), record
+
+
+def _led_to(reading: Reading, store: Store, planned_mwh: float, brief: Brief) -> Store:
+    """The store opens with the measured level, and has it again when it was measured.
+
+    What it has lost since the last plan may have served the load meanwhile, so that flows in.
+    """
+    before, level_mwh = slice(brief.from_period, reading.period), reading.level_mwh
+    least, most = store.minimum_mwh.copy(), store.capacity_mwh.copy()
+    least[before] = np.minimum(least[before], level_mwh)
+    most[before] = np.maximum(most[before], level_mwh)
+    least[reading.period - 1] = most[reading.period - 1] = level_mwh
+    inflow_mw = store.inflow_mw.copy()
+    inflow_mw[brief.from_period] += max(planned_mwh - level_mwh, 0) / hours(brief)
+    return store.model_copy(
+        update={"minimum_mwh": least, "capacity_mwh": most, "inflow_mw": inflow_mw}
+    )
