@@ -49,12 +49,13 @@ func pack(file string, document []byte) ([]byte, error) {
 type heldFile struct {
 	revision    uint64
 	file, aside []byte
+	mixed       []byte
 	hasMoved    bool
 }
 
 func readHeld(ctx context.Context, s store.Store) (held heldFile, err error) {
 	err = store.Read(ctx, s, store.Count(revisionKey, &held.revision), store.Bytes(areaKey, &held.file),
-		store.Bytes(setAsideKey, &held.aside), store.Has(movedKey, &held.hasMoved))
+		store.Bytes(setAsideKey, &held.aside), store.Bytes(mixedKey, &held.mixed), store.Has(movedKey, &held.hasMoved))
 	if err == nil {
 		held.file, err = decompress(held.file)
 	}
@@ -81,6 +82,9 @@ func (h heldFile) next(ctx context.Context, s store.Store, path string, request 
 	marks, err := marksOfMove(ctx, s, h.file, file)
 	if err != nil {
 		return nextFile{}, err
+	}
+	if reclaimed := h.reclaim(file); reclaimed != nil {
+		file, marks = reclaimed, append(marks, store.Entry{Key: mixedKey})
 	}
 	compressed, err := pack(path, file)
 	entries := []store.Entry{{Key: areaKey, Value: compressed}, store.Counter(revisionKey, h.revision+1), {Key: setAsideKey, Value: aside}}
@@ -135,40 +139,6 @@ func Lacks(ctx context.Context, s store.Store) (file, ties bool, err error) {
 	}
 	accepted, err := acceptance.Read(ctx, s)
 	return !loaded, !slices.ContainsFunc(accepted.Files, func(limits *pb.TieLimits) bool { return limits.Scenario == "" }), err
-}
-
-// ReadPlan reads an area's plan for a version or a what-if, and if asked what it was made from.
-func ReadPlan(ctx context.Context, area publish.Area, name string, request *pb.GetPlanRequest) (*pb.GetPlanResponse, error) {
-	response := &pb.GetPlanResponse{}
-	var plan, rolled []byte
-	var err error
-	if of, ok := request.Of.(*pb.GetPlanRequest_WhatIfRun); ok {
-		plan, err = area.WhatIfPlan(ctx, of.WhatIfRun)
-	} else if request.InForce && request.GetVersion() == 0 {
-		var schedule *pb.Schedule
-		var standing *records.StandingPlan
-		schedule, standing, err = area.InForce(ctx)
-		plan, rolled = standing.GetPlanGzip(), standing.GetRolledPlanGzip()
-		if response.Version = schedule.GetVersion(); err == nil && plan == nil {
-			response.Version, plan, err = area.Plan(ctx, response.Version)
-		}
-	} else {
-		response.Version, plan, err = area.Plan(ctx, request.GetVersion())
-	}
-	if err == nil {
-		response.Json, err = decompress(plan)
-	}
-	if err == nil {
-		response.RolledJson, err = decompress(rolled)
-	}
-	if err != nil || !request.WithInputs {
-		return response, err
-	}
-	sources, err := area.Sources(ctx, response.Version, request.GetWhatIfRun())
-	if err == nil {
-		response.Inputs, err = unpack(ctx, area, name, sources.Brief, sources)
-	}
-	return response, err
 }
 
 // ReadFailure reads the text of the last error that the area met in a run.
