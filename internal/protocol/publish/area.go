@@ -94,7 +94,7 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 	if brief.WhatIf {
 		key = candidateKey(order.Key)
 	} else {
-		if err := a.reach(ctx, base); err != nil {
+		if err := a.readyToVote(ctx, base); err != nil {
 			return err
 		}
 		conditions = append(conditions, store.CounterAt(installedKey, base))
@@ -120,6 +120,20 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 	return ErrRunOver
 }
 
+// readyToVote brings the area up to the version that a vote follows.
+func (a Area) readyToVote(ctx context.Context, base uint64) error {
+	s, err := a.position(ctx)
+	if err == nil && s.installed < base {
+		if err = a.reach(ctx, base); err == nil {
+			s, err = a.position(ctx)
+		}
+	}
+	if err == nil {
+		a.askWhetherStaying(ctx, s)
+	}
+	return err
+}
+
 // position is a snapshot of what an area knows and does not know.
 type position struct {
 	installed uint64
@@ -127,13 +141,16 @@ type position struct {
 	joined    []string
 	restored  bool
 	member    bool
-	leaving   bool
+	// consent is the value of leavingKey, or 0.
+	consent uint64
 	// standing is the vote that the installed version lists, or nil.
 	standing *pb.StandingVote
 	// service is the one that the area has last heard from. It is bound to it once it has a version with its certificate.
 	service string
 	bound   bool
 }
+
+func (s position) leaving() bool { return s.consent != 0 }
 
 func (s position) isForeign(service string) bool {
 	return s.bound && service != "" && service != s.service
@@ -144,11 +161,11 @@ func (a Area) position(ctx context.Context) (s position, err error) {
 	var heard, service []byte
 	err = store.Read(ctx, a.Store,
 		store.Count(installedKey, &s.installed), store.Has(store.RestoredKey, &s.restored),
-		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(founderInDoubtKey, &founderInDoubt), store.Has(leavingKey, &s.leaving),
+		store.Has(memberKey, &s.member), store.Has(founderKey, &founder), store.Has(founderInDoubtKey, &founderInDoubt), store.Count(leavingKey, &s.consent),
 		store.Names(preparedPrefix, &s.prepared), store.Names(joinedPrefix, &s.joined), store.One(standingVoteKey, &s.standing),
 		store.Bytes(store.HeardServiceKey, &heard), store.Bytes(store.ServiceKey, &service))
 	s.service, s.bound = cmp.Or(string(service), string(heard)), service != nil
-	s.member = (s.member || s.installed == 0 && founder && !founderInDoubt) && !s.leaving
+	s.member = (s.member || s.installed == 0 && founder && !founderInDoubt) && !s.leaving()
 	return s, err
 }
 

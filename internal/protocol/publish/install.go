@@ -57,11 +57,11 @@ func (a Area) SharesHistory(ctx context.Context) bool {
 
 // catchUp installs every version that was committed before the call, if the replies are true, and returns the last reply.
 func (a Area) catchUp(ctx context.Context, s position) (*pb.Decisions, error) {
-	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: fitInquiry(s.joined), Leaving: s.leaving}
+	inquiry := &pb.Inquiry{InstalledVersion: s.installed, Runs: fitInquiry(s.joined), Leaving: s.consent == consenting}
 	if len(s.prepared) == 0 || s.restored { // Otherwise the next version may have a plan to claim.
 		inquiry.Archived = pb.Inquiry_ARCHIVED_SKIP_UNREADABLE
 	}
-	inquiry.Forgetful, inquiry.Newcomer = !s.leaving && (!s.member || s.restored || a.Doubt.stands()), !s.member
+	inquiry.Forgetful, inquiry.Newcomer = !s.leaving() && (!s.member || s.restored || a.Doubt.stands()), !s.member
 	for {
 		decisions, err := a.Inquire(ctx, inquiry)
 		if err != nil {
@@ -160,13 +160,13 @@ func (a Area) install(ctx context.Context, version *pb.Version, latest uint64) e
 	if version.Repeats != 0 {
 		source = planKey(version.Repeats)
 	}
-	var installed uint64
+	var installed, consent uint64
 	var plan, bound []byte
 	var restored, hasPlans, repeatsMissed bool
 	var vote *pb.StandingVote
 	var made sources
 	var offer *records.StandingPlan
-	err := store.Read(ctx, a.Store, made.briefOf(version.Key), store.Count(installedKey, &installed), store.Bytes(source, &plan),
+	err := store.Read(ctx, a.Store, made.briefOf(version.Key), store.Count(installedKey, &installed), store.Bytes(source, &plan), store.Count(leavingKey, &consent),
 		store.Has(store.RestoredKey, &restored), store.Bytes(store.ServiceKey, &bound), store.One(offerKey(version.Key), &offer),
 		store.One(standingVoteKey, &vote), HasStandingPlans(&hasPlans), store.Has(numbered(missedPrefix, version.Repeats), &repeatsMissed))
 	if err != nil || installed+1 != version.Number {
@@ -215,6 +215,9 @@ func (a Area) install(ctx context.Context, version *pb.Version, latest uint64) e
 	}
 	if version.Absent {
 		change.Delete = append(change.Delete, store.Key(memberKey))
+		if consent == consenting {
+			change.Put = append(change.Put, store.Counter(leavingKey, dispensable))
+		}
 	} else if !version.Void && ownVote {
 		change.Put = append(change.Put, store.Entry{Key: memberKey})
 	}

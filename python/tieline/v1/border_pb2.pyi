@@ -255,6 +255,7 @@ class Brief(_message.Message):
     DAY_MS_FIELD_NUMBER: _builtins.int
     FOR_ANOTHER_OPERATOR_FIELD_NUMBER: _builtins.int
     NEEDS_PATCH_FIELD_NUMBER: _builtins.int
+    UNPLANNED_UNTIL_UNIX_MS_FIELD_NUMBER: _builtins.int
     run: _builtins.str
     scenario: _builtins.str
     """The scenario's name, or empty. Each area applies its own private patch, if it has one."""
@@ -280,6 +281,8 @@ class Brief(_message.Message):
     """Another area's operator submitted this what-if."""
     needs_patch: _builtins.bool
     """The scenario is nothing but this area's own patch, so the area must have one."""
+    unplanned_until_unix_ms: _builtins.int
+    """Unless 0, the periods from `from_period` until this time have begun with no schedule. Nobody can act on a plan for them."""
     @_builtins.property
     def ties(self) -> _containers.RepeatedCompositeFieldContainer[Global___Tie]:
         """The area's own ties, sorted by name."""
@@ -315,10 +318,11 @@ class Brief(_message.Message):
         day_ms: _builtins.int = ...,
         for_another_operator: _builtins.bool = ...,
         needs_patch: _builtins.bool = ...,
+        unplanned_until_unix_ms: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "what_if", b"what_if"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aligned_to_day", b"aligned_to_day", "back_to_version", b"back_to_version", "base_version", b"base_version", "day_ms", b"day_ms", "for_another_operator", b"for_another_operator", "from_period", b"from_period", "held", b"held", "needs_patch", b"needs_patch", "period_ms", b"period_ms", "periods", b"periods", "rolled", b"rolled", "rolled_from_version", b"rolled_from_version", "run", b"run", "scenario", b"scenario", "start_unix_ms", b"start_unix_ms", "starting_flows", b"starting_flows", "ties", b"ties", "unplanned_until_unix_ms", b"unplanned_until_unix_ms", "what_if", b"what_if"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -823,9 +823,11 @@ type Brief struct {
 	// Another area's operator submitted this what-if.
 	ForAnotherOperator bool `protobuf:"varint,110,opt,name=for_another_operator,json=forAnotherOperator,proto3" json:"for_another_operator,omitempty"`
 	// The scenario is nothing but this area's own patch, so the area must have one.
-	NeedsPatch    bool `protobuf:"varint,111,opt,name=needs_patch,json=needsPatch,proto3" json:"needs_patch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsPatch bool `protobuf:"varint,111,opt,name=needs_patch,json=needsPatch,proto3" json:"needs_patch,omitempty"`
+	// Unless 0, the periods from `from_period` until this time have begun with no schedule. Nobody can act on a plan for them.
+	UnplannedUntilUnixMs int64 `protobuf:"varint,132,opt,name=unplanned_until_unix_ms,json=unplannedUntilUnixMs,proto3" json:"unplanned_until_unix_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Brief) Reset() {
@@ -982,6 +984,13 @@ func (x *Brief) GetNeedsPatch() bool {
 		return x.NeedsPatch
 	}
 	return false
+}
+
+func (x *Brief) GetUnplannedUntilUnixMs() int64 {
+	if x != nil {
+		return x.UnplannedUntilUnixMs
+	}
+	return 0
 }
 
 // Task asks an area for one solver call at most.
@@ -4797,7 +4806,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPerMwh\x12\x1c\n" +
 	"\n" +
 	"to_per_mwh\x18\x02 \x03(\x01R\btoPerMwh\x12\x16\n" +
-	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xdf\x04\n" +
+	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\x97\x05\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -4818,7 +4827,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06day_ms\x18F \x01(\x03R\x05dayMs\x120\n" +
 	"\x14for_another_operator\x18n \x01(\bR\x12forAnotherOperator\x12\x1f\n" +
 	"\vneeds_patch\x18o \x01(\bR\n" +
-	"needsPatch\"\xfe\x06\n" +
+	"needsPatch\x126\n" +
+	"\x17unplanned_until_unix_ms\x18\x84\x01 \x01(\x03R\x14unplannedUntilUnixMs\"\xfe\x06\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +

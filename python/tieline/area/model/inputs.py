@@ -25,6 +25,7 @@ from tieline.area.model.store_levels import (
     check_own_levels_known,
     final_level_prices,
 )
+from tieline.area.model.unplanned import through_unplanned_periods
 from tieline.common.arrays import Floats
 from tieline.common.solver_interface import Engine
 from tieline.external.program import ExternalProgram
@@ -97,6 +98,7 @@ class AreaInputs:
             if earlier and not base and not brief.rolled:
                 record = record.model_copy(update={"accounts": after_a_gap(earlier, stated, brief)})
             record = with_readings(name, stated, brief, record, base)
+            file, record = through_unplanned_periods(name, stated, file, brief, record, base)
             if brief.rolled and not base:
                 check_levels_known(name, stated, brief, record)
             follows_on = rolled or brief.from_period > 0
