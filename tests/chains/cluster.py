@@ -98,6 +98,9 @@ class LocalCluster:
         self._daemon("restore", group)
         self.up()
         self.command("load")
+        if group:
+            self.command("what-ifs", "--area", group, "--allow")
+            self.command("what-ifs", "--area", group, "--allow", "--of-operators")
 
     def _start(self, *words: object) -> ForkedCommand:
         self.note("$ tieline " + " ".join(map(str, words)))
@@ -122,7 +125,7 @@ class LocalCluster:
     def _daemon(self, command: str, group: str | None) -> None:
         replica = Cluster.open(self._dir).replicas(group)[0]
         self.note(f"$ tielined {command} {replica.name}")
-        words = program("tielined"), command, replica.config, self._folder / "backup"
+        words = program("tielined"), command, replica.config, self._folder / f"{group}.backup"
         done = subprocess.run(list(map(str, words)), capture_output=True, text=True, check=False)
         assert done.returncode == 0, f"{command} failed: {done.stderr}"
 
