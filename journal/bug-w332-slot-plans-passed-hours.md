@@ -16,7 +16,7 @@
 **Fix.** The brief says until when periods passed with no schedule. A built-in store does not charge in them, and has the level that
 was measured in them. It may still discharge, since the load was served somehow, and that errs on the safe side.
 
-**What is left.** Units and ties continue from whatever was filled in, as nothing says what they really did. The stores of an own
-solver, a model file or a PyPSA network can still charge in those periods.
+**What is left.** Units and ties continue from whatever was filled in, as nothing says what they really did. PyPSA's storage units do not
+charge either, and an own solver is told of those periods. A PyPSA `Store` and a model file's stores can still charge in them.
 
-**Tests.** `tests/area/model/test_unplanned.py`, `TestAreasAreToldWhichOpenPeriodsHavePassed`.
+**Tests.** `tests/area/model/test_unplanned.py`, `tests/adapter/test_passed_periods.py`, `TestAreasAreToldWhichOpenPeriodsHavePassed`.

@@ -73,17 +73,29 @@ type Request interface {
 // repeat too, so that it can finish what follows from the change, but Write then stops it. Do returns the
 // number that `apply` gave to Answer when the request was first served.
 func Do(ctx context.Context, s store.Store, request Request, things []string, apply func(context.Context) error) (uint64, error) {
+	answer, err := do(ctx, s, request, things, apply)
+	return answer.GetRevision(), err
+}
+
+// DoShowing is Do for a request whose response shows a state. It returns the one that `apply` gave to Show when the
+// request was first served.
+func DoShowing(ctx context.Context, s store.Store, request Request, things []string, apply func(context.Context) error) ([]byte, error) {
+	answer, err := do(ctx, s, request, things, apply)
+	return answer.GetState(), err
+}
+
+func do(ctx context.Context, s store.Store, request Request, things []string, apply func(context.Context) error) (*records.Answer, error) {
 	digest, err := digestOf(request)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	for {
 		a := &attempt{answer: &records.Answer{Request: digest, Things: things}}
 		if err := a.lookBack(ctx, s, request.GetTicket()); err != nil {
-			return 0, err
+			return nil, err
 		}
 		if err := a.serve(ctx, s, apply); !errors.Is(err, errRaced) {
-			return a.answer.Revision, err
+			return a.answer, err
 		}
 	}
 }
@@ -220,6 +232,13 @@ func Write(ctx context.Context, s store.Store, change store.Change) (bool, error
 func Answer(ctx context.Context, revision uint64) {
 	if a, within := ctx.Value(attemptKey{}).(*attempt); within && !a.answered {
 		a.answer.Revision = revision
+	}
+}
+
+// Show notes, before Write, the state that DoShowing is to return for the request and for its repeats.
+func Show(ctx context.Context, state proto.Message) {
+	if a, within := ctx.Value(attemptKey{}).(*attempt); within && !a.answered {
+		a.answer.State = append([]byte{}, store.Record("", state).Value...) // An empty one is a state too.
 	}
 }
 

@@ -191,12 +191,13 @@ func (d Frontend) forSubmission(ctx context.Context, request *pb.SubmitRunReques
 	var grid *pb.Grid
 	queries := append(s.queries(), store.One(gridKey, &grid), store.One(shapeKey, &grid), store.Count(gridRevisionKey, nil))
 	queries = append(queries, new(publish.Day).Queries()...)
+	queries = append(queries, publish.NewestRunID(nil))
 	d.Ledger, err = d.Ledger.ForSubmission(ctx, request.Key, queries...)
 	return d, err
 }
 
 func (d Frontend) accept(ctx context.Context, request *pb.SubmitRunRequest, now time.Time) (*pb.Run, error) {
-	provided := notRejected(request.Id)
+	provided := d.notRejected(request.Id)
 	request = proto.CloneOf(request)
 	request.Id = ""
 	work, err := d.draft(ctx, request, now)
@@ -269,8 +270,9 @@ func (d Frontend) draft(ctx context.Context, request *pb.SubmitRunRequest, now t
 	if grid, err = d.fixShape(ctx, grid, revision, latest); err != nil {
 		return nil, err
 	}
-	// Ids sort by time of submission, and a restored coordinator cannot repeat one.
-	run.Id = fmt.Sprintf("%s-%08x", now.UTC().Format("20060102-150405.000"), uint32(d.Random()))
+	if run.Id, err = d.Ledger.NewRunID(ctx, now, uint32(d.Random())); err != nil {
+		return nil, err
+	}
 	warnOfDroppedScenario(run, latest)
 	return &publish.Work{Run: run, Grid: grid, GridReadAfter: latest.Version.Number, GridUnconfirmed: unconfirmed, BackTo: backTo}, nil
 }

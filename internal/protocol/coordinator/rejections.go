@@ -16,17 +16,26 @@ import (
 // by then its scenario may have been loaded or a place come free. Its key stays free for another submission.
 const (
 	rejectedPrefix = "rejected/"
-	rejectionsKept = 1000
+	// Each area's operators have their own, since no quota bounds those, and they would push the dispatchers' out.
+	operatorsRejectedPrefix = "rejected-of/"
+	rejectionsKept          = 1000
 )
 
 // turnedAway are the rejections that are no fault of the request.
-var turnedAway = []error{publish.ErrNoRoom, store.ErrFull}
+var turnedAway = []error{publish.ErrNoRoom, publish.ErrNotAllowed, store.ErrFull}
 
-func notRejected(id string) []store.Condition {
+func (d Frontend) rejections() string {
+	if d.operator == "" {
+		return rejectedPrefix
+	}
+	return operatorsRejectedPrefix + d.operator + "/"
+}
+
+func (d Frontend) notRejected(id string) []store.Condition {
 	if id == "" {
 		return nil
 	}
-	return []store.Condition{store.Absent(rejectedPrefix + id)}
+	return []store.Condition{store.Absent(d.rejections() + id)}
 }
 
 // rejectForGood stores the error of a submission, and returns that of whichever copy was rejected first.
@@ -34,12 +43,12 @@ func (d Frontend) rejectForGood(ctx context.Context, id string, reason error) er
 	// The run is not found if a condition of its acceptance failed.
 	final := errors.As(reason, &machine.InputError{}) || errors.Is(reason, publish.ErrNotFound) ||
 		slices.ContainsFunc(turnedAway, func(kind error) bool { return errors.Is(reason, kind) })
-	if id == "" || !final {
+	if id == "" || !final && reason != errQuotaChanged {
 		return reason
 	}
 	var ids []string
 	var first []byte
-	if err := store.Read(ctx, d.Ledger.Store, store.Names(rejectedPrefix, &ids), store.Bytes(rejectedPrefix+id, &first)); err != nil {
+	if err := store.Read(ctx, d.Ledger.Store, store.Names(d.rejections(), &ids), store.Bytes(d.rejections()+id, &first)); err != nil {
 		return err
 	}
 	for _, kind := range turnedAway {
@@ -50,8 +59,11 @@ func (d Frontend) rejectForGood(ctx context.Context, id string, reason error) er
 	if first != nil {
 		return machine.InputErrorf("%s", first)
 	}
+	if !final {
+		return reason
+	}
 	var change store.Change
-	change.PutRecent(rejectedPrefix, ids, rejectionsKept, id, fmt.Appendf(nil, "%.2000s", reason))
+	change.PutRecent(d.rejections(), ids, rejectionsKept, id, fmt.Appendf(nil, "%.2000s", reason))
 	if _, err := d.Ledger.Store.Write(ctx, change); err != nil {
 		return err
 	}

@@ -14,6 +14,15 @@ import (
 
 func savesKey(run string) string { return workPrefix(run) + "saves" }
 
+func isAhead(progress, other *pb.Progress) bool {
+	for area, solves := range progress.GetSolves() {
+		if solves > other.GetSolves()[area] {
+			return true
+		}
+	}
+	return progress.GetRound() > other.GetRound()
+}
+
 // Save stores where a run stands, with the next page of its trace if one is due, unless it has been decided.
 func (l Ledger) Save(ctx context.Context, id string, checkpoint *records.Checkpoint, progress *pb.Progress, page []*pb.Progress_Sample) error {
 	for {

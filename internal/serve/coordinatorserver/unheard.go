@@ -16,6 +16,9 @@ import (
 // longestWithholding outlasts a failover, and leaves time to say that the replica is unavailable.
 const longestWithholding = 2500 * time.Millisecond
 
+// longestStatusWait outlasts the usual round trip to an area.
+const longestStatusWait = 500 * time.Millisecond
+
 // withholding holds back any response that shows a version which no area has yet: see publish.UnheardKey. So it does
 // with one that an older copy of the disk would make false: see doubt.
 func (s *Service) withholding() connect.HandlerOption {
@@ -27,7 +30,7 @@ func (s *Service) withholding() connect.HandlerOption {
 			}
 			if err == nil {
 				s.border.doubt.qualify(ctx, response.Any())
-				err = s.awaitHeard(ctx, newestVersionIn(response.Any()))
+				err = s.withholdUnheard(ctx, response.Any())
 			}
 			if err != nil {
 				return nil, err
@@ -35,6 +38,32 @@ func (s *Service) withholding() connect.HandlerOption {
 			return response, nil
 		}
 	}))
+}
+
+// withholdUnheard lets a status through without its version, since it is needed most while the areas are away.
+func (s *Service) withholdUnheard(ctx context.Context, response any) error {
+	newest := newestVersionIn(response)
+	switch r := response.(type) {
+	case *pb.GetStatusResponse:
+		if s.awaitHeard(ctx, newest, longestStatusWait) != nil {
+			r.LatestVersion, r.StandingVotes, r.AbsentAreas = 0, nil, nil
+		}
+	case *pb.GetHealthResponse:
+		if s.awaitHeard(ctx, newest, longestStatusWait) != nil {
+			for _, area := range r.Areas {
+				if area.StandingVote.GetVersion() == newest {
+					area.StandingVote = nil
+				}
+			}
+		}
+	case *pb.ListTieOutagesResponse:
+		if s.awaitHeard(ctx, newest, longestStatusWait) != nil {
+			r.NextGrid.KeptVersion = 0
+		}
+	default:
+		return s.awaitHeard(ctx, newest, longestWithholding)
+	}
+	return nil
 }
 
 // newestVersionIn overlooks the version that a refused run has kept, so that a refusal can always be read.
@@ -48,8 +77,16 @@ func newestVersionIn(response any) (newest uint64) {
 		}
 	case *pb.GetScheduleResponse:
 		return r.Schedule.GetVersion()
-	case *pb.GetOverviewResponse:
-		return r.LatestVersion
+	case interface{ GetLatestVersion() uint64 }:
+		return r.GetLatestVersion()
+	case interface{ GetVersion() uint64 }:
+		return r.GetVersion()
+	case *pb.GetHealthResponse:
+		for _, area := range r.Areas {
+			newest = max(newest, area.StandingVote.GetVersion())
+		}
+	case *pb.ListTieOutagesResponse:
+		return r.NextGrid.GetKeptVersion()
 	case *pb.GetTimetableResponse:
 		for _, slot := range r.Slots {
 			if slot.State == pb.Slot_STATE_COMMITTED {
@@ -60,11 +97,11 @@ func newestVersionIn(response any) (newest uint64) {
 	return newest
 }
 
-func (s *Service) awaitHeard(ctx context.Context, version uint64) error {
+func (s *Service) awaitHeard(ctx context.Context, version uint64, patience time.Duration) error {
 	if version <= s.heard.Load() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, longestWithholding)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for changed := s.replica.Watch(ctx, publish.UnheardKey); ; {
 		select { // A watch signals as it begins.

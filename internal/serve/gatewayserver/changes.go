@@ -3,6 +3,8 @@ package gatewayserver
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/once"
@@ -72,18 +74,22 @@ func (s *Service) CapWhatIfs(ctx context.Context, request *pb.CapWhatIfsRequest)
 	return &pb.CapWhatIfsResponse{Acceptance: accepted}, err
 }
 
-// changeAcceptance returns what is in force afterwards. For a repeat, that need not be what it asked for.
+// changeAcceptance returns what was in force once the request had first been served.
 func (s *Service) changeAcceptance(
 	ctx context.Context, request once.Request, things []string, apply func(context.Context) (*pb.Acceptance, error),
 ) (*pb.Acceptance, error) {
-	_, err := once.Do(ctx, s.area.Store, request, things, func(ctx context.Context) error {
+	state, err := once.DoShowing(ctx, s.area.Store, request, things, func(ctx context.Context) error {
 		_, err := apply(ctx)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return acceptance.Read(ctx, s.area.Store)
+	if state == nil { // The answer was stored before protocol 6.
+		return acceptance.Read(ctx, s.area.Store)
+	}
+	accepted := &pb.Acceptance{}
+	return accepted, proto.Unmarshal(state, accepted)
 }
 
 func (s *Service) GetArea(ctx context.Context, request *pb.GetAreaRequest) (*pb.GetAreaResponse, error) {

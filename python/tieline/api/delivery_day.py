@@ -50,7 +50,10 @@ def delivery_day(room: ControlRoom, day: date, zone: tzinfo, as_of: Schedule) ->
         lacking = f"{(until - period).astimezone(zone):%H:%M} on {day} in {zone}"
         raise BadRequestError(f"--day: neither {as_of.name} nor any before it has {lacking}")
     number = revision(versions, lambda run: start_of(run) < end <= start_of(run) + horizon)
-    return replace(_joined(parts), start=begin, day=day, revision=number)
+    whole = _joined(parts)
+    # Whichever run first plans all of a day is that day's day-ahead run.
+    intraday = whole.intraday and (number != 1 or whole.from_period > 0)
+    return replace(whole, start=begin, day=day, revision=number, intraday=intraday)
 
 
 def _joined(parts: _Parts) -> Schedule:

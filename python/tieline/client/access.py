@@ -3,12 +3,13 @@
 import json
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import Self
 
 from tieline.client.endpoint import Credentials, Endpoint
 from tieline.client.errors import BadRequestError
-from tieline.client.trust import FILE, Trust
+from tieline.client.trust import FILE, Card, Trust
 
 # In a local cluster's folder, once an area has left it.
 FORMER_AREAS = "former-areas.json"
@@ -46,10 +47,10 @@ class Access:
         role = next((role for role in roles if (folder / f"{role}.key").exists()), roles[0])
         keys = Credentials(folder / "ca.pem", folder / f"{role}.pem", folder / f"{role}.key")
         if area is None:
-            return cls(folder, trust.own.endpoint(keys))
+            return cls(folder, _followed(folder, trust.own, keys))
         to_coordinator = replace(keys, ca=folder / "coordination-ca.pem")
-        coordinator = coordination.endpoint(to_coordinator) if coordination else None
-        return cls(folder, coordinator, {area: trust.own.endpoint(keys)})
+        coordinator = _followed(folder, coordination, to_coordinator) if coordination else None
+        return cls(folder, coordinator, {area: _followed(folder, trust.own, keys)})
 
     @property
     def areas(self) -> list[str]:
@@ -85,3 +86,13 @@ class Access:
             if endpoint and replica in endpoint.addresses:
                 return area
         raise BadRequestError(f"--node: {self.folder} knows no replica named {replica!r}")
+
+
+def _followed(folder: Path, card: Card, keys: Credentials) -> Endpoint:
+    return replace(card.endpoint(keys), reread=partial(_reread, folder, card.area, keys))
+
+
+def _reread(folder: Path, area: str | None, keys: Credentials) -> Endpoint | None:
+    trust = Trust.read(folder)
+    card = trust.own if trust.own.area == area else trust.partner(area)
+    return card.endpoint(keys) if card else None

@@ -1,6 +1,6 @@
 """A replica group's addresses, and the credentials with which we call it."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 
@@ -45,6 +45,16 @@ class Endpoint:
     credentials: Credentials
     # What a replica's certificate must name, if not its host: see `trust.server_name`.
     server_names: Mapping[str, str] = field(default_factory=dict)
+    # Reads the group again from the trust file that gave its addresses.
+    reread: Callable[[], "Endpoint | None"] | None = field(default=None, compare=False, repr=False)
+
+    def current(self) -> "Endpoint":
+        """The same replicas, wherever they have moved."""
+        if not (now := self.reread() if self.reread else None):
+            return self
+        addresses = {name: now.addresses.get(name, old) for name, old in self.addresses.items()}
+        names = {**self.server_names, **now.server_names}
+        return replace(self, addresses=addresses, server_names=names)
 
     def only(self, replica: str) -> "Endpoint":
         return replace(self, addresses={replica: self.addresses[replica]})

@@ -69,7 +69,7 @@ class Replicas(Generic[Stub]):
         """Connects anew if the endpoint or its files have changed. Calls under way have `linger_s`
         to end, which this waits for, and otherwise try again."""
         with self._reconnecting:
-            endpoint, old = endpoint or self._endpoint, self.channels
+            endpoint, old = endpoint or self._endpoint.current(), self.channels
             keys = endpoint.credentials.read()
             if (endpoint, keys) == (self._endpoint, self._keys):
                 return False

@@ -34,6 +34,9 @@ class Area:
     # Those of `ties` that can carry nothing. A tie that has been removed from the grid stays among
     # them while the horizon has its past flows, so the file need not know them.
     closed_ties: Sequence[str] = ()
+    # How many of the open periods have passed with no schedule, after the last one ran out. A plan
+    # for them is never carried out, so no store should charge in them.
+    passed_periods: int = 0
 
     def series(self, value: ArrayLike) -> Floats:
         """The open periods of a series in the file, which is one number or one a period."""

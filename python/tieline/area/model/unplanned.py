@@ -11,7 +11,7 @@ from tieline.area.model.store_account import Ledger
 from tieline.study import AreaFile
 from tieline.study.placing import measured_period
 from tieline.study.store import Store
-from tieline.study.times import hours
+from tieline.study.times import hours, passed_periods
 from tieline.v1.border_pb2 import Brief
 
 
@@ -23,8 +23,8 @@ def through_unplanned_periods(
     `file` is a working copy of `stated`, placed on the run's horizon.
     """
     first = brief.from_period
-    passed = (brief.unplanned_until_unix_ms - brief.start_unix_ms) // max(brief.period_ms, 1)
-    if passed <= first:
+    passed = first + passed_periods(brief)
+    if passed == first:
         return file, record
     stores, accounts = {}, dict(record.accounts)
     for name, store in file.storage.items():

@@ -1,0 +1,47 @@
+package coordinatorserver
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	pb "tieline/internal/gen/tieline/v1"
+)
+
+// nameVersion sets every field of a message that is a version's number, at any depth, and reports whether it has one.
+func nameVersion(message protoreflect.Message, number uint64, within ...protoreflect.FullName) (named bool) {
+	within = append(within, message.Descriptor().FullName())
+	if slot, is := message.Interface().(*pb.Slot); is {
+		slot.State = pb.Slot_STATE_COMMITTED
+	}
+	for fields, i := message.Descriptor().Fields(), 0; i < fields.Len(); i++ {
+		switch field := fields.Get(i); {
+		case field.Kind() == protoreflect.Uint64Kind && strings.HasSuffix(string(field.Name()), "version"):
+			message.Set(field, protoreflect.ValueOfUint64(number))
+			named = true
+		case field.Message() == nil || field.IsMap() || slices.Contains(within, field.Message().FullName()):
+		case field.IsList():
+			named = nameVersion(message.Mutable(field).List().AppendMutable().Message(), number, within...) || named
+		default:
+			named = nameVersion(message.Mutable(field).Message(), number, within...) || named
+		}
+	}
+	return named
+}
+
+func TestEveryResponseThatCanNameAVersionIsCheckedForAnUnheardOne(t *testing.T) {
+	for _, file := range []protoreflect.FileDescriptor{pb.File_tieline_v1_coordinator_proto, pb.File_tieline_v1_control_room_proto} {
+		for methods, i := file.Services().Get(0).Methods(), 0; i < methods.Len(); i++ {
+			kind, err := protoregistry.GlobalTypes.FindMessageByName(methods.Get(i).Output().FullName())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if response := kind.New(); nameVersion(response, 7) && newestVersionIn(response.Interface()) != 7 {
+				t.Errorf("%s could name a version that no area has", methods.Get(i).Name())
+			}
+		}
+	}
+}
