@@ -28,13 +28,15 @@ AREA = {
 }
 
 
-def patch(text, area=AREA, minutes=60, **notation):
+def patch(text, area=AREA, minutes=60, horizon=None, **notation):
     content = text if isinstance(text, bytes) else text.encode()
     file, brief = (
         Source("a", json.dumps(area).encode()),
         Brief(periods=4, period_ms=minutes * 60000),
     )
-    return forecast_patch(Source("fc.csv", content), file, brief, Notation(**notation)).decode()
+    return forecast_patch(
+        Source("fc.csv", content), file, brief, Notation(**notation), lambda: horizon
+    ).decode()
 
 
 @pytest.mark.parametrize(
@@ -74,7 +76,7 @@ def test_every_way_of_saving_a_forecast_gives_the_same_patch(text):
         ("time,demand\n2030-01-13T16:00Z,1", "demand.*no number for 2030-01-13T15:00"),
         ("time,w2\n2030-01-13T15:00Z,1", "demand.*no number for 2030-01-13T15:00"),
         ("time,demnd\n2030-01-13T12:00Z,1", "did you mean demand"),
-        ("time,demand (GW)\n2030-01-13T12:00Z,1", "not a series"),
+        ("time,demand (GW)\n2030-01-13T12:00Z,1", "GW.*in MW"),
         ("time,demand,Remarks\n2030-01-13T12:00Z,1,cold", "Remarks.*x-"),
         ("time,demand,demand\n2030-01-13T12:00Z,1,2", "repeats"),
         ("time,power_output_maximum\n2030-01-13T12:00Z,1", "several"),
@@ -120,7 +122,7 @@ def test_an_hourly_forecast_is_not_taken_for_first_quarters():
 def test_a_forecast_can_add_periods_and_series():
     found = patch("time,demand,w.1,coal.available_mw\n2030-01-13T15:00Z,50,6,70")
     assert (found["time_periods"], found["demand"]) == (5, [10, 20, 30, 40, 50])
-    assert found["thermal_generators"] == {"coal": {"available_mw": [90, 90, 90, 90, 70]}}
+    assert found["thermal_generators"] == {"coal": {"available_mw": [None] * 4 + [70]}}
     assert found["renewable_generators"] == {
         "w.1": {"power_output_minimum": [0] * 5, "power_output_maximum": [5, 5, 5, 5, 6]},
         "w2": {"power_output_minimum": [0] * 5},

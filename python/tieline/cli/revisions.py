@@ -1,6 +1,7 @@
 """`revise`: what an operator tells its own gateway while the service runs."""
 
 import json
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -47,7 +48,7 @@ def revise(
     as_json: options.Json = False,
 ) -> None:
     """Load a new forecast or a scenario for your area, for the runs that start next."""
-    from tieline.client import revising
+    from tieline.client import outages, revising
     from tieline.study.forecast.patch import is_forecast
     from tieline.study.forecast.sheet import Notation
     from tieline.study.model_file import read_area_source
@@ -59,7 +60,10 @@ def revise(
         raise BadRequestError("--zone, --dates, --decimal and --row-minutes: are for a CSV file")
     with Gateway(access.endpoint(area)) as gateway:
         if is_forecast(file):
-            revision = revising.load_forecast(gateway, file, notation, scenario, access.coordinator)
+            origin = partial(outages.horizon_start, gateway, access.coordinator)
+            revision = revising.load_forecast(
+                gateway, file, notation, origin, scenario, access.coordinator
+            )
         elif scenario:
             revision = revising.load_patch(gateway, scenario, file, access.coordinator)
         else:

@@ -321,6 +321,15 @@ def _forget_oldest(recorded: dict[str, list[Outage]], periods: Periods) -> None:
         recorded[FORGOTTEN] = [span]
 
 
+def horizon_start(gateway: Gateway, coordinator: Endpoint | None) -> datetime | None:
+    """When the period begins that a person calls 0, unless the study has no times."""
+    if (latest := _latest(gateway, Change())).version:
+        return start_of(latest)
+    if periods := _grid_periods(coordinator, _GRID_PATIENCE_S):
+        return periods.start
+    raise BadRequestError("period: has no meaning until the coordinator has loaded grid.json")
+
+
 def _latest(gateway: Gateway, change: Change) -> Schedule:
     """A gateway that is cut off may not know the latest version. An outage by time needs none."""
     try:

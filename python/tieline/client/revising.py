@@ -9,6 +9,7 @@ import logging
 from collections.abc import Callable
 from contextlib import suppress
 from copy import deepcopy
+from datetime import datetime
 from typing import Any
 
 from tieline.client import unit_outages
@@ -17,12 +18,14 @@ from tieline.client.endpoint import Endpoint
 from tieline.client.errors import BadRequestError, UnavailableError
 from tieline.client.gateway import Gateway
 from tieline.common.engine_error import EngineError
+from tieline.study import usual_values
 from tieline.study.area_file import parse_area_sources
 from tieline.study.documents import Source, merge_patch
 from tieline.study.errors import InputError
 from tieline.study.forecast.patch import forecast_patch
 from tieline.study.forecast.sheet import Notation
 from tieline.study.patch_start import check_start_is_stated
+from tieline.study.times import MS
 from tieline.v1.border_pb2 import Brief, Tie
 from tieline.v1.gateway_pb2 import GetAreaResponse
 
@@ -47,6 +50,7 @@ def load_forecast(
     gateway: Gateway,
     forecast: Source,
     notation: Notation,
+    horizon_start: Callable[[], datetime | None],
     scenario: str = "",
     coordinator: Endpoint | None = None,
 ) -> int:
@@ -54,7 +58,7 @@ def load_forecast(
     held, file = _held(gateway)
     if not (brief := _accepted(gateway, scenario)):
         raise BadRequestError("the length of a period is not known: run `tieline load` first")
-    patch = forecast_patch(forecast, file, brief, notation)
+    patch = forecast_patch(forecast, file, brief, notation, horizon_start)
     if scenario:
         return load_patch(gateway, scenario, patch, coordinator)
     return _patch_held(gateway, held, file, patch, coordinator)
@@ -69,8 +73,11 @@ def _patch_held(
 ) -> int:
     if held.has_moved:
         check_start_is_stated(file, patch)
-    _check_revision(gateway, coordinator, file, patch)
     old, changes = file.decode(), patch.decode()
+    brief = _accepted(gateway) if usual_values.NOTE in old else None
+    if brief and usual_values.follow_patch(old, changes, brief.period_ms * MS):
+        patch = Source(patch.name, json.dumps(changes).encode())
+    _check_revision(gateway, coordinator, file, patch)
     patched = merge_patch(old, changes)
     if "start" not in patched:
         patched = unit_outages.with_dates(patched, old, changes)

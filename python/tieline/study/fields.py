@@ -96,6 +96,14 @@ def read_series(value: Any, periods: int) -> Floats:
     return np.array(value, dtype=float)
 
 
+def with_default(value: object, default: float | Floats) -> object:
+    """Puts a series' default into each period that has null."""
+    if not isinstance(value, list) or None not in value:
+        return value
+    defaults = np.resize(default, len(value)).tolist()
+    return [usual if item is None else item for item, usual in zip(value, defaults, strict=True)]
+
+
 def _finite_series(value: Any, info: ValidationInfo) -> Floats:
     if isinstance(value, list) and {*map(type, value)} == {float} and np.isfinite(value).all():
         _series([0.0] * len(value), info)  # for its length

@@ -6,12 +6,19 @@ from itertools import compress
 from typing import Annotated, Literal, Self
 
 import numpy as np
-from pydantic import AfterValidator, Field, PlainValidator, model_validator
+from pydantic import (
+    AfterValidator,
+    Field,
+    PlainValidator,
+    ValidationInfo,
+    field_validator,
+    model_validator,
+)
 
 from tieline.common.arrays import Bools, Floats
 from tieline.common.power_flow import SwitchedPowerFlow, topologies
 from tieline.study.errors import FieldError
-from tieline.study.fields import AmountSeries, Model, Number, Positive, Series, forbid
+from tieline.study.fields import AmountSeries, Model, Number, Positive, Series, forbid, with_default
 
 # Shares written with a few digits miss 1 slightly. The first bus takes up the difference.
 SHARE_TOLERANCE = 1e-3
@@ -39,6 +46,11 @@ class Line(Model):
     limit_mw: AmountSeries
     emergency_limit_mw: AmountSeries | None = None  # after a contingency; by default `limit_mw`
     in_service: Annotated[Series, AfterValidator(_flags)] | None = None
+
+    @field_validator("emergency_limit_mw", mode="before")
+    @classmethod
+    def _default_to_the_limit(cls, value: object, info: ValidationInfo) -> object:
+        return with_default(value, info.data.get("limit_mw", 0))
 
     @model_validator(mode="after")
     def _check(self) -> Self:

@@ -1,81 +1,124 @@
-"""Dates and times as spreadsheets write them, and the instants that a local clock means by them."""
+"""The instants that a local clock means by the times of a forecast's rows."""
 
-import re
 from collections import Counter
-from collections.abc import Mapping
-from contextlib import suppress
-from datetime import UTC, datetime, tzinfo
-from typing import Literal
+from collections.abc import Iterable, Mapping
+from datetime import UTC, datetime, time, timedelta, tzinfo
+from typing import NamedTuple
 
-from tieline.study.errors import FieldError
+from tieline.study.forecast.written_times import DAY, HOUR, Place, Written, fault
 
-DateOrder = Literal["dmy", "mdy"]
-
-_DATE = r"\d{1,4}[-./ ](?:\d\d?|[a-z]{3,9})[-./ ]\d{1,4}|[a-z]{3,9} \d\d?, \d{4}"
-CLOCK = re.compile(r"(\d\d?):(\d\d)(?::(\d\d)(?:\.0+)?)? ?([ap]m)? ?(z|utc|[-+][\d:]{2,5})?", re.I)
-DATED = re.compile(rf"({_DATE})(?:(?:T|,? +){CLOCK.pattern})?", re.I)
-
-_PLAIN = "%Y %m %d", "%d %b %Y", "%d %b %y", "%d %B %Y", "%b %d %Y", "%B %d %Y"
-_ORDERED = {"dmy": ("%d %m %Y", "%d %m %y"), "mdy": ("%m %d %Y", "%m %d %y")}
+_TICK = timedelta(microseconds=1)
 
 
-def read_times(
-    cells: Mapping[int, str], zone: tzinfo | None, order: DateOrder | None
-) -> dict[int, datetime]:
-    """Each line's time in UTC. Where the clocks go back, their order tells the hours apart."""
-    times = _as_written(cells, order)
-    seen, totals, found, doubled = set[datetime](), Counter(times.values()), {}, []
-    for line, time in times.items():
-        if time.tzinfo:
-            found[line] = time.astimezone(UTC)
-            continue
-        if zone is None:
-            raise _fault(cells, line, "has no zone: give one, as in --zone Europe/Berlin or UTC")
-        early, late = (time.replace(tzinfo=zone, fold=fold).astimezone(UTC) for fold in (0, 1))
-        if early > late:
-            raise _fault(cells, line, f"does not exist in {zone}, since the clocks go forward")
-        found[line] = late if time in seen else early
-        seen.add(time)
-        doubled += [line] * (early < late)
+class Span(NamedTuple):
+    """In UTC. Without an end, it lasts for one period."""
+
+    begins: datetime
+    ends: datetime | None
+
+
+def read_spans(
+    cells: Mapping[Place, str],
+    written: Mapping[Place, Written],
+    zone: tzinfo | None,
+    length: timedelta | None,
+    home: tzinfo | None,
+) -> dict[Place, Span]:
+    """The operator may give the `length` of each row, and its `home` zone, which has its days."""
+    beginnings = _beginnings(cells, written, zone)
+    clocks = {at: written[place].begins.replace(tzinfo=None) for place, at in beginnings.items()}
+    spans = {}
+    for place, begins in beginnings.items():
+        shown, until = written[place]
+        try:
+            ends = _stated_end(shown, until, begins, zone) if until else None
+            if length and until and ends:
+                if length not in (ends - begins, until - shown, until + DAY - shown):
+                    raise fault(cells, place, "has another length than --row-minutes")
+            elif length:
+                own = UTC if shown.tzinfo is UTC else zone
+                ends = _end_after(length, shown, begins, (own, home), clocks)
+        except _UnclearEndError:
+            advice = "write both ends, as in 2030-10-27T00:00+02:00/2030-10-27T04:00+01:00"
+            raise fault(cells, place, f"has no clear end: {advice}") from None
+        spans[place] = Span(begins, ends)
+    return spans
+
+
+class _UnclearEndError(Exception):
+    """A row ends before it begins, or a change of the clocks gives it two lengths."""
+
+
+def _instants(shown: datetime, zone: tzinfo | None) -> list[datetime]:
+    """When a clock shows a time: never if it skips that, and twice if it repeats it."""
+    own = shown.tzinfo or zone
+    early, late = (shown.replace(tzinfo=own, fold=fold).astimezone(UTC) for fold in (0, 1))
+    return sorted({early, late}) if early <= late else []
+
+
+def _beginnings(
+    cells: Mapping[Place, str], written: Mapping[Place, Written], zone: tzinfo | None
+) -> dict[Place, datetime]:
+    """Where the clocks go back, the order of the rows tells the hours apart."""
+    totals = Counter(shown for shown, _ in written.values())
+    seen, found, doubled = set[datetime](), {}, []
+    for place, (shown, _) in written.items():
+        if not (shown.tzinfo or zone):
+            raise fault(cells, place, "has no zone: give one, as in --zone Europe/Berlin or UTC")
+        if not (instants := _instants(shown, zone)):
+            raise fault(cells, place, f"does not exist in {zone}, since the clocks go forward")
+        found[place] = instants[-1 if shown in seen else 0]
+        seen.add(shown)
+        doubled += [place] * (len(instants) > 1)
     is_in_order = [*found.values()] == sorted(found.values())
-    for line in doubled:
-        if totals[times[line]] != 2 or not is_in_order:
+    for place in doubled:
+        if totals[written[place].begins] != 2 or not is_in_order:
             reason = "give both, with the lines in order of time, or add its offset from UTC"
-            raise _fault(cells, line, f"comes twice in {zone}, since the clocks go back: {reason}")
+            raise fault(cells, place, f"comes twice in {zone}, since the clocks go back: {reason}")
     return found
 
 
-def _as_written(cells: Mapping[int, str], order: DateOrder | None) -> dict[int, datetime]:
-    """Unless the order of day and month is given, the dates must leave no doubt of it."""
-    if order is None and all("." in text[:5] for text in cells.values()):
-        order = "dmy"  # Nobody who writes dots puts the month first.
-    readings: dict[str, dict[int, datetime]] = {o: {} for o in _ORDERED if order in (None, o)}
-    for line, text in cells.items():
-        found = {o: time for o in readings if (time := _time(text, o))}
-        if not found:
-            raise _fault(cells, line, "is not when a period begins, such as 2030-01-31 14:00")
-        readings = {o: readings[o] for o in found}
-        for o, time in found.items():
-            readings[o][line] = time
-    first, *others = readings.values()
-    for line in (line for other in others for line in cells if first[line] != other[line]):
-        raise _fault(cells, line, "could begin with its day or its month: give --dates dmy or mdy")
-    return first
+def _stated_end(
+    shown: datetime, until: datetime, begins: datetime, zone: tzinfo | None
+) -> datetime:
+    """The instant at which the clocks change may be named by the time before it or after it."""
+    is_repeated = len(_instants(shown, zone)) > 1
+    for end in (until, until + DAY) if until.date() == shown.date() else (until,):
+        instants = _instants(end, zone)
+        reached = [instant + _TICK for instant in _instants(end - _TICK, zone)]
+        if is_repeated or not instants:
+            instants += reached
+        elif len(instants) > 1 and len(reached) > 1:
+            break
+        if later := [instant for instant in instants if instant > begins]:
+            return min(later)
+    raise _UnclearEndError
 
 
-def _time(text: str, order: str) -> datetime | None:
-    if not (match := DATED.fullmatch(text)) or not match[2]:
-        return None
-    date, hour, minute, second, half, offset = match.groups("")
-    hours = int(hour) % 12 + 12 * (half.lower() == "pm") if half else int(hour)
-    clock = f"T{hours:02}:{minute}:{second or '00'}{'Z' if offset.isalpha() else offset}"
-    for form in (*_PLAIN, *_ORDERED[order]):
-        with suppress(ValueError):
-            day = datetime.strptime(re.sub("[-./, ]+", " ", date), form).date()
-            if 2000 <= day.year < 2200:
-                return datetime.fromisoformat(f"{day}{clock}")
-    return None
+def _end_after(
+    length: timedelta,
+    shown: datetime,
+    begins: datetime,
+    zones: Iterable[tzinfo | None],
+    beginnings: Mapping[datetime, datetime],
+) -> datetime:
+    """Across a change of the clocks, a long row ends where the next begins, or with its day.
 
-
-def _fault(cells: Mapping[int, str], line: int, reason: str) -> FieldError:
-    return FieldError(f"{cells[line]!r} {reason}", f"line {line}")
+    `beginnings` has the instants of all rows, and what their clocks then show.
+    """
+    if length <= HOUR:
+        return begins + length
+    near = (begins + length + shift for shift in (-HOUR, HOUR))
+    ends = {end for end in near if beginnings.get(end) == shown.replace(tzinfo=None) + length}
+    ends.add(begins + length)
+    with_its_day = set()
+    for zone in filter(None, zones):
+        # A row may begin as the clocks change, and so at two times.
+        for at in (begins.astimezone(zone), (begins - _TICK).astimezone(zone) + _TICK):
+            ends.add(end := (at + length).astimezone(UTC))
+            if at.time() == time() and not length % DAY:
+                with_its_day.add(end)
+    for found in (ends, {end for end in ends if end in beginnings}, with_its_day):
+        if len(found) == 1:
+            return found.pop()
+    raise _UnclearEndError

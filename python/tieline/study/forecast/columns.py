@@ -8,12 +8,12 @@ from typing import Any
 
 from tieline.common.known_fields import COMMENT_PREFIX
 from tieline.study.errors import FieldError
+from tieline.study.usual_values import Path
 
-Path = tuple[str, ...]
-
-# For each kind of item in a pglib-uc file, its series, with the number or field of the default.
-_SERIES: dict[Path, dict[str, float | str | None]] = {
-    ("thermal_generators",): {"available_mw": "power_output_maximum", "cost_factor": 1},
+# For each kind of item in a pglib-uc file, its series and their defaults. None stands for one that
+# is required, or whose default follows another field.
+_SERIES: dict[Path, dict[str, float | None]] = {
+    ("thermal_generators",): {"available_mw": None, "cost_factor": 1},
     ("renewable_generators",): {"power_output_minimum": None, "power_output_maximum": None},
     ("storage",): {
         "discharge_mw": None,
@@ -22,11 +22,16 @@ _SERIES: dict[Path, dict[str, float | str | None]] = {
         "minimum_mwh": 0,
         "inflow_mw": 0,
     },
-    ("network", "lines"): {"limit_mw": None, "emergency_limit_mw": "limit_mw", "in_service": 1},
+    ("network", "lines"): {"limit_mw": None, "emergency_limit_mw": None, "in_service": 1},
 }
 # What an item's bare name means. The second kind is PyPSA's.
 _USUAL = {("renewable_generators", "power_output_maximum"), ("loads", "p_set")}
-_UNIT = re.compile(r"\s*[(\[]MWh?[)\]]$", re.I)
+_UNIT = re.compile(r"\s*[(\[]([^()\[\]]*)[)\]]$")
+# The fields of pglib-uc and PyPSA whose names do not end in their unit.
+_UNITS = {
+    "MW": ("demand", "reserves", "power_output_minimum", "power_output_maximum", "p_set", "inflow"),
+    "MWh": ("state_of_charge_set", "e_set"),
+}
 
 
 def series_of(document: dict[str, Any]) -> dict[Path, Any]:
@@ -40,8 +45,7 @@ def series_of(document: dict[str, Any]) -> dict[Path, Any]:
     for kind, defaults in _SERIES.items():
         for name, item in (network if len(kind) > 1 else document).get(kind[-1], {}).items():
             for field, default in defaults.items():
-                otherwise = item[default] if isinstance(default, str) else default
-                found[*kind, name, field] = otherwise if item.get(field) is None else item[field]
+                found[*kind, name, field] = default if item.get(field) is None else item[field]
     return found
 
 
@@ -54,6 +58,19 @@ def _numbers(part: object, path: Path) -> Iterator[tuple[Path, Any]]:
             yield path, part
     elif type(part) in (int, float):
         yield path, part
+
+
+def _check_unit(given: str, path: Path, field: str) -> None:
+    name = "" if path[-2:-1] == ("load_share",) else path[-1].lower()  # That would be a bus's.
+    units = (
+        u for u, names in _UNITS.items() if name in names or f"_{name}".endswith(f"_{u.lower()}")
+    )
+    if not (unit := next(units, "")):
+        reason = f"is in {given}, but {'.'.join(path)} is not known to be"
+        raise FieldError(f"{reason}: give its numbers as the area's file does, and no unit", field)
+    if given.strip().lower() != unit.lower():
+        what = "each period's mean power" if unit == "MW" else "the energy"
+        raise FieldError(f"is in {given}: give {what} in {unit}, and write [{unit}]", field)
 
 
 class Names:
@@ -76,7 +93,7 @@ class Names:
         for column in columns:
             paths, field = self._matches(column), f"column {column}"
             if len(paths) != 1:
-                like = [*map(".".join, paths[:3])] or get_close_matches(column, self._exact, 1)
+                like = [*map(".".join, paths[:3])] or self._like(column)
                 reason = "names several series" if paths else "is not a series of the area's file"
                 hint = (
                     f": did you mean {' or '.join(like)}?"
@@ -84,10 +101,17 @@ class Names:
                     else ": to skip it, begin its name with x-"
                 )
                 raise FieldError(reason + hint, field)
+            if column not in self._exact and (unit := _UNIT.search(column)):
+                _check_unit(unit[1], paths[0], field)
             if paths[0] in found:
                 raise FieldError(f"repeats column {found[paths[0]]}", field)
             found[paths[0]] = column
         return {column: path for path, column in found.items()}
+
+    def _like(self, column: str) -> list[str]:
+        """A name with fewer parts could be the same series of another item."""
+        names = (name for name in self._exact if name.count(".") >= column.count("."))
+        return get_close_matches(column, names, 1)
 
     def _matches(self, column: str) -> list[Path]:
         name = column if column in self._exact else _UNIT.sub("", column)

@@ -3,18 +3,20 @@
 import json
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from itertools import pairwise
-from typing import Any
 
-from tieline.study.documents import Source, not_utf8
+from tieline.study.documents import Source, merge_patch, not_utf8
 from tieline.study.errors import FieldError, InputError
 from tieline.study.fields import MOST_PERIODS
-from tieline.study.forecast.columns import Names, Path, series_of
-from tieline.study.forecast.sheet import Notation, Sheet, read_sheet
-from tieline.study.times import MS, read_time, time_text
+from tieline.study.forecast.clock import Span
+from tieline.study.forecast.columns import Names, series_of
+from tieline.study.forecast.sheet import Cell, Notation, Sheet, read_sheet
+from tieline.study.timeline import Timeline
+from tieline.study.times import DAY_MS, MS, read_time, time_text, unix_ms
+from tieline.study.usual_values import NOTE, Document, Path, notes_on, put, usual_values
 from tieline.v1.border_pb2 import Brief
 
 _SUFFIXES = ".csv", ".tsv", ".txt"
@@ -25,10 +27,23 @@ def is_forecast(source: Source) -> bool:
     return source.name.lower().endswith(_SUFFIXES) and not source.content.lstrip().startswith(b"{")
 
 
-def forecast_patch(forecast: Source, file: Source, brief: Brief, notation: Notation) -> Source:
-    """The JSON Merge Patch that sets the forecast's numbers, and leaves all others as they are."""
+def forecast_patch(
+    forecast: Source,
+    file: Source,
+    brief: Brief,
+    notation: Notation,
+    horizon_start: Callable[[], datetime | None],
+) -> Source:
+    """The JSON Merge Patch that sets the forecast's numbers, and leaves all others as they are.
+
+    `horizon_start` says when period 0 begins, if the study has times. Only numbered rows need it.
+    """
     try:
-        patch = _patch(forecast.content.decode(), file.decode(), brief, notation)
+        document = file.decode()
+        start = read_time(document["start"]) if document.get("start") else None
+        axis = _Axis(start, brief.period_ms * MS, brief.periods)
+        sheet = read_sheet(forecast.content.decode(), notation, Names(series_of(document)))
+        patch = _patch(sheet, document, axis, notation.row_minutes, horizon_start)
     except UnicodeDecodeError as error:
         raise InputError(forecast.name, "", not_utf8(error)) from None
     except FieldError as error:
@@ -42,10 +57,34 @@ class _Axis:
 
     start: datetime | None
     period: timedelta
+    horizon_periods: int
 
-    def period_at(self, moment: datetime | int, line: int) -> int:
-        if isinstance(moment, int):
-            return moment
+    def of_time(self, span: Span, place: Cell) -> range:
+        first = self._period_at(span.begins, place)
+        return range(first, self._period_at(span.ends, place) if span.ends else first + 1)
+
+    def of_numbers(self, numbers: range, horizon_start: datetime | None, place: Cell) -> range:
+        """A number counts from the horizon's start, as it does in every command."""
+        if horizon_start is None:
+            return numbers
+        if self.start:
+            first = self._period_at(
+                horizon_start + min(numbers.start, MOST_PERIODS) * self.period, place
+            )
+            return range(first, first + len(numbers))
+        horizon = Brief(
+            start_unix_ms=unix_ms(horizon_start),
+            period_ms=self.period // MS,
+            periods=self.horizon_periods,
+            day_ms=DAY_MS,
+        )
+        located = Timeline.of(None, self.horizon_periods, horizon).locate()
+        index, found = (row[numbers.start : numbers.stop] for row in located)
+        if len(index) < len(numbers) or not found.all() or index[-1] < index[0]:
+            raise FieldError("is beyond the periods of the area's file", str(place))
+        return range(int(index[0]), int(index[-1]) + 1)
+
+    def _period_at(self, moment: datetime, place: Cell) -> int:
         if self.start is None:
             reason = "give that a start, or number the rows from 0 in a column `period`"
             raise FieldError(f"has times, but the area's file has none: {reason}")
@@ -56,62 +95,80 @@ class _Axis:
             reason = f"is not when one of the periods of {self.period / _MINUTE:g} minutes begins"
         else:
             return period
-        raise FieldError(f"{time_text(moment)} {reason}", f"line {line}")
+        raise FieldError(f"{time_text(moment)} {reason}", str(place))
 
     def name(self, period: int) -> str:
         return time_text(self.start + period * self.period) if self.start else f"period {period}"
 
 
-def _patch(text: str, document: dict[str, Any], brief: Brief, notation: Notation) -> dict[str, Any]:
-    start, series = document.get("start"), series_of(document)
-    axis = _Axis(read_time(start) if start else None, brief.period_ms * MS)
-    sheet = read_sheet(text, notation, Names(series))
-    paths, spans = sheet.paths, _spans(sheet, axis, notation.row_minutes)
-    changes: dict[Path, dict[int, float]] = defaultdict(dict)
-    for (line, column), number in sheet.numbers.items():
-        changes[paths[column]] |= dict.fromkeys(spans[line], number)
-
-    is_pglib = "solver" not in document
+def _patch(
+    sheet: Sheet,
+    document: Document,
+    axis: _Axis,
+    row_minutes: float | None,
+    horizon_start: Callable[[], datetime | None],
+) -> Document:
+    is_numbered = any(isinstance(moment, int) for moment in sheet.moments.values())
+    origin = horizon_start() if is_numbered else None
+    spans = _spans(sheet, axis, row_minutes, origin)
+    series, is_pglib = series_of(document), "solver" not in document
     lists = {path: value for path, value in series.items() if isinstance(value, list)}
-    known = max(map(len, lists.values()), default=brief.periods) if start else brief.periods
-    known = int(document["time_periods"]) if is_pglib else known
+    known = axis.horizon_periods
+    if is_pglib:
+        known = int(document["time_periods"])
+    elif axis.start:
+        known = max(map(len, lists.values()), default=known)
     line, last = max(spans.items(), key=lambda span: span[1].stop)
-    if last.stop > (MOST_PERIODS if start else known):
+    if last.stop > (MOST_PERIODS if axis.start else known):
         raise FieldError(f"is beyond the {known} periods of the area's file", f"line {line}")
 
-    has_times = isinstance(sheet.moments[line], datetime)
-    patch: dict[str, Any] = {"start": start} if has_times else {}
-    length = max(known, last.stop)
-    if is_pglib and length > known:  # All its lists must have one length.
-        patch["time_periods"] = length
-        for path, value in lists.items():
+    changes: dict[Path, dict[int, float]] = defaultdict(dict)
+    for (line, column), number in sheet.numbers.items():
+        changes[sheet.paths[column]] |= dict.fromkeys(spans[line], number)
+    usual = usual_values(document) | {path: series[path] for path in changes if path not in lists}
+    patch: Document = {}
+    if axis.start and (origin or not is_numbered):
+        patch["start"] = document["start"]
+    if (length := max(known, last.stop)) > known:
+        if is_pglib:  # All its lists must have one length.
+            patch["time_periods"] = length
+        for path in lists if is_pglib else usual:
             changes.setdefault(path, {})
-            if path[-1] == "power_output_minimum" and not any(value):  # That is no forecast.
-                series[path] = 0
     for path, numbers in changes.items():
-        part, old = patch, series[path]
-        for key in path[:-1]:
-            part = part.setdefault(key, {})
-        if path in lists and not is_pglib:
-            part[path[-1]] = _spliced(path, old, numbers, max(len(old), max(numbers) + 1), axis)
-        else:
-            part[path[-1]] = _spliced(path, old, numbers, length, axis)
+        old = lists.get(path, [])
+        if path in usual:
+            old = old + [usual[path]] * (length - len(old))
+        elif is_pglib and path[-1] == "power_output_minimum" and not any(old):
+            old = [0] * length  # That is no forecast.
+        own_length = length if is_pglib else max(len(old), max(numbers, default=0) + 1)
+        put(patch, path, _spliced(path, old, numbers, own_length, axis))
+    if axis.start and usual:
+        patch[NOTE] = notes_on(merge_patch(document, patch), usual)
     return patch
 
 
-def _spans(sheet: Sheet, axis: _Axis, row_minutes: float | None) -> dict[int, range]:
+def _spans(
+    sheet: Sheet, axis: _Axis, row_minutes: float | None, horizon_start: datetime | None
+) -> dict[int, range]:
     """The periods that each line is for."""
-    firsts = {line: axis.period_at(moment, line) for line, moment in sheet.moments.items()}
     count = 1.0 if row_minutes is None else row_minutes * _MINUTE / axis.period
     if count < 1 or count % 1:
         reason = f"--row-minutes must be a multiple of a period's {axis.period / _MINUTE:g} minutes"
         raise FieldError(reason)
-    if row_minutes is None and firsts != sheet.moments:
-        _check_is_not_coarser(firsts.values(), axis.period)
-    for before, line in pairwise(sorted(firsts, key=firsts.__getitem__)):
-        if firsts[line] < firsts[before] + count:
+    spans, without_end = {}, []
+    for place, moment in sheet.moments.items():
+        if isinstance(moment, int):
+            spans[place.line] = axis.of_numbers(
+                range(moment, moment + int(count)), horizon_start, place
+            )
+        else:
+            spans[place.line] = axis.of_time(moment, place)
+            without_end += [spans[place.line].start] * (moment.ends is None)
+    _check_is_not_coarser(without_end, axis.period)
+    for before, line in pairwise(sorted(spans, key=lambda line: spans[line].start)):
+        if spans[line].start < spans[before].stop:
             raise FieldError(f"is for a period that line {before} has too", f"line {line}")
-    return {line: range(first, first + int(count)) for line, first in firsts.items()}
+    return spans
 
 
 def _check_is_not_coarser(periods: Iterable[int], period: timedelta) -> None:
@@ -124,9 +181,9 @@ def _check_is_not_coarser(periods: Iterable[int], period: timedelta) -> None:
 
 
 def _spliced(
-    path: Path, old: Any, numbers: dict[int, float], length: int, axis: _Axis
+    path: Path, old: list[float | None], numbers: dict[int, float], length: int, axis: _Axis
 ) -> list[float | None]:
-    values = dict(enumerate(old if isinstance(old, list) else [old] * length)) | numbers
+    values = dict(enumerate(old)) | numbers
     for period in range(length):
         if period not in values:
             reason = f"has no number for {axis.name(period)}, which is beyond the area's file"

@@ -1,0 +1,94 @@
+"""Series that had one value for all time, until a forecast set some of their periods.
+
+Such a series becomes a list, and a list ends. So the file gets a note of the usual value, which
+holds in the periods that the file gains. The note lapses when anything else changes the list.
+"""
+
+import hashlib
+import json
+from collections.abc import Mapping
+from contextlib import suppress
+from datetime import timedelta
+from functools import reduce
+from operator import getitem
+from typing import Any
+
+from tieline.study.documents import list_lengths, merge_patch
+from tieline.study.errors import FieldError
+from tieline.study.fields import MOST_PERIODS
+from tieline.study.times import read_time
+
+NOTE = "x-usual_values"
+
+Document = dict[str, Any]
+Path = tuple[str, ...]
+# None stands for a default that follows another field.
+Usual = float | None
+
+
+def usual_values(document: Document) -> dict[Path, Usual]:
+    found, notes = {}, document.get(NOTE)
+    for note in notes if isinstance(notes, list) else ():
+        with suppress(LookupError, TypeError, ValueError):
+            if note["digest"] == _digest(_at(document, path := tuple(note["series"]))):
+                found[path] = note["value"]
+    return found
+
+
+def notes_on(document: Document, values: Mapping[Path, Usual]) -> list[Document]:
+    return [
+        {"series": [*path], "value": value, "digest": _digest(_at(document, path))}
+        for path, value in values.items()
+    ]
+
+
+def put(patch: Document, path: Path, series: list[Usual]) -> None:
+    for key in path[:-1]:
+        patch = patch.setdefault(key, {})
+    patch[path[-1]] = series
+
+
+def lengthen(document: Document, periods: int) -> None:
+    """Gives each such series at least so many periods."""
+    for path, value in usual_values(document).items():
+        series = _at(document, path)
+        series += [value] * (periods - len(series))
+
+
+def follow_patch(old: Document, patch: Document, period: timedelta) -> bool:
+    """Adds such series to a patch that moves the file's start or end. Returns whether it did."""
+    if not (before := usual_values(old)):
+        return False
+    new = merge_patch(old, patch)
+    values = {path: v for path, v in usual_values(new).items() if path in before}
+    left = [path for path in values if not _has(patch, path)]
+    try:
+        shift = (read_time(new.get("start")) - read_time(old.get("start"))) // period
+    except FieldError:  # The check of the patched file judges its start.
+        return False
+    length = new.get("time_periods")
+    if "solver" in new:
+        length = max(list_lengths(new), default=0)
+    if not left or not isinstance(length, int) or length > MOST_PERIODS:
+        return False
+    for path in left:
+        known = dict(enumerate(_at(old, path), -shift))
+        put(patch, path, [known.get(k, values[path]) for k in range(length)])
+    patch[NOTE] = notes_on(merge_patch(old, patch), values)
+    return True
+
+
+def _at(document: Document, path: Path) -> Any:
+    return reduce(getitem, path, document)
+
+
+def _has(document: Document, path: Path) -> bool:
+    try:
+        return _at(document, path) is not None
+    except KeyError:
+        return False
+
+
+def _digest(series: list[Usual]) -> str:
+    numbers = [None if value is None else float(value) for value in series]
+    return hashlib.sha256(json.dumps(numbers).encode()).hexdigest()[:16]
