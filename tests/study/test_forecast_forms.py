@@ -58,7 +58,8 @@ def time_cells(chance, zone, spans):
         if style == "offset":
             text += shown.isoformat()[-6:]
         if style == "span":
-            text += dash + ends.astimezone(zone).strftime(clock)
+            is_day = ends - begins > timedelta(hours=22)
+            text += dash + ends.astimezone(zone).strftime(f"{date} {clock}" if is_day else clock)
         return f"{shown.strftime(date)}{joint}{text}".split("\0")
 
     notes = {"utc": " (UTC)", "ending": " ending", "winter": f" ({january.tzname()})"}

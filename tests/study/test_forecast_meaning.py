@@ -70,6 +70,7 @@ def test_what_is_plain_is_read_rightly(text, hours):
         ("date,hour,demand\n2030-01-31 00:00,14:00,1", "column hour.*one time"),
         ("x-published,x-time,demand\n2030-01-31T01:00Z,2030-01-31T04:00Z,1", "needs a header"),
         ("published,time,demand\n2030-01-31T01:00Z,2030-01-31T04:00Z,1", "column published.*x-"),
+        ("time,demand,reserves\n2030-01-31T04:00Z,2100,5,", "line 2.*more cells"),
         ("time,demand [MWh]\n2030-01-31T04:00Z,1", "column demand.*mean power in MW"),
         ('time;demand;x-a\n2030-01-31T04:00Z;1;"\n2030-01-31T05:00Z;2;b', "line 2.*quotation"),
         ('time;x-a;demand\n2030-01-31T04:00Z;";1\n2030-01-31T05:00Z;";2', "line 2.*quotation"),

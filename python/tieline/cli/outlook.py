@@ -8,7 +8,7 @@ from functools import partial
 from typing import Any
 
 from tieline.client import Gateway
-from tieline.study import AreaFile, GridFile, InputError, OwnFile, Study, model_file
+from tieline.study import AreaFile, GridFile, InputError, OwnFile, Study, model_file, usual_values
 from tieline.study.documents import Source, list_lengths, merge_patch, validated
 from tieline.study.grid_file import path_of
 from tieline.study.own_file import Start
@@ -193,7 +193,7 @@ def _next_horizon(listed: ListTieOutagesResponse) -> Brief:
 def _periods_of(name: str, file: OwnFile) -> int:
     """The periods of a model's exports, or else the length of the longest list of numbers."""
     if file.solver != model_file.SOLVER:
-        return max(list_lengths(file.document), default=0)
+        return max(list_lengths(usual_values.without_them(file.document)), default=0)
     from tieline.adapter.model_file.reading import read_model
     from tieline.adapter.model_file.solver import ModelFile
 

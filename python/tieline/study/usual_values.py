@@ -42,7 +42,7 @@ def notes_on(document: Document, values: Mapping[Path, Usual]) -> list[Document]
     ]
 
 
-def put(patch: Document, path: Path, series: list[Usual]) -> None:
+def put(patch: Document, path: Path, series: list[Usual] | None) -> None:
     for key in path[:-1]:
         patch = patch.setdefault(key, {})
     patch[path[-1]] = series
@@ -53,6 +53,14 @@ def lengthen(document: Document, periods: int) -> None:
     for path, value in usual_values(document).items():
         series = _at(document, path)
         series += [value] * (periods - len(series))
+
+
+def without_them(document: Document) -> Document:
+    """The rest of a file, whose lists do end."""
+    removals: Document = {}
+    for path in usual_values(document):
+        put(removals, path, None)
+    return dict(merge_patch(document, removals))
 
 
 def follow_patch(old: Document, patch: Document, period: timedelta) -> bool:

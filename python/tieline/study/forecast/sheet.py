@@ -4,7 +4,7 @@ import csv
 import io
 from dataclasses import dataclass
 from datetime import timedelta, tzinfo
-from itertools import islice, zip_longest
+from itertools import islice, pairwise, zip_longest
 from typing import NamedTuple
 
 from tieline.common.known_fields import COMMENT_PREFIX
@@ -68,14 +68,14 @@ def read_sheet(text: str, notation: Notation, names: Names) -> Sheet:
     paths, cells, moments = names.paths(columns), {}, {}
     _check_quotes(_rows(text, table.delimiter), table)
     for line, row in table.rows.items():
-        if any(header[len(row) :]) or len(row) <= max(when):
-            raise FieldError("has fewer cells than the header", f"line {line}")
         for k, (name, cell) in enumerate(zip_longest(header, row)):
             if cell and k not in skipped:
                 if not name:
                     raise FieldError(f"{cell!r} is in a column without a name", f"line {line}")
                 cells[Cell(line, name)] = cell
-                moments[Cell(line, time_header.name)] = _spaced(" ".join(row[k] for k in when))
+        _check_width(row, line, table)
+        if any(Cell(line, name) in cells for name in columns):
+            moments[Cell(line, time_header.name)] = _spaced(" ".join(row[k] for k in when))
     if not cells:
         raise FieldError("has no numbers")
     numbers = read_numbers(cells, notation.decimal)
@@ -91,7 +91,7 @@ def _spans(cells: dict[Cell, str], header: TimeHeader, notation: Notation) -> di
     """What the file says of its zone counts for more than the operator's usual option."""
     zone = header.zone or notation.zone
     length = timedelta(minutes=notation.row_minutes) if notation.row_minutes else None
-    written = read_written(cells, notation.dates, has_zone=zone is not None)
+    written = read_written(cells, notation.dates, zone)
     spans = read_spans(cells, written, zone, length, notation.zone)
     for place, span in spans.items():
         if objection := header.objection(written[place].begins, span.begins, zone):
@@ -114,6 +114,17 @@ def _rows(text: str, delimiter: str) -> _Rows:
     for row in reader:
         rows[line], line = row, reader.line_num + 1
     return rows
+
+
+def _check_width(row: list[str], line: int, table: _Table) -> None:
+    if any(table.header[len(row) :]) or len(row) <= max(table.when):
+        raise FieldError("has fewer cells than the header", f"line {line}")
+    could_be_split = any(
+        a[-1:].isdecimal() and b[:1].isdecimal() and not parts_of(a) for a, b in pairwise(row)
+    )
+    if table.delimiter == "," and len(row) > len(table.header) and could_be_split:
+        reason = "has more cells than the header: put any number with a comma in quotation marks"
+        raise FieldError(reason, f"line {line}")
 
 
 def _check_quotes(rows: _Rows, table: _Table) -> None:

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Mapping
 from contextlib import suppress
-from datetime import UTC, date, datetime, time, timedelta, timezone
+from datetime import UTC, date, datetime, time, timedelta, timezone, tzinfo
 from itertools import pairwise
 from typing import Literal, NamedTuple, TypeVar
 
@@ -54,13 +54,13 @@ def read_offset(text: str) -> timezone:
 
 
 def read_written(
-    cells: Mapping[Place, str], order: DateOrder | None, *, has_zone: bool
+    cells: Mapping[Place, str], order: DateOrder | None, zone: tzinfo | None
 ) -> dict[Place, Written]:
     """Unless the order of day and month is given, the dates must leave no doubt of it."""
     if order is None and all("." in text[:5] for text in cells.values()):
         order = "dmy"  # Nobody who writes dots puts the month first.
     readings: dict[str, dict[Place, Written]] = {o: {} for o in _ORDERED if order in (None, o)}
-    with_end = _with_end(cells, has_zone=has_zone)
+    with_end = _with_end(cells, zone)
     for place, text in cells.items():
         match = (_WITH_END if place in with_end else _PREFERRING_OFFSET).fullmatch(text)
         found = {o: written for o in readings if match and (written := _written(match, o))}
@@ -75,7 +75,7 @@ def read_written(
     return first
 
 
-def _with_end(cells: Mapping[Place, str], *, has_zone: bool) -> set[Place]:
+def _with_end(cells: Mapping[Place, str], zone: tzinfo | None) -> set[Place]:
     """The cells like 08:00-09:00, if the file means an end by that, and not an offset."""
     doubted: dict[Place, tuple[str, int, int]] = {}
     for place, text in cells.items():
@@ -96,10 +96,16 @@ def _with_end(cells: Mapping[Place, str], *, has_zone: bool) -> set[Place]:
     if all(re.search(r"\dT\d", cells[place], re.I) for place in doubted):
         if not _are_joined(rows):  # ISO 8601 means an offset.
             return set()
-    elif has_zone and (are_short or _are_joined(rows)):
+    elif zone and (_are_joined(rows) or (are_short and not offsets <= _minutes_west(zone))):
         return {*doubted}
     advice = "write a span as 08:00 - 09:00, or an offset as 08:00:00-09:00"
     raise fault(cells, next(iter(doubted)), f"could have an end or an offset from UTC: {advice}")
+
+
+def _minutes_west(zone: tzinfo) -> set[float]:
+    """In winter and in summer."""
+    days = (datetime(2030, month, 1) for month in (1, 7))
+    return {(day.replace(tzinfo=zone) - day.replace(tzinfo=UTC)) / HOUR * 60 for day in days}
 
 
 def _are_joined(rows: list[tuple[str, int, int]]) -> bool:
