@@ -75,6 +75,7 @@ func (d Frontend) LoadGrid(ctx context.Context, grid *pb.Grid) error {
 // Unless `expected` is nil, only that revision is replaced.
 func (d Frontend) reviseGrid(
 	ctx context.Context, describe func(before, after *pb.Grid) audit.Note, expected *uint64, revise func(*pb.Grid) (*pb.Grid, error),
+	conditions ...store.Condition,
 ) error {
 	for {
 		var current *pb.Grid
@@ -99,7 +100,7 @@ func (d Frontend) reviseGrid(
 		}
 		note := describe(current, next)
 		revised, err := audit.Write(ctx, d.Ledger.Store, store.Change{
-			If:  []store.Condition{store.CounterAt(gridRevisionKey, revision), {Key: shapeKey, Exists: shaped}},
+			If:  append([]store.Condition{store.CounterAt(gridRevisionKey, revision), {Key: shapeKey, Exists: shaped}}, conditions...),
 			Put: append(marks, store.Record(gridKey, next), store.Counter(gridRevisionKey, revision+1)),
 		}, audit.Note{Subject: note.Subject, Text: fmt.Sprintf("revision %d of the grid: %s", revision+1, note.Text)})
 		if err != nil || revised {
@@ -223,7 +224,7 @@ func (d Frontend) accept(ctx context.Context, request *pb.SubmitRunRequest, now 
 func (d Frontend) storeRun(ctx context.Context, work *publish.Work, provided []store.Condition) (*pb.Run, error) {
 	if given := work.Run.Request.Deadline.AsDuration(); given < longestSubmission {
 		if now, err := d.Clock(ctx); err == nil && now.Latest.Sub(work.Run.Submitted.AsTime()) >= given {
-			refusal := publish.Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: missedDeadline(work.Run.Progress, "")}
+			refusal := publish.Refusal{Kind: pb.Run_REFUSAL_DEADLINE, Reason: missedDeadline(work.Run.Progress, "", "")}
 			return d.Ledger.AcceptRefused(ctx, work, refusal, now.Latest, provided...)
 		}
 	}
