@@ -30,6 +30,7 @@ from tieline.study.fields import (
     Series,
     Time,
     forbid,
+    with_default,
 )
 from tieline.study.meshed import check_consent, check_single_bus, meshed_ties
 from tieline.study.network import Network
@@ -79,6 +80,11 @@ class ThermalGenerator(Model):
     piecewise_production: list[CurvePoint] = Field(min_length=1)
     available_mw: AmountSeries | None = Field(default=None, exclude=True)  # output plus reserve
     cost_factor: AmountSeries | None = Field(default=None, exclude=True)  # on the curve alone
+
+    @field_validator("available_mw", mode="before")
+    @classmethod
+    def _default_to_the_maximum(cls, value: object, info: ValidationInfo) -> object:
+        return with_default(value, info.data.get("power_output_maximum", 0))
 
     @model_validator(mode="after")
     def _check(self) -> Self:
