@@ -13,6 +13,7 @@ import (
 	pb "tieline/internal/gen/tieline/v1"
 	"tieline/internal/host/audit"
 	"tieline/internal/host/machine"
+	"tieline/internal/host/once"
 	"tieline/internal/host/store"
 	"tieline/internal/protocol/publish"
 	"tieline/internal/protocol/ration"
@@ -141,7 +142,8 @@ func update(ctx context.Context, s store.Store, describe func(before, after *pb.
 			return nil, err
 		}
 		after := proto.CloneOf(before)
-		if edit(after); proto.Equal(before, after) {
+		edit(after)
+		if once.Show(ctx, after); proto.Equal(before, after) {
 			return after, nil
 		}
 		done, err := audit.Write(ctx, s, store.Change{

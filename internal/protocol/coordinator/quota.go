@@ -94,7 +94,6 @@ func (d Frontend) asOperators(request *pb.SubmitRunRequest) (*pb.SubmitRunReques
 		}
 	}
 	request = proto.CloneOf(request)
-	request.Id = "" // Or its rejections, which no quota bounds, would push the dispatchers' out of the store.
 	if request.Key != "" {
 		request.Key = d.keyPrefix() + strings.TrimPrefix(request.Key, d.keyPrefix())
 	}
@@ -159,7 +158,7 @@ func (d Frontend) acceptWithinQuota(ctx context.Context, request *pb.SubmitRunRe
 		return nil, err
 	}
 	onPublicFiles := proto.CloneOf(request)
-	if !public {
+	if onPublicFiles.Id = ""; !public {
 		onPublicFiles.Scenario = ""
 	}
 	work, err := d.draft(ctx, onPublicFiles, now)
@@ -178,7 +177,7 @@ func (d Frontend) acceptWithinQuota(ctx context.Context, request *pb.SubmitRunRe
 		warn(run, "an operator's what-if leaves out any patches that other areas have for its scenario")
 	}
 	charged.note, d.Ledger.Store = whatIfNote("submitted what-if %s for %s", run.Id, d.operator), charged
-	run, err = d.Ledger.Accept(ctx, work, store.Condition{Key: scenarioPrefix + request.Scenario, Exists: public})
+	run, err = d.Ledger.Accept(ctx, work, append(d.notRejected(request.Id), store.Condition{Key: scenarioPrefix + request.Scenario, Exists: public})...)
 	if errors.Is(err, publish.ErrNotFound) {
 		err = errQuotaChanged
 	}

@@ -134,10 +134,16 @@ func (l Ledger) keepLatest(ctx context.Context, record *records.Run, also ...sto
 	also = append(also, spent(run))
 	for {
 		run.LatestVersion = 0
-		if err := store.Read(ctx, l.Store, store.Count(latestKey, &run.LatestVersion)); err != nil {
+		var saves uint64
+		var saved *pb.Progress
+		err := store.Read(ctx, l.Store, store.Count(latestKey, &run.LatestVersion), store.Count(savesKey(run.Id), &saves), store.One(progressKey(run.Id), &saved))
+		if err != nil {
 			return nil, err
 		}
-		if decided, err := l.decide(ctx, record, run.LatestVersion, also); err != ErrBaseMoved {
+		if isAhead(saved, run.Progress) { // Clients may have seen it.
+			run.Progress = saved
+		}
+		if decided, err := l.decide(ctx, record, run.LatestVersion, also, store.CounterAt(savesKey(run.Id), saves)); err != ErrBaseMoved {
 			return decided, err
 		}
 	}

@@ -25,7 +25,7 @@ from tieline.study.documents import list_lengths
 from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Time
 from tieline.study.timeline import Timeline, since_midnight_ms
-from tieline.study.times import MS, start_of, time_text
+from tieline.study.times import MS, passed_periods, start_of, time_text
 from tieline.study.usual_values import lengthen
 from tieline.v1 import border_pb2
 
@@ -164,6 +164,7 @@ class OwnFile:
             past=past,
             start=start,
             closed_ties=closed_ties(brief),
+            passed_periods=passed_periods(brief),
         )
         if timeline:
             area = _DailyArea(**vars(area), timeline=timeline)

@@ -1349,7 +1349,9 @@ type Answer struct {
 	// Why it was rejected, if it was.
 	Rejection string `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// The revision that its response has, if it has one.
-	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The state that its response shows, if it shows one.
+	State         []byte `protobuf:"bytes,7,opt,name=state,proto3,oneof" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1412,13 @@ func (x *Answer) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Answer) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
 }
 
 // Tie is a flow, which is positive from `from_area` to `to_area`.
@@ -1701,12 +1710,14 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"Revocation\x12'\n" +
 	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x12\n" +
-	"\x04runs\x18\x02 \x03(\tR\x04runs\"t\n" +
+	"\x04runs\x18\x02 \x03(\tR\x04runs\"\x99\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\fR\arequest\x12\x16\n" +
 	"\x06things\x18\x02 \x03(\tR\x06things\x12\x1c\n" +
 	"\trejection\x18\x03 \x01(\tR\trejection\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevisionB\xc3\x01\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x19\n" +
+	"\x05state\x18\a \x01(\fH\x00R\x05state\x88\x01\x01B\b\n" +
+	"\x06_stateB\xc3\x01\n" +
 	"\x16com.tieline.records.v1B\fRecordsProtoP\x01Z1tieline/internal/gen/tieline/records/v1;recordsv1\xa2\x02\x03TRX\xaa\x02\x12Tieline.Records.V1\xca\x02\x12Tieline\\Records\\V1\xe2\x02\x1eTieline\\Records\\V1\\GPBMetadata\xea\x02\x14Tieline::Records::V1b\x06proto3"
 
 var (
@@ -1805,6 +1816,7 @@ func file_tieline_records_v1_records_proto_init() {
 		return
 	}
 	file_tieline_records_v1_records_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tieline_records_v1_records_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
