@@ -5,9 +5,11 @@ from dataclasses import replace
 import numpy as np
 
 from tieline.area.model.inputs import AreaInputs
-from tieline.area.model.plan import Plan
+from tieline.area.model.plan import OVERLOAD, Plan
 from tieline.area.model.ramp_start import TOLERATED_MW
+from tieline.area.tasks.transit import with_true_overloads
 from tieline.area.validator import Verdict, validate
+from tieline.area.validator.findings import TOLERANCE_MW
 from tieline.area.validator.physical import market_flows_mw
 from tieline.common.arrays import Floats
 from tieline.study.errors import InputError
@@ -31,8 +33,10 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
     verdict = verdict_on_old_plan(inputs, inputs.base)
     if not verdict or verdict.violations or verdict.cost is None:
         return None
-    if verdict.misses_a_level and inputs.name not in inputs.brief.held:
-        return None  # Another plan may reach it.
+    if inputs.name not in inputs.brief.held and (
+        verdict.misses_a_level or _overstates_overloads(inputs, inputs.base)
+    ):
+        return None  # Another plan may do better.
     flows, start = inputs.base.flows_mw, inputs.brief.from_period
     exports_mw = np.reshape(
         [
@@ -44,6 +48,11 @@ def standing_plan(inputs: AreaInputs, targets_mw: Floats) -> tuple[float, Floats
     if (np.abs(exports_mw - targets_mw[: len(exports_mw)]) > TOLERATED_MW).any():
         return None
     return verdict.cost, np.vstack([exports_mw, market_flows_mw(inputs, inputs.base)])
+
+
+def _overstates_overloads(inputs: AreaInputs, plan: Plan) -> bool:
+    gone_mw = plan.shortage(OVERLOAD) - with_true_overloads(inputs, plan).shortage(OVERLOAD)
+    return bool(np.any(gone_mw > TOLERANCE_MW))
 
 
 def standing_json(inputs: AreaInputs, base_plan_json: bytes) -> bytes:
