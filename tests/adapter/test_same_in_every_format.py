@@ -85,6 +85,8 @@ def test_every_format_has_the_same_cost_in_every_run(seed):
         for number, file in enumerate(files(units, demand, outages, hour + PERIODS)):
             given = inputs(file, plans[number], now - hour, hour, limit_mw=500)
             plans[number] = plan = solvers[number](given, prices)
+            for unit in plan.thermal.values():
+                unit.reserve_mw[:] = 0  # None is needed, and any would count against a later stop.
             costs.append(
                 validate(given, plan).paid_cost - prices @ plan.flows_mw["t"][now - hour :]
             )
