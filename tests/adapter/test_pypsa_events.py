@@ -5,6 +5,7 @@ from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
+from tieline.area.alone import go_alone
 from tieline.area.model.inputs import AreaInputs
 from tieline.area.validator import validate
 from tieline.client import unit_outages
@@ -117,6 +118,7 @@ def test_a_cycle_gives_way_while_its_charger_is_out_and_keeps_its_aim(solve):
     verdict = validate(given, plan)
     assert verdict.missed["stores/battery"].mwh == pytest.approx(200)
     assert verdict.paid_cost == pytest.approx(4 * 200 * 20)
+    assert go_alone(given, verdict.penalty).cost == pytest.approx(4 * 200 * 20)
     assert solve(inputs(file, plan, 5)).series["stores/battery/e"][-1] == pytest.approx(200)
 
 

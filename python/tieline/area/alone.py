@@ -2,7 +2,7 @@
 
 That is a unit commitment of its own, so the answer is a range: a proven lower bound, and the cost
 of the best plan found. Unserved load has no price but the file's own, since any other would swell
-the gain from trade. For the same reason, no final level gives way.
+the gain from trade. Nor does the price of a missed final level count.
 """
 
 from dataclasses import dataclass, replace
@@ -51,8 +51,11 @@ class Alone:
     short_periods: tuple[int, ...] = ()
 
 
-def go_alone(inputs: AreaInputs) -> Alone:
-    """Keeps the past, and cuts every tie from `from_period` on, whatever its limits and ramps."""
+def go_alone(inputs: AreaInputs, penalty: float = 0) -> Alone:
+    """Keeps the past, and cuts every tie from `from_period` on, whatever its limits and ramps.
+
+    The final levels may give way as far as in the published plan, which has this `penalty`.
+    """
     brief = Brief()
     brief.CopyFrom(inputs.brief)
     if not inputs.own:
@@ -60,11 +63,16 @@ def go_alone(inputs: AreaInputs) -> Alone:
     for tie in brief.ties:  # an operator's own model may count on finding them
         tie.limit_mw[:] = tie.reverse_limit_mw[:] = [0.0] * brief.periods
         tie.ClearField("ramp_mw")
-    alone = replace(inputs, brief=brief, insists_on_levels=True)
-    return (_ask_own_solver if inputs.own else _search)(alone)
+    solve, alone = _ask_own_solver if inputs.own else _search, replace(inputs, brief=brief)
+    if penalty:
+        found = solve(alone, 1.001 * penalty)
+        if found.cost is not None:
+            least_cost = None if found.least_cost is None else found.least_cost - penalty
+            return replace(found, cost=found.cost - penalty, least_cost=least_cost)
+    return solve(replace(alone, insists_on_levels=True), 0)
 
 
-def _ask_own_solver(inputs: AreaInputs) -> Alone:
+def _ask_own_solver(inputs: AreaInputs, most_penalty: float) -> Alone:
     planner = OwnPlanner(inputs)
     zeros = np.zeros((*planner.terms.shape, 2))
     try:
@@ -74,12 +82,12 @@ def _ask_own_solver(inputs: AreaInputs) -> Alone:
     except NoProgramError:  # only the area's workers know its command
         return Alone(Finding.UNKNOWN)
     verdict = validate(inputs, answer.plan)
-    if not verdict.valid:
+    if not verdict.valid or verdict.penalty > most_penalty:
         return Alone(Finding.UNKNOWN, None, answer.bound)
     return Alone(Finding.POSSIBLE, verdict.cost, answer.bound)
 
 
-def _search(inputs: AreaInputs) -> Alone:
+def _search(inputs: AreaInputs, most_penalty: float) -> Alone:
     problem = build_problem(inputs)
     no_prices = np.zeros((0, problem.periods))
     shortfall_price = _SHORTFALL_IN_TYPICAL_PRICES * (typical_price(problem.units) or 1)
@@ -98,7 +106,7 @@ def _search(inputs: AreaInputs) -> Alone:
         on = recommit_exactly(diver, best, np.ones(problem.periods, bool), seed=0)
         best = diver.solve(on.astype(np.int8)).solution
     verdict = validate(inputs, assemble_plan(inputs, problem, best))
-    if not verdict.valid or verdict.cost is None:
+    if not verdict.valid or verdict.cost is None or verdict.penalty > most_penalty:
         return Alone(Finding.UNKNOWN, None, least_cost, short_periods=_short_periods(inputs, best))
     return Alone(Finding.POSSIBLE, verdict.cost, min(least_cost, verdict.cost))
 

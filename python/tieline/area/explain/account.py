@@ -66,7 +66,7 @@ class Account:
     @cached_property
     def alone(self) -> Alone:
         """Solves the area without its ties, which takes seconds."""
-        return go_alone(self._inputs)
+        return go_alone(self._inputs, self._verdict.penalty if self._verdict.misses_a_level else 0)
 
     @property
     def gain(self) -> float | None:

@@ -33,8 +33,11 @@ class Verdict:
     @property
     def paid_cost(self) -> float | None:
         """What people are shown: the cost without the penalties, which nobody pays."""
-        penalty = sum(miss.penalty for miss in self.missed.values())
-        return None if self.cost is None else self.cost - penalty
+        return None if self.cost is None else self.cost - self.penalty
+
+    @property
+    def penalty(self) -> float:
+        return sum(miss.penalty for miss in self.missed.values())
 
     @property
     def misses_a_level(self) -> bool:
