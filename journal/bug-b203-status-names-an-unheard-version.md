@@ -12,3 +12,6 @@ after 0.5 s they answer without that version. A test goes over the descriptors o
 services, and fails for any response with a version that is not checked. It found `ListTieOutages`.
 
 **Test.** `TestEveryResponseThatCanNameAVersionIsCheckedForAnUnheardOne`.
+
+The finder's script times its cut by `GetStatus`, and so now misses the moment. A copy that goes by the coordinator's log shows the
+bug on the old build, and not on this one.
