@@ -2,7 +2,10 @@ package coordinator
 
 import (
 	"context"
+	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "tieline/internal/gen/tieline/v1"
 )
@@ -30,7 +33,39 @@ func (d Frontend) Changes(ctx context.Context) (*pb.GetChangesResponse, error) {
 		return changes, nil
 	}
 	changes.Ties = changedTies(planned, withOutages(grid, 0, latest))
+	changes.Limits = changedLimits(planned, grid)
 	return changes, nil
+}
+
+// changedLimits returns each shared limit that differs between two grids on one horizon, as it is today.
+func changedLimits(planned, today *pb.Grid) (changed []*pb.Limit) {
+	unmatched := map[string]*pb.Limit{}
+	for _, limit := range planned.Limits {
+		unmatched[limit.Name] = limit
+	}
+	turned := map[string]bool{}
+	for _, tie := range today.Ties {
+		was := tieNamed(planned, tie.Name)
+		turned[tie.Name] = tie.FromArea == was.GetToArea() && tie.ToArea == was.GetFromArea()
+	}
+	for _, limit := range today.Limits {
+		limit = proto.CloneOf(limit)
+		for _, weight := range limit.Ties {
+			if turned[weight.Name] {
+				for t := range weight.Series {
+					weight.Series[t] *= -1
+				}
+			}
+		}
+		if !proto.Equal(limit, unmatched[limit.Name]) {
+			changed = append(changed, limit)
+		}
+		delete(unmatched, limit.Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(unmatched)) {
+		changed = append(changed, &pb.Limit{Name: name})
+	}
+	return changed
 }
 
 // changedTies returns today's limits of each tie that differs between two grids on one horizon. A tie that a grid

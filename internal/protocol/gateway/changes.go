@@ -17,12 +17,12 @@ import (
 	"tieline/internal/protocol/publish"
 )
 
-// runsSearched reaches past the what-ifs of several slots.
-const runsSearched = 200
+// runsSearchedFirst reaches past the what-ifs of several slots.
+const runsSearchedFirst = 200
 
 // Changes says what has happened in an area that its plan of the latest version does not take into account.
 func Changes(ctx context.Context, area publish.Area) (*pb.GetChangesResponse, error) {
-	answered, err := acceptance.List(ctx, area.Store, runsSearched)
+	answered, err := answeredSinceInstalled(ctx, area)
 	if err != nil {
 		return nil, err
 	}
@@ -54,10 +54,31 @@ func Changes(ctx context.Context, area publish.Area) (*pb.GetChangesResponse, er
 		changes.FilesChanged = !bytes.Equal(sources.AreaGzip, inForce.AreaGzip) || !bytes.Equal(sources.PatchGzip, inForce.PatchGzip)
 	} else if i := slices.IndexFunc(answered, func(run *pb.AnsweredRun) bool { return run.Run == published }); i >= 0 {
 		changes.FilesChanged = answered[i].AreaRevision != inForce.Revision // The files were too large to keep.
+	} else {
+		changes.Incomparable = "the gateway no longer has the files on which it was planned"
 	}
 	file, err := decompress(inForce.AreaGzip)
 	changes.UnitOutages = unitOutages(file, horizonOf(schedule, sources.GetBrief()))
 	return changes, err
+}
+
+// answeredSinceInstalled lists the answered runs back to that of the installed version at least, however many came after it.
+func answeredSinceInstalled(ctx context.Context, area publish.Area) ([]*pb.AnsweredRun, error) {
+	installed, err := area.Installed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	published, err := area.NewestPublishedRun(ctx, installed)
+	if err != nil {
+		return nil, err
+	}
+	isNoLater := func(run *pb.AnsweredRun) bool { return !run.WhatIf && run.Run <= published }
+	for limit := runsSearchedFirst; ; limit *= 4 {
+		runs, err := acceptance.List(ctx, area.Store, uint32(limit))
+		if err != nil || len(runs) < limit || slices.ContainsFunc(runs, isNoLater) {
+			return runs, err
+		}
+	}
 }
 
 // endedPublishing returns those of the runs that were to publish, and whose end the area has heard of.

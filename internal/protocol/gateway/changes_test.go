@@ -5,8 +5,30 @@ import (
 	"testing"
 	"time"
 
+	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
+	"tieline/internal/host/store/storetest"
+	"tieline/internal/protocol/acceptance"
 	"tieline/internal/protocol/publish"
 )
+
+func TestARefusalIsFoundBehindAnyNumberOfWhatIfs(t *testing.T) {
+	area := publish.Area{Store: storetest.Memory{}}
+	var answered store.Change
+	for n := range uint64(1000) {
+		answered.Put = append(answered.Put, acceptance.Entry(&pb.AnsweredRun{Number: n + 1, Run: fmt.Sprintf("%04d", n), WhatIf: n > 0}))
+	}
+	if _, err := area.Store.Write(t.Context(), answered); err != nil {
+		t.Fatal(err)
+	}
+	runs, err := answeredSinceInstalled(t.Context(), area)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if refused, err := endedPublishing(t.Context(), area.Store, runs); err != nil || len(refused) != 1 || refused[0].Run != "0000" {
+		t.Errorf("got %v and %v, want the first run alone", refused, err)
+	}
+}
 
 func TestAUnitsOutageIsPlacedOnEveryPeriodThatItTouches(t *testing.T) {
 	untimed := publish.Horizon{Period: time.Hour, Periods: 8}

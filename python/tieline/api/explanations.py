@@ -86,7 +86,7 @@ class Explanations:
         return (time.replace(tzinfo=time.tzinfo or UTC) - start) // self._published.period_length
 
     def _as_planned(self, kept: Explanation) -> Explanation:
-        """A kept period has the prices of the version that last planned it."""
+        """A kept period has the prices and the limits of the version that last planned it."""
         brief = self._published.inputs.brief
         with suppress(BadRequestError):
             while number := brief.back_to_version or brief.base_version:
@@ -99,8 +99,10 @@ class Explanations:
                 if period >= (brief := earlier.brief).from_period:
                     found = self._earlier[number].explain(period)
                     notes = [f"This period was last planned by version {number}.", *found.notes]
+                    held_by = {tie.tie: tie.held_by for tie in found.ties}
+                    ties = [replace(tie, held_by=held_by.get(tie.tie)) for tie in kept.ties]
                     return replace(
-                        found, period=kept.period, ties=kept.ties, changes=kept.changes, notes=notes
+                        found, period=kept.period, ties=ties, changes=kept.changes, notes=notes
                     )
         return replace(kept, notes=["The files on which this period was planned are not kept."])
 

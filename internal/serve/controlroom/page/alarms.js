@@ -2,6 +2,7 @@
 
 import { gridNotices, hasEnded, noticeView } from "./changes.js";
 import { isStale, now } from "./clock.js";
+import { restoredAreas } from "./health.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { staleness } from "./shell.js";
 import { latestVersion, state, update } from "./state.js";
@@ -12,12 +13,12 @@ import { few, reasonOf, runKind, sentence, slotKind, when } from "./words.js";
 const NEWS_MS = 12 * 3_600_000;
 
 export const alarms = () =>
-  html`${staleness("the coordinator")} ${restored()} ${fullStore()} ${gridNotices(state.latest).map(noticeView)} ${setback()}`;
+  html`${staleness("the coordinator")} ${restored()} ${restoredGateways()} ${fullStore()} ${gridNotices(state.latest).map(noticeView)} ${setback()}`;
 
 /** For the title of a tab that is not in front. */
 export function alarmWord() {
   if (isStale(state.overviewAt)) return "STALE";
-  if (state.overview?.filesUnconfirmed) return "RESTORED";
+  if (state.overview?.filesUnconfirmed || restoredAreas().length) return "RESTORED";
   if (fullStores().length) return "FULL";
   const notices = gridNotices(state.latest);
   const grave = notices.find(({ look }) => look === "standing");
@@ -30,6 +31,16 @@ function restored() {
     <b class="word">RESTORED</b>
     <div><strong>The coordinator was restored from a backup, and publishes nothing.</strong>
       <p>A dispatcher must enter any outages since the backup again, and then load or confirm its files.</p></div>
+  </div>`;
+}
+
+function restoredGateways() {
+  const areas = restoredAreas();
+  if (!areas.length) return nothing;
+  return html`<div class="alarm standing" role="alert">
+    <b class="word">RESTORED</b>
+    <div><strong>The gateway of ${few(areas, 2)} was restored from a backup, and refuses every run that would publish.</strong>
+      <p>Its operator must enter any outages since the backup again, and then load or confirm its files.</p></div>
   </div>`;
 }
 

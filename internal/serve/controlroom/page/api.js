@@ -34,6 +34,11 @@ export const callCoordinator = caller("CoordinatorService");
 export const callGateway = caller("GatewayService");
 export const callExplanations = caller("ExplanationService");
 
+/** For a call that only the leader answers. The page's other calls stay at their replica. */
+export const callLeader = async (method, request) =>
+  (await firstReply("POST", `/tieline.v1.CoordinatorService/${method}`, JSON.stringify(request)))
+    .found;
+
 /** Makes a call that changes something. */
 export async function act(method, request) {
   const reply = await callCoordinator(method, request);
@@ -56,14 +61,19 @@ export async function endLogins() {
   }
 }
 
-async function ask(method, path, body, login) {
+async function ask(...request) {
+  const { replica, found } = await firstReply(...request);
+  preferred = replica;
+  return found;
+}
+
+async function firstReply(method, path, body, login) {
   for (const replica of new Set([preferred, ...replicas.keys()])) {
     const reply = await attempt(replica + path, method, body, login).catch(() => null);
     if (reply?.status === 401) throw new LoginEnded();
     if ([400, 403, 429].includes(reply?.status)) throw new Rejected(JSON.parse(reply.text).message);
     if (reply?.status === 200 || reply?.status === 404) {
-      preferred = replica;
-      return reply.status === 200 ? JSON.parse(reply.text || "{}") : null;
+      return { replica, found: reply.status === 200 ? JSON.parse(reply.text || "{}") : null };
     }
   }
   throw new Error("no replica answers");

@@ -19,7 +19,7 @@ import { beside, count, few, sentence } from "./words.js";
 const VERSIONS_OFFERED = 200;
 
 const ELSEWHERE = html`<p class="muted footnote">A tie’s outage reaches this page only with the next version.
-  The control-room page shows it at once, and has the limits that ties share.</p>`;
+  The control-room page shows it at once. A limit that ties share may also hold a tie: see <code>tieline explain</code>.</p>`;
 
 const changes = () => changesOf(lastVersion());
 const unitOutages = () => changes().version && (changes().unitOutages ?? []);

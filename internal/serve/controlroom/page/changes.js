@@ -2,7 +2,8 @@
 
 import { call } from "./api.js";
 import { ageMs, isStale, now, stamp } from "./clock.js";
-import { firstLivePeriod, periodAt, TOLERANCE_MW } from "./detail.js";
+import { firstLivePeriod, periodAt, sharedIn, TOLERANCE_MW } from "./detail.js";
+import { remembering } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { startOf, stretches } from "./periods.js";
 import { state, update } from "./state.js";
@@ -61,14 +62,16 @@ export const unchecked = () =>
  */
 export function misuse(schedule, version, word, verb, uses) {
   if (!uses.length) return null;
-  const [{ name, periods, mw }, ...others] = uses.toSorted((a, b) => a.periods[0] - b.periods[0]);
+  const [first, ...others] = uses.toSorted((a, b) => a.periods[0] - b.periods[0]);
   const kept = uses.every((use) => use.periods.at(-1) < schedule.fromPeriod);
-  const names = others.map((use) => use.name);
+  const extent = ({ periods, mw }) =>
+    `up to ${whole(Math.max(...periods.map((t) => Math.abs(mw(t)))))} MW in ${stretches(schedule, periods)}`;
+  const names = others.map((use) => `${use.name} (${extent(use)})`);
   return {
     look: kept ? "past" : "standing",
     word,
-    headline: `Version ${version} ${verb(name)}.`,
-    more: `It has up to ${whole(Math.max(...periods.map(mw)))} MW in ${stretches(schedule, periods)}.
+    headline: `Version ${version} ${verb(first.name)}.`,
+    more: `It has ${extent(first)}.
       ${beside("The same goes for ", few(names, 3), ".")}
       ${kept ? "Its run kept that period, which had begun." : "Only a new run changes that."}`,
   };
@@ -88,6 +91,25 @@ export function breach(latest, tie, period) {
   if (!breaks || period < firstLivePeriod(latest, now())) return null;
   const out = forwardMw === 0 && reverseMw === 0;
   return { breach: out ? "out" : "over", limitMw: mw < 0 ? reverseMw : forwardMw };
+}
+
+/** A large grid has many limits, and the page is drawn every second. */
+const breachesOf = remembering((latest, limits) =>
+  (limits ?? []).map((limit) => {
+    const horizon = Array.from({ length: latest.periods }, (_, t) => sharedIn(latest, limit, t));
+    const periods = [...horizon.keys()].filter(
+      (t) => horizon[t].mw - horizon[t].limitMw > TOLERANCE_MW,
+    );
+    return { name: limit.name, limit, periods, mw: (t) => horizon[t].mw };
+  }),
+);
+
+/** Today's shared limits that the latest version breaks in periods that have yet to end, as `misuse` takes them. */
+export function breachedLimits(latest) {
+  const first = firstLivePeriod(latest, now());
+  return breachesOf(latest, changesOf(latest.run.version).limits)
+    .map((use) => ({ ...use, periods: use.periods.filter((t) => t >= first) }))
+    .filter(({ periods }) => periods.length);
 }
 
 /** A tie whose limits are the same was listed for something else, such as its ramp. */
@@ -112,13 +134,14 @@ export function gridNotices(latest) {
         periods: (changed.includes(tie) ? live : kept).filter(
           (t) => breach(latest, tie, t)?.breach === kind,
         ),
-        mw: (t) => Math.abs(tie.flowMw[t]),
+        mw: (t) => tie.flowMw[t],
       }))
       .filter(({ periods }) => periods.length);
-  const [out, over] = [uses("out"), uses("over")];
-  const { ties = [], incomparable } = live.length ? changesOf(version) : {};
+  const [out, over] = [uses("out"), [...uses("over"), ...breachedLimits(latest)]];
+  const { ties = [], limits = [], incomparable } = live.length ? changesOf(version) : {};
   const others = ties
     .filter((tie) => matters(latest, tie, live))
+    .concat(limits)
     .map(({ name }) => name)
     .filter((name) => ![...out, ...over].some((use) => use.name === name));
   return [
@@ -140,7 +163,9 @@ function outdated(version, ties, incomparable) {
       ]
     : [
         `Version ${version} was planned before a change to ${what}.`,
-        "The next run takes it into account.",
+        state.objections.length
+          ? "An area would decline the next run: see Health."
+          : "The next run takes it into account.",
       ];
   const more = incomparable ? `${sentence(incomparable)}.` : advice;
   return { look: "past", word: "OUTDATED", headline, more };

@@ -1,6 +1,6 @@
 // A version or a what-if as the page reckons with it. Nothing here touches the document.
 
-/** The flows of a settled run lie a little inside a limit that binds. */
+/** The flows of a settled run lie a little inside a limit that binds. `explain` has the same rule. */
 const CONGESTED_LOADING = 0.99;
 /** The two ends of a tie may differ by this much, so less is no flow and no change. */
 export const TOLERANCE_MW = 0.5;
@@ -94,20 +94,28 @@ function standing(detail, tie, period) {
   }
   const flowMw = tie.flowMw[period] ?? Number.NaN;
   const [forwardMw, reverseMw] = limitsOf(detail, tie, period);
-  const limitMw = flowMw < 0 ? reverseMw : forwardMw;
-  const loading = limitMw <= 0 ? 0 : Math.abs(flowMw) / limitMw;
-  const congested = loading >= CONGESTED_LOADING;
+  const limitMw = limitOf(detail, tie, period);
   const out = forwardMw === 0 && reverseMw === 0;
+  const reachedMw = Math.min(CONGESTED_LOADING * limitMw, limitMw - TOLERANCE_MW);
+  const congested = !out && Math.abs(flowMw) >= reachedMw;
+  const loading = limitMw <= 0 ? Number(congested) : Math.abs(flowMw) / limitMw;
   const physicalMw = tie.physicalMw[period];
   const priced = out ? { prices: [] } : pricesOf(tie, period);
   return { flowMw, physicalMw, ...priced, limitMw, loading, congested, out };
 }
 
+/** The limit in the flow's direction. A tie that is idle and closed one way is at that limit. */
+export function limitOf(detail, tie, period) {
+  const [mw, [forwardMw, reverseMw]] = [tie.flowMw[period], limitsOf(detail, tie, period)];
+  if (Math.abs(mw) <= TOLERANCE_MW && Math.min(forwardMw, reverseMw) === 0) return 0;
+  return mw < 0 ? reverseMw : forwardMw;
+}
+
 /** A run ignores its limits in the periods that it keeps. If they exclude the flow, they came later. */
-function limitsOf({ run }, tie, period) {
+function limitsOf({ fromPeriod }, tie, period) {
   const [forwardMw, reverseMw] = [tie.limitMw[period], tie.reverseLimitMw[period]];
   const excessMw = Math.max(tie.flowMw[period] - forwardMw, -tie.flowMw[period] - reverseMw);
-  const cameLater = period < run?.request?.fromPeriod && excessMw > TOLERANCE_MW;
+  const cameLater = period < fromPeriod && excessMw > TOLERANCE_MW;
   return cameLater ? [Number.NaN, Number.NaN] : [forwardMw, reverseMw];
 }
 
@@ -141,6 +149,24 @@ export function acrossBorder(parallel) {
 export function netExportMw(area, ties, read = ({ mw }) => mw) {
   const sign = ({ fromArea, toArea }) => (fromArea === area) - (toArea === area);
   return ties.reduce((sum, each) => (sign(each.tie) ? sum + sign(each.tie) * read(each) : sum), 0);
+}
+
+/** A shared limit's series is one number, or one for each period. */
+const at = (series, t) => series[series.length > 1 ? t : 0];
+
+/**
+ * {mw, limitMw} of a shared limit in one period. `mw` is NaN if it depends on a tie that the viewer is not shown, and
+ * `limitMw` is infinite if the limit has been removed.
+ */
+export function sharedIn({ ties }, { ties: onTies = [], netExports = [], limitMw }, t) {
+  const [byTie, byArea] = [onTies, netExports].map(
+    (weights) => new Map(weights.map(({ name, series }) => [name, at(series, t)])),
+  );
+  const mw = ties.reduce((sum, { name, fromArea, toArea, flowMw }) => {
+    const weight = (byTie.get(name) ?? 0) + (byArea.get(fromArea) ?? 0) - (byArea.get(toArea) ?? 0);
+    return weight ? sum + weight * flowMw[t] : sum;
+  }, 0);
+  return { mw, limitMw: limitMw ? at(limitMw, t) : Number.POSITIVE_INFINITY };
 }
 
 export const touches = (tie, area) => tie.fromArea === area || tie.toArea === area;

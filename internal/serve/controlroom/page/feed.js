@@ -1,10 +1,10 @@
 // Keeps the state up to date.
 
-import { call } from "./api.js";
+import { call, callLeader } from "./api.js";
 import { readChanges } from "./changes.js";
-import { stamp } from "./clock.js";
+import { ageMs, stamp } from "./clock.js";
 import { readDetail } from "./detail.js";
-import { firstContact, readHealth } from "./health.js";
+import { awayAreas, firstContact, readHealth } from "./health.js";
 import { readOutages } from "./outages.js";
 import { failed, poll } from "./shell.js";
 import { latestVersion, state, update, updates } from "./state.js";
@@ -12,6 +12,8 @@ import { readTrace } from "./trace.js";
 
 /** For what changes seldom or is long. All the pages at a replica share its 20 reads a second. */
 const SLOW_POLL_MS = 5000;
+/** Every area's gateway has to answer this question, so it is asked seldom while nothing is known to have changed. */
+const OBJECTIONS_MS = 60_000;
 
 export async function startFeed() {
   poll(readHealth);
@@ -19,6 +21,7 @@ export async function startFeed() {
   poll(readOverview);
   poll(readChanges, SLOW_POLL_MS);
   poll(readOutages, SLOW_POLL_MS);
+  if (!state.holder.area) poll(readObjections, SLOW_POLL_MS); // An operator is not told.
   poll(readTrace, SLOW_POLL_MS);
   updates.addEventListener("change", readChosen);
 }
@@ -43,6 +46,19 @@ async function readOverview() {
     else if (detail?.open) await fetchDetail(name);
   }
   update(change);
+}
+
+let objectionsRead = null;
+
+/** Asks what `tieline status` does: whether any area would decline the next run. */
+async function readObjections() {
+  const about = JSON.stringify([state.outages?.gridRevision, latestVersion(), awayAreas()]);
+  const isFresh = objectionsRead?.about === about && ageMs(objectionsRead.at) < OBJECTIONS_MS;
+  if (isFresh && !state.objections.length) return;
+  const request = { withNextGrid: true, withObjections: true };
+  const { objections = [] } = await callLeader("ListTieOutages", request);
+  objectionsRead = { about, at: stamp() };
+  update({ objections });
 }
 
 /** Keeps the older versions too, unless some are missing in between. */

@@ -39,6 +39,12 @@ export const awayAreas = () =>
     .filter((area) => area.state && !isSound(area))
     .map((area) => area.name);
 
+/** The areas whose gateways were restored, and refuse every run that would publish. */
+export const restoredAreas = () =>
+  knownAreas()
+    .filter((area) => area.state === "STATE_FILES_UNCONFIRMED")
+    .map((area) => area.name);
+
 /** Why these areas cannot answer, in words that are true of them all. */
 export function whyAway(names) {
   const lacksWorker = (area) => area.state === "STATE_NO_WORKER";
@@ -81,6 +87,7 @@ export function healthSummary() {
   if (away.length) return { level: "bad", text: `${few(away, 1)} ${whyAway(away)}` };
   const full = fullStores();
   if (full.length) return { level: "bad", text: `The store of ${few(full, 1)} is full` };
+  if (state.objections.length) return { level: "bad", text: "The next run would be declined" };
   if (disputed.length) return { level: "weak", text: clocks };
   if (down.length) return { level: "weak", text: `${few(down, 2)} down` };
   if (silent.length) return { level: "weak", text: `${few(silent, 2)} not heard from` };
@@ -103,6 +110,7 @@ export function health() {
       ${areas.filter((area) => area.gateways).map((area) => gatewaysView(area, known))}
       ${state.holder?.area ? html`<p class="muted">Your plan is on your gateway’s own page: <code>tieline login --gateway</code></p>` : nothing}
       ${areas.filter((area) => away.includes(area.name)).map(troubleView)}
+      ${state.objections.map((text) => html`<p class="refused">${text}</p>`)}
       ${knownAreas()
         .filter((area) => area.relayedBy)
         .map(relayView)}

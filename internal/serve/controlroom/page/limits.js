@@ -1,40 +1,40 @@
 // The limits that ties share, in one period.
 
-import { netExportMw, TOLERANCE_MW } from "./detail.js";
+import { breachedLimits } from "./changes.js";
+import { sharedIn, TOLERANCE_MW } from "./detail.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { matches } from "./search.js";
 import { state } from "./state.js";
 import { price, whole } from "./words.js";
 
-/** A limit's series is one number, or one for each period. */
-const at = (series, t) => series[series.length > 1 ? t : 0];
-
-/** It is NaN if it depends on a tie that the viewer is not shown. */
-function weightedSumMw({ ties = [], netExports = [] }, flowsMw, exportsMw, t) {
-  const total = (weights, mw) =>
-    weights.reduce((sum, { name, series }) => sum + at(series, t) * (mw.get(name) ?? 0), 0);
-  return total(ties, flowsMw) + total(netExports, exportsMw);
-}
-
 const weighed = ({ ties = [], netExports = [] }) =>
   [...ties, ...netExports].map(({ name }) => name);
 
-/** The dearest first, then those with the least room. */
-export function limitTable({ shown, other, ties, period }) {
+/** Today's limits that the version breaks come first, then the dearest, then those with the least room. */
+export function limitTable({ shown, other, period, inForce }) {
   if (other || !shown.run) return nothing;
-  const flowsMw = new Map(ties.map(({ tie, flowMw }) => [tie.name, flowMw]));
-  const exportsMw = new Map(shown.areas.map((area) => [area, netExportMw(area, ties)]));
-  const rows = shown.limits
+  const breached = inForce
+    ? breachedLimits(shown).filter(({ periods }) => periods.includes(period))
+    : [];
+  const limits = new Map(
+    [...shown.limits, ...breached.map(({ limit }) => limit)].map((limit) => [limit.name, limit]),
+  );
+  const rows = [...limits.values()]
     .filter((limit) => !state.search || matches(limit.name, ...weighed(limit)))
     .map((limit) => {
-      const [mw, limitMw] = [
-        weightedSumMw(limit, flowsMw, exportsMw, period),
-        at(limit.limitMw, period),
-      ];
-      return { name: limit.name, mw, limitMw, roomMw: limitMw - mw, perMwh: limit.perMwh[period] };
+      const { mw, limitMw } = sharedIn(shown, limit, period);
+      const breach = breached.some(({ name }) => name === limit.name);
+      return {
+        name: limit.name,
+        mw,
+        limitMw,
+        roomMw: limitMw - mw,
+        perMwh: limit.perMwh?.[period],
+        breach,
+      };
     })
     .filter(({ mw }) => !Number.isNaN(mw))
-    .sort((a, b) => b.perMwh - a.perMwh || a.roomMw - b.roomMw);
+    .sort((a, b) => b.breach - a.breach || b.perMwh - a.perMwh || a.roomMw - b.roomMw);
   if (!rows.length) return nothing;
   return html`<section class="card table limits" aria-label="Shared limits"><table>
     <thead><tr><th>Shared limits: ${rows.filter(binds).length} of ${rows.length} reached</th>
@@ -47,5 +47,5 @@ const binds = ({ roomMw, perMwh }) => roomMw <= TOLERANCE_MW || perMwh > 0;
 
 const row = (limit) => html`<tr><td>${limit.name}</td>
   <td class="flow">${whole(limit.mw)}</td><td class="muted">${whole(limit.limitMw)}</td>
-  <td class=${binds(limit) ? "congested" : ""}>${whole(limit.roomMw)}</td>
+  <td class=${limit.breach ? "breach" : binds(limit) ? "congested" : ""}>${whole(limit.roomMw)}</td>
   <td class="price">${price(limit.perMwh)}</td></tr>`;

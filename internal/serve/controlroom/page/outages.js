@@ -60,13 +60,14 @@ function lasting({ from, until, fromPeriod = 0, untilPeriod }) {
 function takeOut() {
   const { latest } = state;
   const periods = periodChoices(latest);
+  const ends = periodChoices({ ...latest, periods: latest.periods + 1 }).slice(1);
   const ties = state.outages.ties.map((name) => [name, name]);
   const tie = document.querySelector("tr.chosen")?.dataset.tie; // the one in the chart
   const current = Math.min(firstLivePeriod(latest, now()), latest.periods - 1);
   const fields = () => [
     choice("Tie", "tie", ties, tie),
     choice("Out from", "from", periods, current),
-    choice("Back at", "until", [[0, "further notice"], ...periods.slice(1)]),
+    choice("Back at", "until", [[0, "further notice"], ...ends]),
     choice("Kind", "kind", KINDS),
   ];
   confirmFirst("Take a tie out of service", fields, (values) => {

@@ -1,9 +1,9 @@
 // What an area's operator must not miss about its plan.
 
 import { changesOf, livePeriods, misuse, unchecked, uncovered } from "./changes.js";
-import { runsWhileOut, shortageText } from "./plan.js";
+import { horizonOf, runsWhileOut, shortageText } from "./plan.js";
 import { state } from "./state.js";
-import { count, sentence, when } from "./words.js";
+import { beside, count, few, sentence, when } from "./words.js";
 
 /** The gravest first. */
 export function planNotices() {
@@ -12,6 +12,7 @@ export function planNotices() {
   const { version = 0, held = [], absentAreas = [] } = schedule;
   const {
     filesChanged,
+    incomparable,
     unitOutages = [],
     refusedRuns,
     coordinatorUnconfirmed,
@@ -20,7 +21,7 @@ export function planNotices() {
   const shed = plan && shortageText(plan, plan.shedMw, livePeriods(plan));
   const overload = plan && shortageText(plan, plan.overloadMw, livePeriods(plan));
   const notices = [
-    plan && uncovered(plan, version),
+    uncovered(plan || horizonOf(schedule), version),
     outage,
     shed && { look: "standing", word: "SHED", headline: `This plan sheds load in ${shed}.` },
     overload && {
@@ -29,6 +30,13 @@ export function planNotices() {
       headline: `This plan overloads lines, as it is or after a contingency, in ${overload}.`,
     },
     refusedRuns && refusal(refusedRuns, version),
+    state.status?.filesUnconfirmed && {
+      look: "standing",
+      word: "RESTORED",
+      headline:
+        "Your gateway was restored from a backup, and refuses every run that would publish.",
+      more: "Enter any outages since the backup again, and then load or confirm your files.",
+    },
     coordinatorUnconfirmed && {
       look: "standing",
       word: "RESTORED",
@@ -54,9 +62,20 @@ export function planNotices() {
         headline: `Version ${version} was planned before the last change to your files or outages.`,
         more: "The next run takes it into account.",
       },
-    unchecked(),
+    incomparable ? uncompared(version, incomparable, plan ? [] : unitOutages) : unchecked(),
   ].filter(Boolean);
   return notices.toSorted((a, b) => (b.look === "standing") - (a.look === "standing"));
+}
+
+/** Without the plan, any unit that is out may be one that it runs. */
+function uncompared(version, reason, outages) {
+  const units = [...new Set(outages.map(({ unit }) => unit))];
+  return {
+    look: units.length ? "standing" : "past",
+    word: "UNCHECKED",
+    headline: `The page cannot tell whether version ${version} allows for your files and outages.`,
+    more: `${sentence(reason)}. ${beside("It may still run ", few(units, 3), " during an outage.")}`,
+  };
 }
 
 function cutOff(version) {
@@ -76,7 +95,7 @@ function cutOff(version) {
 
 function misusedUnits(plan, version, outages) {
   const live = livePeriods(plan);
-  const uses = plan.units
+  const uses = [...plan.units, ...plan.components]
     .filter(({ name }) => outages.some(({ unit }) => unit === name))
     .map((unit) => ({
       name: unit.name,

@@ -1,5 +1,6 @@
 // An area's own plan for one version: its balance over the horizon, and its units and ties in one period.
 
+import { limitOf } from "./detail.js";
 import { axis, line } from "./elements.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
 import { periodAxis, periodBars, periodMark, shownPeriod, span, stretches } from "./periods.js";
@@ -10,6 +11,28 @@ import { amount, whole } from "./words.js";
 /** Less than this is a solver's rounding, and no shortage. */
 const LEAST_SHORTAGE_MW = 0.005;
 const sum = (values) => values.reduce((total, value) => total + value, 0);
+
+/** A Schedule's horizon, which is known even if its plan is lost. */
+export const horizonOf = ({ flows, periodMinutes, start }) => ({
+  periods: flows?.[0].mw?.length ?? 0,
+  periodMs: periodMinutes * 60_000,
+  startMs: start ? Date.parse(start) : null,
+});
+
+const PYPSA_OUTPUT = /^(generators|storage_units|stores|links)\/(.+)\/(?:p|p_dispatch)$/s;
+
+/** What can have an outage in a PyPSA network, as units. Their sum is not its generation. */
+const pypsaComponents = (series) =>
+  Object.entries(series).flatMap(([key, outputMw]) => {
+    const [, kind, name] = key.match(PYPSA_OUTPUT) ?? [];
+    if (!kind) return [];
+    const [on, storedMw] = ["status", "p_store"].map((each) => series[`${kind}/${name}/${each}`]);
+    return {
+      name,
+      on: on?.map(Math.round),
+      mw: outputMw.map((mw, t) => mw - (storedMw?.[t] ?? 0)),
+    };
+  });
 
 /** Reads a Schedule and its GetPlanResponse, whose document is the one that `--out` writes. */
 export function readPlan(area, schedule, { json, inputs }) {
@@ -25,6 +48,7 @@ export function readPlan(area, schedule, { json, inputs }) {
       mw: store.discharge_mw.map((mw, t) => mw - store.charge_mw[t]),
     })),
   ];
+  const fromPeriod = inputs?.brief.fromPeriod ?? 0;
   // Without the inputs, which way a tie runs is not known, and so neither are exports and demand.
   const ties = Object.entries(plan.flows).map(([name, flowMw]) => {
     const tie = inputs?.brief.ties.find((each) => each.name === name);
@@ -39,7 +63,7 @@ export function readPlan(area, schedule, { json, inputs }) {
       neighbour,
       lossMw,
       exportMw: flowMw.map((mw) => sign * mw),
-      limitMw: (t) => (flowMw[t] < 0 ? tie?.reverseLimitMw : tie?.limitMw)?.[t],
+      limitMw: (t) => tie && limitOf({ fromPeriod }, { ...tie, flowMw }, t),
       /** The area's own, and its neighbour's. */
       prices: (t) => ends.map((series) => Number(tie && series?.[t])),
     };
@@ -57,12 +81,12 @@ export function readPlan(area, schedule, { json, inputs }) {
   return {
     version: Number(schedule.version),
     keptFrom: Number(inputs?.brief.backToVersion ?? inputs?.brief.baseVersion ?? 0),
+    ...horizonOf(schedule),
     periods,
-    periodMs: schedule.periodMinutes * 60_000,
-    startMs: schedule.start ? Date.parse(schedule.start) : null,
-    fromPeriod: inputs?.brief.fromPeriod ?? 0,
+    fromPeriod,
     scenario: inputs?.brief.scenario,
     units,
+    components: pypsaComponents(plan.series ?? {}),
     ties,
     generationMw,
     exportMw,

@@ -23,6 +23,8 @@ export const state = {
   details: new Map(),
   /** The ties' outages, as ListTieOutages has them. */
   outages: null,
+  /** Why areas would decline the next run. */
+  objections: [],
 
   // An area's own page has these instead of the overview, the versions and the outages.
   schedule: null,

@@ -26,12 +26,17 @@ const ownAnswer = (plan) => answerTo(dispatchOf(plan.version, comparedVersion())
 
 const named = (name, remark) => html`${name} <span class="muted">${remark}</span>`;
 
-export function whyView(plan, shown) {
+/** A period's facts are those of the version that last planned it. */
+function asPlanned(plan, shown) {
   const { version, period, unread } = plannerOf(plan, shown);
   const lost = { failure: "the version that planned this period is no longer kept." };
   const earlier = version ? answerTo(dispatchOf(version)) : unread ? { working: true } : lost;
   const answer = version === plan.version ? ownAnswer(plan) : earlier;
-  const facts = answer.found?.periods[period];
+  return { version, answer, facts: answer.found?.periods[period] };
+}
+
+export function whyView(plan, shown) {
+  const { version, answer, facts } = asPlanned(plan, shown);
   if (!facts)
     return html`<section class="card empty why" aria-label="Why">${pending(answer)}</section>`;
   return html`<section class="card why" aria-label="Why">
@@ -85,8 +90,10 @@ function busTable(buses, facts) {
 /** Flows, limits and prices need no worker. */
 export function tieTable(plan, t) {
   const explained = ownAnswer(plan).found?.periods[t].ties;
+  const planned = asPlanned(plan, t).facts?.ties;
   const cells = (tie) => {
-    const { held_by, congestion_income } = explained?.find((each) => each.tie === tie.name) ?? {};
+    const { held_by } = planned?.find((each) => each.tie === tie.name) ?? {};
+    const { congestion_income } = explained?.find((each) => each.tie === tie.name) ?? {};
     return [
       named(tie.name, beside("with ", tie.neighbour)),
       whole(tie.exportMw[t]),

@@ -23,6 +23,8 @@ def changes(now: Published, earlier: Published, period: int) -> list[Change] | N
     signs = {name: border.sign for name, border in now.borders.items()}
     after, before = _planned(now, period, signs), _planned(earlier, then, signs)
     if earlier.has_inputs:
+        after, before = {**after, **_prices(now, period)}, {**before, **_prices(earlier, then)}
+    if earlier.has_inputs and period >= now.brief.from_period:  # Files do not touch a kept period.
         after, before = {**after, **_given(now, period)}, {**before, **_given(earlier, then)}
     found = []
     for kind, name in after.keys() | before.keys():
@@ -57,11 +59,14 @@ def _planned(published: Published, t: int, signs: Mapping[str, int]) -> Figures:
     }
 
 
+def _prices(published: Published, t: int) -> Figures:
+    return {("price", name): border.own_per_mwh[t] for name, border in published.borders.items()}
+
+
 def _given(published: Published, t: int) -> Figures:
     figures = {}
     for name, border in published.borders.items():
         figures["import limit", name], figures["export limit", name] = border.limits_mw(t)
-        figures["price", name] = border.own_per_mwh[t]
     if not published.inputs.own:
         file, area = published.inputs.file, published.inputs.name
         farms = file.renewable_generators.values()
