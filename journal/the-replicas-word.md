@@ -18,7 +18,8 @@ Rival files can now never overtake each other, so a replica that took one while 
 replaces its rival, whose command never reported success. We first meant to keep a rival that has more revocations. But a group of one that is moved with an old copy
 gets just such a file in its grant, and would have let an expelled area in.
 
-A folder with a rival file is not repaired automatically. The daily `renew` would do that unseen, and `party status` would then suggest that the lost changes had been stored.
+At first a folder with a rival file was never repaired, and its changes had to be repeated. That made a disaster worse: see [H345](bug-h345-moves-with-a-stale-folder.md).
+Each file now also lists what its changes were, and the next command merges the two. Only rivals with different authorities are left to a person.
 
 ## Knowing the certificates
 
@@ -27,14 +28,15 @@ A folder with a rival file is not repaired automatically. The daily `renew` woul
 | Ask only for the certificates in use | The machine that must be shut out is usually dead, and people are seldom connected. |
 | Put the register into the trust file | Every enrolment becomes a change that can fork, and earlier certificates stay unknown. |
 | Revoke by name and age | Cards and their fingerprints change for every partner. |
-| Keep the certificates that were seen in the store | They are needed when a group without a majority has a machine replaced. |
-| **Each replica keeps those that it has seen in a file** | One that no replica has seen stays unknown, until a rotation ends it. Chosen. |
+| Keep the certificates that were seen only in the store | They are needed when a group without a majority has a machine replaced. |
+| Keep them only in a file at each replica | Tried first. People call one replica, which may be the dead one (S342). |
+| **Keep them in both** | One that no replica has seen stays unknown, until a rotation ends it. Chosen. |
 
 ## Knowing a key's machine
 
 Workers that joined by an invitation bear their replica's or host's name, which serves for certificates of any age. For the rest, a request now carries a digest of
 `/etc/machine-id` and the host's name, and every certificate for that key repeats it. So it survives renewals and the loss of `party/`.
-A machine that keeps another replica, or that has the authority, is not being shut out: otherwise a trial on one machine would revoke everybody.
+A machine that keeps another replica is not being shut out. Nor is one that has a whole trial on loopback addresses, which would revoke everybody.
 
 ## When nobody answers
 

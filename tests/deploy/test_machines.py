@@ -4,6 +4,7 @@ import socket
 
 import pytest
 from tieline.operations.party import enrolment
+from tieline.operations.party.authority import PEM
 from tieline.operations.party.party import Party
 
 REPLICA = "north-gateway-0"
@@ -15,7 +16,7 @@ def north(tmp_path):
 
 
 def enrol(party, host, *holders):
-    """On a machine with that name, or for None on the party's own, which shows no origin."""
+    """On a machine with that name, or for None on the party's own."""
     for name in holders:
         role = "worker" if "worker" in name else "gateway" if "gateway" in name else "operator"
         with pytest.MonkeyPatch.context() as there:
@@ -31,12 +32,13 @@ def names(revoked):
 
 SHUT_OUT = {
     "revoke": lambda party: party.revoke(REPLICA),
-    "move": lambda party: party.move(REPLICA, "d.example"),
+    "move": lambda party: party.move(REPLICA, "127.0.0.2"),
 }
 
 
 @pytest.mark.parametrize("verb", SHUT_OUT)
-def test_a_replica_takes_the_workers_that_joined_with_it(north, verb):
+def test_a_replica_of_a_trial_takes_only_the_workers_that_joined_with_it(tmp_path, verb):
+    north = Party.found(tmp_path / "north", "north", ["127.0.0.1"])
     own = {REPLICA, f"{REPLICA}-worker-0", f"{REPLICA}-worker-1"}
     enrol(north, None, *own, "north-gateway-1-worker-0", "desk")
     assert names(SHUT_OUT[verb](north)) == own
@@ -69,3 +71,18 @@ def test_a_replicas_new_key_supersedes_its_machine_only_if_it_was_made_on_anothe
 def test_a_machine_that_keeps_a_replica_is_not_shut_out(north):
     enrol(north, "trial", REPLICA, "north-gateway-1", "spare-worker")
     assert names(north.revoke(REPLICA)) == {REPLICA}
+
+
+def test_the_partys_own_key_is_replaced_if_it_was_made_on_the_machine(tmp_path, monkeypatch):
+    with monkeypatch.context() as there:
+        there.setattr(socket, "gethostname", lambda: "a")
+        party = Party.found(tmp_path / "north", "north", ["a.example"])
+    enrol(party, "a", REPLICA)
+    assert names(party.revoke(REPLICA)) == {REPLICA, "operator"}
+    (issued,) = party.in_force()
+    assert issued.certificate.public_bytes(PEM) == (party.folder / "operator.pem").read_bytes()
+
+
+def test_a_machine_is_shut_out_by_a_command_that_runs_on_it(north):
+    enrol(north, None, REPLICA, "spare-worker")
+    assert names(north.move(REPLICA, "d.example")) == {REPLICA, "spare-worker", "operator"}

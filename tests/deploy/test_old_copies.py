@@ -7,7 +7,7 @@ from datetime import timedelta
 import pytest
 from tieline.client import Access, BadRequestError, ControlRoom, UnavailableError
 from tieline.client.trust import Trust
-from tieline.operations.party import authority, enrolment
+from tieline.operations.party import authority, cards, enrolment
 from tieline.operations.party.party import Party
 
 from tests.deploy.parties import Organisation, new_host
@@ -94,12 +94,70 @@ def test_changes_made_blind_with_an_old_copy_do_not_undo_an_expulsion(service):
         service.admit_new(name, status=4)
     service.start("coordinator-0")
     eventually(lambda: is_let_in(service.folder))
+    service.await_ready()
+    assert not is_let_in(north)
+    eventually(lambda: is_let_in(service.root / "south") and is_let_in(service.root / "west"))
+
+
+def test_a_rotation_made_blind_with_an_old_copy_must_be_repeated(service):
+    service.begin(1).admit_new("north")
+    service.lose_folder()
+    Party(service.folder).rotate()
     for verb in ("renew", "status"):
         with pytest.raises(BadRequestError, match="repeat each change"):
             service.party(verb)
-    assert not is_let_in(north)
     service.take_replicas_file()
-    service.await_ready()
+    assert service.party("rotate")["stored"]
+
+
+def test_a_merged_file_has_the_changes_of_both(tmp_path):
+    party = Party.found(tmp_path / "party", None, ["a.example", "b.example", "c.example"])
+    areas = {name: Party.found(tmp_path / name, name, ["a.example"]) for name in "abcde"}
+    for name in "abc":
+        party.admit(areas[name].card)
+    party.enrol(tmp_path / "replica", "coordinator", "coordinator-0")
+    copy = Party(shutil.copytree(party.folder, tmp_path / "copy"))
+    party.expel("a")
+    party.admit(areas["d"].card)
+    party.renew(["coordinator-0"])
+    party.move("coordinator-1", "x.example")
+    for name in "ac":
+        areas[name].revoke("operator")
+        copy.admit(areas[name].card, cards.read_signatures(areas[name].folder / "card.json"))
+    copy.expel("b")
+    copy.admit(areas["e"].card)
+    copy.move("coordinator-0", "y.example")
+    copy.merge(party.trust)
+    assert set(copy.trust.partners) == {areas[name].card for name in "cde"}
+    assert [replica.api[0] for replica in copy.trust.own.replicas] == [*"yxc"]
+    assert set(copy.trust.own.revoked) == {i.serial for i in party.register.of("coordinator-0")}
+
+
+def test_a_key_that_only_a_dead_replica_has_seen_is_revoked(service):
+    service.begin(3).enrol("desk", "reader")
+    desk = Access.open(service.machines["desk"]).endpoint().only("coordinator-0")
+    with ControlRoom(desk) as room:
+        room.health()
+    pem = (service.machines["desk"] / "reader.pem").read_text()
+    remembered = service.machines["coordinator-1"] / "trust.json.seen"
+    eventually(lambda: service.states() and remembered.exists() and pem in remembered.read_text())
+    service.stop("coordinator-0")
+    service.lose_folder()
+    assert service.party("revoke", "desk")["stored"]
+    assert not is_let_in(service.machines["desk"])
+
+
+def test_a_backup_from_within_a_rotation_takes_up_its_renewal_before_it_asks(service):
+    service.begin(1).party("rotate")
+    service.back_up()
+    service.party("renew")
+    eventually(lambda: not objection(service, "retire"))
+    service.enrol("desk", "reader")
+    eventually(lambda: is_let_in(service.machines["desk"]))
+    service.lose_folder()
+    service.take_replicas_file()
+    assert service.party("revoke", "desk")["stored"]
+    assert not is_let_in(service.machines["desk"])
 
 
 def test_a_lone_replica_that_is_moved_with_an_old_copy_keeps_an_expulsion(service):
@@ -110,18 +168,14 @@ def test_a_lone_replica_that_is_moved_with_an_old_copy_keeps_an_expulsion(servic
     service.lose_folder()
     service.stop(name)
     service.party("move", name, new_host())
-    service.enrol(name)
-    service.start(name)
-    eventually(lambda: Trust.read(service.machines[name]) == stored)
-
-    service.take_replicas_file()
-    service.stop(name)
-    service.party("move", name, new_host())
     service.config(name).unlink()
     service.enrol(name)
     service.start(name)
+    eventually(lambda: Trust.read(service.machines[name]) == stored)
     service.await_ready()
-    assert Trust.read(service.machines[name]).partner(north.name) is None
+    merged = Trust.read(service.machines[name])
+    assert (merged.partner(north.name), len(merged.own.revoked)) == (None, 1)
+    assert merged.own.replicas != stored.own.replicas
 
 
 def test_a_rotation_from_the_first_backup_keeps_the_replicas(service):
@@ -169,9 +223,10 @@ def test_a_key_that_an_old_copy_learns_of_does_not_supersede_a_later_one(tmp_pat
     copy = Party(shutil.copytree(party.folder, tmp_path / "copy"))
     with monkeypatch.context() as earlier:
         earlier.setattr(authority, "_CLOCK_SLACK", timedelta(days=9))
+        party.enrol(tmp_path / "first", "worker", "w")
         party.enrol(tmp_path / "stolen", "worker", "w")
     copy.sign(enrolment.request(tmp_path / "new"), "worker", "w")
     stranger = Party.found(tmp_path / "stranger", "north", [new_host()])
     copy.learn(issued.certificate for issued in (*party.register.all(), *stranger.register.all()))
     revoked = copy.revoke_superseded(copy.register.names())
-    assert [issued.serial for issued in revoked] == [party.register.of("w")[0].serial]
+    assert {i.serial for i in revoked} == {i.serial for i in party.register.of("w")}

@@ -7,8 +7,8 @@ import (
 	"slices"
 )
 
-// seenPath is where a replica keeps the certificates of its party that it has seen. They are not in the group's store,
-// since they are needed most when a group without a majority has a machine replaced.
+// seenPath is where a replica keeps the certificates of its party that it has seen. The group stores them too, but
+// they are also needed when a group without a majority has a machine replaced.
 func (n *Node) seenPath() string { return n.TLS.Trust + ".seen" }
 
 // loadSeen skips what it cannot read. The other replicas have most of it, and holders show their certificates again.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -33,6 +34,7 @@ const (
 func (r *Replica) keepTrust(ctx context.Context) {
 	written := r.Watch(ctx, trustKey)
 	credentials, log := r.node.Credentials, news{log: r.log, last: map[string]string{}}
+	var sharedSeen map[string]*x509.Certificate
 	for {
 		err := r.node.Reload()
 		if r.Ready() == nil {
@@ -42,6 +44,7 @@ func (r *Replica) keepTrust(ctx context.Context) {
 			if shared := r.shareCard(ctx, r.readOwnCopy(ctx, cardKey)); shared != errTrustRaced && ctx.Err() == nil {
 				err = errors.Join(err, shared)
 			}
+			sharedSeen, _ = r.shareSeen(ctx, sharedSeen) // A store that takes no writes says so elsewhere.
 		}
 		credentials.CloseExpired(time.Now())
 		log.tell(slog.LevelInfo, "trust file in force", "serial", credentials.Trust().Own.Serial)

@@ -65,7 +65,7 @@ func (t trustService) ExchangeTrust(ctx context.Context, request *pb.ExchangeTru
 		}
 	}
 	trust := credentials.Trust()
-	if response.Serial = trust.Own.Serial; response.Serial > request.Serial {
+	if response.Serial = trust.Own.Serial; response.Serial > request.Serial || response.Forked {
 		response.TrustJson = trust.Document
 	}
 	return response, nil
@@ -79,7 +79,7 @@ func (t trustService) publish(ctx context.Context, document []byte, response *pb
 	}
 	if err = t.node.Offer(document); err == nil {
 		// While a replica is unfit, its group could not do without another.
-		err = cmp.Or(t.replica.ShareTrust(ctx), t.replica.Unfit())
+		err = cmp.Or(t.replica.ShareTrust(ctx), t.replica.RecallSeen(ctx), t.replica.Unfit())
 	} else if err != identity.ErrForked {
 		return err
 	}

@@ -202,20 +202,12 @@ def revoke(
     """Revoke a holder's certificates, and end the connections that were made with them."""
     if not name and not superseded:
         raise BadRequestError("give a NAME, --superseded or both")
-    with _changing(folder, wait_for_all=superseded) as group:
-        party = group.party
-        if superseded:
-            names = [name] if name else party.register.names()
-            group.check_renewed(names)
-            revoked = party.revoke_superseded(names)
-        elif party.publishes_as(name):
-            raise BadRequestError(
-                f"this command uses the certificate of {name}: renew it, then use --superseded"
-            )
-        else:
-            revoked = party.revoke(name)
+    group, revoked = _revoke(folder, name, superseded)
+    party, was_blind = group.party, not exchange.is_stored(group.replies)
+    if was_blind and exchange.is_stored(exchange.publish(folder, _PUBLISH_S, wait_for_all=False)):
+        revoked += _revoke(folder, name, superseded)[1]  # The replicas may have seen further keys.
     lines = _revocation_lines(revoked) or ["There was nothing to revoke."]
-    if party.trust.change == "revoke" and party.card.serial == party.trust.own.serial:
+    if party.trust.changes[-1] == "revoke" and party.card.serial == party.trust.own.serial:
         lines.append(card_line(party))
     _publish(party, as_json, *lines)
 
@@ -424,6 +416,19 @@ def _check_sender(group: Group, card: Card, area: str) -> None:
         )
 
 
+def _revoke(folder: Path, name: str, superseded: bool) -> tuple[Group, list[Issued]]:
+    with _changing(folder, wait_for_all=superseded) as group:
+        if superseded:
+            names = [name] if name else group.party.register.names()
+            group.check_renewed(names)
+            return group, group.party.revoke_superseded(names)
+        if group.party.publishes_as(name):
+            raise BadRequestError(
+                f"this command uses the certificate of {name}: renew it, then use --superseded"
+            )
+        return group, group.party.revoke(name)
+
+
 def _revocation_lines(revoked: list[Issued]) -> list[str]:
     return [f"Revoked certificate {issued.generation} of {issued.name}." for issued in revoked]
 
@@ -438,10 +443,7 @@ def _publish(party: Party, as_json: bool, *lines: str, may_wait: bool = False) -
 
     With `may_wait` no replica need be running, since each will get the change when it is enrolled.
     """
-    from tieline.operations.party.group import check_unforked
-
     replies = exchange.publish(party.folder, _PUBLISH_S, wait_for_all=False)
-    check_unforked(party.folder, replies)
     stored, waits = exchange.is_stored(replies), may_wait and not exchange.is_anybody_there(replies)
     troubles = [f"{name}: {reply.trouble}" for name, reply in replies.items() if reply.trouble]
     if stored:

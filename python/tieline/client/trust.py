@@ -95,7 +95,7 @@ class Trust:
     document: bytes
     renewals: tuple[Renewal, ...] = ()  # oldest first
     ancestors: tuple[str, ...] = ()  # the digests of the files that led to this one, oldest first
-    change: str = ""  # what made it from the last of those
+    changes: tuple[str, ...] = ("",)  # what made each of those, and then this one
 
     @classmethod
     def parse(cls, document: bytes, source: object) -> Self:
@@ -103,7 +103,7 @@ class Trust:
             cards = json.loads(document)["trust"]
             partners = tuple(map(Card.of, cards["partners"]))
             renewals = tuple(Renewal(**fields) for fields in cards.get("renewals", ()))
-            origin = tuple(cards.get("ancestors", ())), cards.get("change", "")
+            origin = tuple(cards.get("ancestors", ())), tuple(cards.get("changes", [""]))
             return cls(Card.of(cards["own"]), partners, document, renewals, *origin)
         except (ValueError, KeyError, TypeError) as error:
             raise BadRequestError(f"{source}: is not a trust file: {error!r}") from None
@@ -121,9 +121,10 @@ class Trust:
         return compact(json.loads(self.document)["trust"])
 
     @property
-    def lineage(self) -> tuple[str, ...]:
-        """The ancestors of a file that is made from this one."""
-        return *self.ancestors, hashlib.sha256(self.signed).hexdigest()[:16]
+    def lineage(self) -> dict[str, str]:
+        """The changes that made this file and each of its ancestors, by digest."""
+        digests = *self.ancestors, hashlib.sha256(self.signed).hexdigest()[:16]
+        return dict(zip(digests, self.changes, strict=True))
 
     def partner(self, area: str | None) -> Card | None:
         return next((card for card in self.partners if card.area == area), None)

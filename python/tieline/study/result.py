@@ -78,14 +78,22 @@ def write_result(folder: Path, result: Result) -> None:
             replacement = replacing(folder / file, private=file in documents)
             replacements.enter_context(replacement).write_bytes(document + b"\n")
         # The schedule goes first and comes back last, so a folder that has one is whole.
-        for old in [*_result_in(folder), *_result_in(folder / NEXT_ROLL)]:
-            with suppress(FileNotFoundError, NotADirectoryError):
+        for old in [*_result_in(folder), *_next_roll_in(folder)]:
+            with suppress(FileNotFoundError):
                 old.unlink()
                 changed.note()
 
 
 def _result_in(folder: Path) -> list[Path]:
     return [folder / "schedule.json", *filter(_is_plan, folder.glob("dispatch/*.json"))]
+
+
+def _next_roll_in(folder: Path) -> list[Path]:
+    """A result that has a version is somebody's own, although it has that folder's name."""
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        if json.loads((folder / NEXT_ROLL / "schedule.json").read_bytes())["version"] is None:
+            return _result_in(folder / NEXT_ROLL)
+    return []
 
 
 def _is_plan(path: Path) -> bool:

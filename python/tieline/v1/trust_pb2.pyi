@@ -90,7 +90,7 @@ class ExchangeTrustResponse(_message.Message):
     FORKED_FIELD_NUMBER: _builtins.int
     SEEN_FIELD_NUMBER: _builtins.int
     serial: _builtins.int
-    """The serial of the replica's file, and the file itself if that is above the caller's."""
+    """The serial of the replica's file, and the file itself if that is above the caller's or has forked from it."""
     trust_json: _builtins.bytes
     trouble: _builtins.str
     """For a caller that publishes: why this replica cannot confirm that a majority of its group has

@@ -160,7 +160,7 @@ func (x *ExchangeTrustRequest) GetTrustJson() []byte {
 
 type ExchangeTrustResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The serial of the replica's file, and the file itself if that is above the caller's.
+	// The serial of the replica's file, and the file itself if that is above the caller's or has forked from it.
 	Serial    uint64 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	TrustJson []byte `protobuf:"bytes,2,opt,name=trust_json,json=trustJson,proto3" json:"trust_json,omitempty"`
 	// For a caller that publishes: why this replica cannot confirm that a majority of its group has

@@ -9,8 +9,10 @@ from cryptography import x509
 
 from tieline.client import BadRequestError, UnavailableError, exchange
 from tieline.client.renewals import take_up_personal
+from tieline.client.signatures import is_signed
 from tieline.client.trust import FILE, Trust
 from tieline.common import changed, files
+from tieline.operations.party.merging import can_merge
 from tieline.operations.party.party import Party
 from tieline.operations.party.register import Issued
 
@@ -69,6 +71,7 @@ class Group:
 def locked(folder: Path) -> Iterator[Party]:
     """The party, which no other command changes meanwhile."""
     Trust.read(folder)
+    Party(folder).check_finished()
     with files.locked(folder / ".lock"):
         with changed.unnoted():
             (party := Party(folder)).learn(())
@@ -90,19 +93,29 @@ def consulted(folder: Path, *, wait_for_all: bool = False) -> Iterator[Group]:
 def catch_up(folder: Path, *, wait_for_all: bool = True) -> exchange.Replies:
     """Leaves the replicas, and a party's or a person's folder, with the later of their files."""
     while True:
-        held, replies = Trust.read(folder), exchange.publish(folder, wait_for_all=wait_for_all)
-        check_unforked(folder, replies)
-        latest = exchange.take_latest(folder, {n: r for n, r in replies.items() if not r.forked})
         take_up_personal(folder)
-        if latest == held:
+        held, replies = Trust.read(folder), exchange.publish(folder, wait_for_all=wait_for_all)
+        if (rivals := [r for r in replies.values() if r.forked]) and not exchange.is_stored(
+            replies
+        ):
+            latest = max(rivals, key=lambda reply: reply.serial)
+            _merge(Party(folder), Trust.parse(latest.trust_json, "the replicas' trust file"))
+        elif (
+            exchange.take_latest(folder, {n: r for n, r in replies.items() if not r.forked}) == held
+        ):
             return replies
 
 
-def check_unforked(folder: Path, replies: exchange.Replies) -> None:
-    """The folder stays as it is, so that no later command hides that its changes were lost."""
-    if any(reply.forked for reply in replies.values()) and not exchange.is_stored(replies):
+def _merge(party: Party, stored: Trust) -> None:
+    """Otherwise the folder stays as it is, so that no command hides that its changes were lost."""
+    ours = party.trust
+    is_new = not stored.lineage.keys() <= ours.lineage.keys()
+    if not (
+        party.is_founded() and is_new and can_merge(ours, stored) and is_signed(stored, ours.own)
+    ):
         raise BadRequestError(
-            f"{folder / FILE}: was made from a file that is older than the replicas', so they "
-            "refuse it. Put a replica's trust.json in its place, and repeat each change that was "
-            "not reported as stored"
+            f"{party.folder / FILE}: was made from a file that is older than the replicas', so "
+            "they refuse it. Put a replica's trust.json in its place, and repeat each change that "
+            "was not reported as stored"
         )
+    party.merge(stored)

@@ -151,7 +151,9 @@ def _holders(
 
 def _has_never_run(group: Group, replica: str) -> bool:
     """A replica that lost its disk must not start with an empty store, or it would vote."""
-    return not (group.party.register.may_be_in_use(replica) or exchange.is_stored(group.replies))
+    refuses = exchange.is_anybody_there({n: r for n, r in group.replies.items() if not r.serial})
+    has_run = refuses or exchange.is_stored(group.replies)
+    return not (has_run or group.party.register.may_be_in_use(replica))
 
 
 def answer(

@@ -20,18 +20,21 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from tieline.client import BadRequestError
+from tieline.client.renewals import personal_certificates
 from tieline.client.signatures import has_signed
 from tieline.client.trust import FILE, Card, Renewal, Replica, Trust, server_name
 from tieline.common import files
 from tieline.operations.party import authority, cards, enrolment, origin
 from tieline.operations.party.authority import PEM, Authority, term
 from tieline.operations.party.enrolment import Grant
+from tieline.operations.party.merging import merged
 from tieline.operations.party.register import Issued, Register
 
 CARD = "card.json"
 DAYS = 365
 _UNFINISHED = "founding.unfinished"
 _CLOCKS_APART = timedelta(days=1)
+_LOOPBACK = ("127.", "localhost:", "[::1]:")
 _DEFAULT_PORT = 7400
 # A replica's certificate has a name for each, and a node takes no chain of over 8,192 bytes.
 _MOST_GENERATIONS = 150
@@ -83,6 +86,11 @@ class Party:
             for path in (self.folder / FILE, self.folder / CARD, *self.register.files()):
                 path.unlink(missing_ok=True)
         files.write(self.folder / _UNFINISHED, b"")
+
+    def check_finished(self) -> None:
+        """An authority must not come into use while a repeated founding would replace it."""
+        if (self.folder / _UNFINISHED).exists():
+            raise BadRequestError(f"{self.folder}: its founding was interrupted: repeat that first")
 
     def is_founded(self) -> bool:
         made = all((self.folder / name).exists() for name in (FILE, "ca.key"))
@@ -162,15 +170,17 @@ class Party:
         if known == card:
             return
         cards.check_admissible(card, signatures, trust.partners)
-        self._sign_trust("admit", trust.own, (*(c for c in trust.partners if c != known), card))
+        change = f"{'update' if known else 'admit'} {card.area or ''}"
+        self._sign_trust(change, trust.own, (*(c for c in trust.partners if c != known), card))
 
     def expel(self, area: str | None) -> None:
         """Stops trusting a party."""
-        trust, whom = self.trust, repr(area) if area else "the coordination service"
+        trust, change = self.trust, f"expel {area or ''}"
         if card := trust.partner(area):
             others = tuple(c for c in trust.partners if c != card)
-            self._sign_trust(f"expel {whom}", trust.own, others)
-        elif trust.change != f"expel {whom}":
+            self._sign_trust(change, trust.own, others)
+        elif trust.changes[-1] != change:
+            whom = repr(area) if area else "the coordination service"
             raise BadRequestError(f"{self.folder / FILE}: has not admitted {whom}")
 
     def sign(self, request: Path, role: str, name: str, days: int = DAYS) -> Grant:
@@ -234,7 +244,7 @@ class Party:
         held, workers = self.register.of(name), self._workers_at(name)
         if not held and not workers:
             raise self._unknown(name)
-        return self._revoke(self.trust.own, held, workers)
+        return self._revoke("revoke", self.trust.own, held, workers)
 
     def revoke_superseded(self, names: list[str]) -> list[Issued]:
         """Revokes the certificates of all but the newest key of each of these holders."""
@@ -244,7 +254,7 @@ class Party:
             for issued in earlier
             if issued.certificate.public_key() != newest.certificate.public_key()
         ]
-        return self._revoke(self.trust.own, superseded)
+        return self._revoke("revoke", self.trust.own, superseded)
 
     def move(self, name: str, address: str) -> list[Issued]:
         """Gives a replica another address, and revokes what its old machine holds."""
@@ -255,15 +265,27 @@ class Party:
             for r in own.replicas
         )
         _check_apart(replicas)
-        return self._revoke(
-            replace(own, replicas=replicas), self.register.of(name), self._workers_at(name)
-        )
+        moved, held = replace(own, replicas=replicas), self.register.of(name)
+        return self._revoke(f"move {name}", moved, held, self._workers_at(name))
+
+    def merge(self, stored: Trust) -> None:
+        """Makes a file that has the changes of this folder's, and of the group's rival one."""
+        for renewal in stored.renewals:
+            self.register.add(_issued_by(renewal))
+        own, partners = merged(self.trust, stored)
+        # Either side may have renewed a key that the other has revoked.
+        every = self.register.all()
+        keys = [issued.certificate.public_key() for issued in every if issued.serial in own.revoked]
+        renewed = (issued.serial for issued in every if issued.certificate.public_key() in keys)
+        own = replace(own, revoked=tuple(dict.fromkeys((*own.revoked, *renewed))))
+        missed = (renewal for renewal in stored.renewals if renewal not in self.trust.renewals)
+        self._sign_trust("merge", own, partners, *missed, rival=stored)
 
     def rotate(self) -> None:
         """Adds a new authority, which issues from now on. The old one stands until `retire`."""
         trust, successor = self.trust, Authority.new()
         current, *newer = self._authorities(trust.own)
-        if trust.change == "rotate":
+        if trust.changes[-1] == "rotate":
             self.write_card()
             return
         if newer:
@@ -291,7 +313,7 @@ class Party:
             card = self._public_part(replace(own, serial=own.serial + 1))
             cards.write_card(self.folder / CARD, card, [*older, new])
             self._sign_trust("retire", own, trust.partners)
-        elif trust.change != "retire":
+        elif trust.changes[-1] != "retire":
             raise BadRequestError("no rotation is under way: see `tieline party rotate`")
         self._keep_only(new)
 
@@ -331,14 +353,16 @@ class Party:
         return [worker for worker in workers if origin.is_worker_at(place, worker.name)]
 
     def _revoke(
-        self, own: Card, held: list[Issued], workers: Sequence[Issued] = ()
+        self, change: str, own: Card, held: list[Issued], workers: Sequence[Issued] = ()
     ) -> list[Issued]:
         """A replica's key takes its machine's others with it, and so do those of `workers`."""
         unrevoked = [issued for issued in self.register.all() if issued.serial not in own.revoked]
         replicas = [issued for issued in unrevoked if issued.role in REPLICA_ROLES]
         machines = {i.machine for i in unrevoked if i in workers or (i in replicas and i in held)}
-        # A machine that keeps a replica, or has the authority itself, is not being shut out.
-        machines -= {None, origin.this_machine(), *(i.machine for i in replicas if i not in held)}
+        # A machine that keeps a replica is not being shut out. Nor is one that has a whole trial.
+        machines -= {None, *(i.machine for i in replicas if i not in held)}
+        if all(replica.api.startswith(_LOOPBACK) for replica in own.replicas):
+            machines.discard(origin.this_machine())
         fresh = [i for i in unrevoked if i in held or i in workers or i.machine in machines]
         after = {issued.name: issued.generation + 1 for issued in held}
         members = tuple(
@@ -346,8 +370,16 @@ class Party:
         )
         own = replace(own, revoked=(*own.revoked, *(i.serial for i in fresh)), replicas=members)
         if own != self.trust.own or self.card != self._sent_card():
-            self._sign_trust("revoke", own, self.trust.partners)
+            self._replace_own_keys([issued for issued in fresh if issued not in held])
+            self._sign_trust(change, own, self.trust.partners)
         return fresh
+
+    def _replace_own_keys(self, revoked: list[Issued]) -> None:
+        """The folder may have been made on a machine that is now being shut out."""
+        for path in personal_certificates(self.folder):
+            own = x509.load_pem_x509_certificate(path.read_bytes())
+            for issued in (issued for issued in revoked if issued.certificate == own):
+                self.enrol(self.folder, issued.role, issued.name, term(own).days)
 
     def _check_holder(self, own: Card, role: str, name: str, earlier: list[Issued]) -> None:
         replica_role = "gateway" if own.area else "coordinator"
@@ -374,18 +406,24 @@ class Party:
         return found
 
     def _sign_trust(
-        self, change: str, own: Card, partners: tuple[Card, ...], *fresh: Renewal
+        self,
+        change: str,
+        own: Card,
+        partners: tuple[Card, ...],
+        *fresh: Renewal,
+        rival: Trust | None = None,
     ) -> None:
         """The oldest authority signs, because every node knows it."""
         signers, own = self._authorities(own), replace(own, serial=own.serial + 1)
         last = self.trust if (self.folder / FILE).exists() else None
         renewals = (*(last.renewals if last else ()), *fresh)
+        lineage = (rival.lineage if rival else {}) | (last.lineage if last else {})
         content: dict[str, object] = {
             "own": asdict(own),
             "partners": [asdict(card) for card in partners],
             "renewals": [asdict(r) for r in renewals if _is_in_force(_issued_by(r), own)],
-            "ancestors": last.lineage if last else (),
-            "change": change,
+            "ancestors": [*lineage],
+            "changes": [*lineage.values(), change],
         }
         card = self._public_part(own)
         passed_on = {} if own.area else {"card": cards.for_gateways(card, signers)}

@@ -67,9 +67,12 @@ class Register:
     def learn(self, certificate: x509.Certificate) -> None:
         """Adds a certificate that another copy of the party's folder may have issued."""
         name, at = _holder_of(certificate)[1], certificate.not_valid_before_utc
-        earlier = [i.generation for i in self.of(name) if i.certificate.not_valid_before_utc <= at]
+        known = [(i.generation, i.certificate.not_valid_before_utc) for i in self.of(name)]
+        next_free = max((number for number, since in known if since <= at), default=0) + 1
+        # It must not pass one that was issued later, even if the two then share a number.
+        in_turn = min([next_free, *(number for number, since in known if since > at)])
         stated = map(generation_in, _names_in(certificate).get_values_for_type(x509.DNSName))
-        self.add(Issued(name, max(stated, default=max(earlier, default=0) + 1), certificate))
+        self.add(Issued(name, max(stated, default=in_turn), certificate))
 
     def mark_unused(self, name: str, *, unused: bool) -> None:
         """Notes whether a holder's newest certificate is with a machine that may not start yet."""
