@@ -6,6 +6,6 @@
 
 **Cause.** Any result in that folder was cleared.
 
-**Fix.** Only one without a version is, as `--in-force` writes it.
+**Fix.** Only one without a version or prices is, as `--in-force` writes it.
 
 **Test.** `test_a_version_that_was_written_to_that_folder_stays`.

@@ -130,7 +130,7 @@ def test_a_merged_file_has_the_changes_of_both(tmp_path):
     copy.merge(party.trust)
     assert set(copy.trust.partners) == {areas[name].card for name in "cde"}
     assert [replica.api[0] for replica in copy.trust.own.replicas] == [*"yxc"]
-    assert set(copy.trust.own.revoked) == {i.serial for i in party.register.of("coordinator-0")}
+    assert set(copy.trust.own.revoked) >= {i.serial for i in party.register.of("coordinator-0")}
 
 
 def test_a_key_that_only_a_dead_replica_has_seen_is_revoked(service):

@@ -89,9 +89,10 @@ def _result_in(folder: Path) -> list[Path]:
 
 
 def _next_roll_in(folder: Path) -> list[Path]:
-    """A result that has a version is somebody's own, although it has that folder's name."""
+    """A result with a version or prices is somebody's own, although it has that folder's name."""
     with suppress(OSError, ValueError, LookupError, TypeError):
-        if json.loads((folder / NEXT_ROLL / "schedule.json").read_bytes())["version"] is None:
+        schedule = json.loads((folder / NEXT_ROLL / "schedule.json").read_bytes())
+        if schedule["version"] is None and "end_prices" not in schedule:
             return _result_in(folder / NEXT_ROLL)
     return []
 
