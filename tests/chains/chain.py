@@ -4,20 +4,22 @@ import json
 import shutil
 from collections import Counter
 from contextlib import nullcontext
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from tests.chains import limits
 from tests.chains.central import cheapest, wrong_prices
 from tests.chains.cluster import LocalCluster
-from tests.chains.history import SCHEDULE, History, Period, read_periods
+from tests.chains.history import SCHEDULE, History, Period, read_periods, with_plan_of
 from tests.chains.problem import TOLERANCE_MW, Problem, problem_of
-from tests.chains.system import PERIOD_HOURS, SHEDDING_PRICE, System
+from tests.chains.system import FORECAST_PERIODS, PERIOD_HOURS, SHEDDING_PRICE, System
 from tests.cluster.rig import write_json
 
 # A run without any schedule need not be proved so, and may last until its deadline.
 HOPELESS_DEADLINE_S = 4
+# So may one that no vote covers. This is time enough to declare the area absent, and commit.
+UNCOVERED_DEADLINE_S = 25
 # On a busy machine a what-if may get no processor time at all (docs/architecture.md). So one that
 # is late is at fault only if it has had far more rounds than it should need.
 WHAT_IF_DEADLINE_S, STALLED_ROUNDS = 30, 100
@@ -35,6 +37,8 @@ class Request:
     held: str = ""  # the area that has no worker
     absent: str = ""  # the area that is out of reach
     improve_for_s: int = 0
+    in_force: History | None = None  # the base, with the plan that the frozen area's gateway serves
+    uncovered: str = ""  # why the run need not go on without that area
 
     @property
     def frozen(self) -> str:
@@ -65,6 +69,29 @@ class Chain:
         self.cluster.command("load")
         self.system = system
 
+    def revise(self, area: str, system: System) -> None:
+        """Gives the area its demand in that system, and leaves the study's folder as it is."""
+        patch = self._folder / "revision.json"
+        write_json(patch, {"demand": system.files()[f"areas/{area}.json"]["demand"]})
+        self.cluster.command("revise", patch, "--patch", "--area", area)
+        self.system = system
+
+    def record_outage(self, name: str, outage: range) -> None:
+        system = self.system
+        until = ["--until", system.when(outage.stop)] if outage.stop < FORECAST_PERIODS else []
+        self._outage(name, outage, *until)
+        self.system = system.with_outages(name, (*system.outages()[name], outage))
+
+    def cancel_outage(self, name: str, outage: range) -> None:
+        self._outage(name, outage, "--over")
+        others = tuple(each for each in self.system.outages()[name] if each != outage)
+        self.system = self.system.with_outages(name, others)
+
+    def _outage(self, name: str, outage: range, *options: str) -> None:
+        owner = ["--area", area] if (area := self.system.owner(name)) else []
+        begins = self.system.when(outage.start)
+        self.cluster.command("outage", name, *owner, "--from", begins, *options)
+
     def try_to_load(self, system: System, excuse: str) -> None:
         """The service may decline the change, with a reason that contains the excuse."""
         self._write(system)
@@ -83,7 +110,8 @@ class Chain:
             self._expect_rejection(request, "limit_mw: has no number for")
             return False
         problem = problem_of(system, request.base, request.offset, request.first)
-        held = [*request.base.periods[problem.periods.start :], *self._tail(request)]
+        tail = self.tail(request.frozen, request.shift) if request.frozen else []
+        held = [*request.base.periods[problem.periods.start :], *tail]
         best = cheapest(problem, held, request.frozen, TOLERANCE_MW * bool(request.frozen))
         self.counts["runs"] += 1
         out = self._folder / f"result-{self.counts['runs']}"
@@ -105,6 +133,9 @@ class Chain:
         present = {name: tie.sign for name, tie in system.ties.items() if not tie.removed}
         signs = {name: tie.sign for name, tie in system.ties.items()} | request.base.signs | present
         periods = read_periods(out, signs)
+        published = read_periods(out, signs, published=True)
+        kept = list(request.base.published[request.offset : problem.periods.start])
+        assert published[: request.first] == kept, f"the past was {kept}, and is now {published}"
         self._judge(request, problem, periods, best, report)
         self._judge_prices(request, problem, periods[request.first :], out)
         if not request.what_if:
@@ -115,19 +146,20 @@ class Chain:
             levels = {name: store.initial_mwh for name, store in system.stores.items()}
             levels = request.base.first_levels_mwh if problem.periods.start else levels
             place = report["version"], request.offset, request.first
-            self.versions.append(History(*place, stitched, origin, signs, levels))
+            told = (*request.base.published[: request.offset], *published)
+            self.versions.append(History(*place, stitched, origin, signs, levels, told))
         return True
 
-    def _tail(self, request: Request) -> list[Period]:
-        """The flows that the frozen area has confirmed for the periods that the run adds."""
-        if not (request.frozen and request.shift):
+    def tail(self, area: str, shift: int) -> list[Period]:
+        """The flows that the area was asked to confirm for the periods that a roll adds."""
+        if not shift:
             return []
-        tails, signs = self.cluster.tails(request.frozen), request.base.signs
+        tails, signs = self.cluster.tails(area), self.latest.signs
         return [
             Period(
                 flows_mw={(tie, SCHEDULE): signs[tie] * mw[t] for tie, mw in tails.items() if mw}
             )
-            for t in range(request.shift)
+            for t in range(shift)
         ]
 
     def _expect_rejection(self, request: Request, reason: str) -> None:
@@ -141,11 +173,16 @@ class Chain:
         assert reason in done.stderr, f"the run was rejected for another reason: {done.stderr}"
 
     def _deadline_for(self, request: Request, *, feasible: bool) -> int:
-        if not (feasible or request.frozen):
+        if request.frozen and (request.uncovered or not feasible):
+            return UNCOVERED_DEADLINE_S
+        if not feasible:
             return HOPELESS_DEADLINE_S
         return min(self._deadline_s, WHAT_IF_DEADLINE_S) if request.what_if else self._deadline_s
 
     def _judge_refusal(self, request: Request, report: Any, *, feasible: bool) -> None:
+        if request.uncovered:
+            self.counts[f"refused since {request.uncovered}"] += 1
+            return
         late = report["refusal"] == "deadline"
         if feasible and late and request.what_if and report["rounds"] < STALLED_ROUNDS:
             self.counts["what-ifs that got no processor time"] += 1
@@ -163,7 +200,7 @@ class Chain:
     ) -> None:
         kept, planned = periods[: request.first], periods[request.first :]
         past = list(request.base.periods[request.offset : problem.periods.start])
-        assert kept == past, f"the past was changed from {past} to {kept}"
+        assert kept == past, f"the areas followed {past}, but are said to have followed {kept}"
         broken = limits.violations(problem, planned)
         assert not broken, f"a limit is broken: {'; '.join(broken)}"
         trips = [each.trip for each in problem.units.values()]
@@ -175,7 +212,7 @@ class Chain:
             self._judge_frozen(request, problem, planned, report)
             if best and (bound := report["frozen_gap_bound"]) is not None:
                 rival = [
-                    _with_plan_of(request.frozen, problem.system, *pair)
+                    with_plan_of(request.frozen, problem.system, *pair)
                     for pair in zip(planned, best, strict=True)
                 ]
                 saving = limits.cost(problem, planned) - limits.cost(problem, rival)
@@ -200,7 +237,8 @@ class Chain:
         area, system = request.frozen, problem.system
         ties = [name for name, each in problem.ties.items() if area in each.tie.ends]
         units = [name for name, unit in system.units.items() if unit.area == area]
-        for old, new in zip(request.base.periods[problem.periods.start :], planned, strict=False):
+        in_force = request.in_force or request.base
+        for old, new in zip(in_force.periods[problem.periods.start :], planned, strict=False):
             assert all(new.flow_mw(tie) == old.flow_mw(tie) for tie in ties), "frozen flows moved"
             assert all(new.running.get(u) == old.running.get(u) for u in units), "its plan changed"
         assert report["gap_bound"] is None, report
@@ -232,7 +270,7 @@ class Chain:
 
     def _options(self, request: Request) -> list[object]:
         options: list[object] = ["--improve-for", f"{request.improve_for_s}s"]
-        if request.base is not self.latest:
+        if request.base.version != self.latest.version:
             options += ["--back-to", request.base.version]
         if request.shift:
             options += ["--start", self.system.when(request.offset)]
@@ -250,18 +288,6 @@ class Chain:
     def _write(self, system: System) -> None:
         for path, file in system.files().items():
             write_json(self.cluster.study / path, file)
-
-
-def _with_plan_of(area: str, system: System, kept: Period, others: Period) -> Period:
-    """One area's part of a period, and the other areas' parts of another."""
-    owned = {area} | {n for n, each in (system.units | system.stores).items() if each.area == area}
-
-    def mixed(part: str) -> Any:
-        own = {name: each for name, each in getattr(kept, part).items() if name in owned}
-        return own | {n: each for n, each in getattr(others, part).items() if n not in owned}
-
-    parts = "running", "shed_mw", "reserve_short_mw", "storing"
-    return replace(others, **{part: mixed(part) for part in parts})
 
 
 def _difference(old: dict[str, Any], new: dict[str, Any]) -> dict[str, Any]:

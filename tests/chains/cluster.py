@@ -12,12 +12,14 @@ from random import Random
 from typing import Any
 
 import psutil
-from tieline.client import Gateway, group_client
+from tieline.client import Coordinator, Gateway, group_client
 from tieline.operations.cluster import Cluster, processes
 from tieline.operations.programs import program
+from tieline.v1.coordinator_pb2 import StandingVote
 
 from tests.chains.forked import ForkedCommand
 from tests.cluster.rig import Done
+from tests.waiting import eventually
 
 # With faults, every solver call takes this long, so that a run lasts long enough to be hit.
 SOLVE_FLOOR_S = 0.05
@@ -32,6 +34,7 @@ class LocalCluster:
     def __init__(self, folder: Path, faults: Random | None) -> None:
         self.study, self._dir, self._folder = folder / "study", folder / "cluster", folder
         self._faults = faults
+        self._away: set[str | None] = set()
 
     def note(self, text: str) -> None:
         with (self._folder / "chain.log").open("a") as log:
@@ -50,7 +53,7 @@ class LocalCluster:
             for victim in victims:
                 with suppress(psutil.NoSuchProcess):
                     victim.resume()
-            if victims:
+            if victims and not self._away:  # `up` would wait for such a group.
                 self.up()
 
     def up(self) -> None:
@@ -73,13 +76,29 @@ class LocalCluster:
         replicas = processes.find(Cluster.open(self._dir).replicas(group)).values()
         for replica in replicas:
             replica.suspend()
-        faults, self._faults = self._faults, None  # `up` would wait for this group.
+        self._away.add(group)
         try:
             yield
         finally:
-            self._faults = faults
+            self._away.remove(group)
             for replica in replicas:
                 replica.resume()
+        self.up()
+
+    def own_vote(self, area: str) -> StandingVote:
+        with Gateway(Cluster.open(self._dir).endpoint(area)) as gateway:
+            return eventually(lambda: gateway.status().standing_votes)[0]
+
+    def is_revoked(self, area: str) -> bool:
+        """Whether the coordinator has the revocation of the area's vote."""
+        with Coordinator(Cluster.open(self._dir).endpoint(None)) as coordinator:
+            return any(v.area == area and v.revoked for v in coordinator.status().standing_votes)
+
+    def save_in_force(self, area: str) -> Path:
+        replica, out = Cluster.open(self._dir).replicas(area)[0], self._folder / "in-force"
+        shutil.rmtree(out, ignore_errors=True)
+        self.command("schedule", "--in-force", "--node", replica.name, "--out", out)
+        return out
 
     def tails(self, area: str) -> dict[str, list[float]]:
         with Gateway(Cluster.open(self._dir).endpoint(area)) as gateway:
@@ -106,7 +125,7 @@ class LocalCluster:
     def _injure_leaders(self, rng: Random) -> list[psutil.Process]:
         """Returns the replicas that are left paused or dead. They are a minority of each group."""
         cluster, leaders = Cluster.open(self._dir), []
-        groups = [None, *cluster.areas]
+        groups = [group for group in (None, *cluster.areas) if group not in self._away]
         for group in rng.sample(groups, rng.randint(1, len(groups))):
             with group_client(group, cluster.endpoint(group)) as client:
                 leader = client.status().leader

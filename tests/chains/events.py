@@ -6,6 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 from random import Random
 
+from tests.chains.absence import Absence
 from tests.chains.chain import Chain, Request
 from tests.chains.cluster import LocalCluster
 from tests.chains.system import (
@@ -74,6 +75,8 @@ class _Events:
             self._rng.seed(f"{self._seed}/{step}/absence")
             if self._system.standing_votes and self._rng.random() < 0.1:
                 self._go_on_without()
+            if self._stranded:
+                return
             # Each step has its own numbers, so that a different result moves no later event.
             self._rng.seed(f"{self._seed}/{step}")
             event = self._rng.choices(list(weights), list(weights.values()))[0]
@@ -131,66 +134,62 @@ class _Events:
         self._cluster.up()
 
     def _go_on_without(self) -> None:
-        """An area is out of reach, or else has no worker, in a run that may roll to midnight."""
-        if not self._chain.run(replace(self._request(), what_if=False)):
-            return
-        area, other = self._rng.sample(list(self._system.areas), 2)
+        """An area is out of reach, or else has no worker, in a run that may roll to midnight.
+        Whether its vote covers that run is for the service to find out."""
+        rng = self._rng
+        area, other = rng.sample(list(self._system.areas), 2)
+        held, votes = rng.random() < 0.35, rng.choice([1, 1, 2])
+        request = replace(self._request(), what_if=False)
+        for vote in range(votes):  # A second vote must owe nothing to the plans of the first.
+            if not self._chain.run(request):
+                self._stranded = vote > 0
+                return
+            absence, base = Absence(self._chain, area), self._chain.latest
+            self._change_under_vote(absence, area, cut_off=not held and rng.random() < 0.6)
+            request = Request(base, first=base.first)
         self._chain.load(self._new_forecast(other, 5))
-        status = self._cluster.command("status", "--json", statuses=(0, 4)).json()
-        base, may_roll = self._chain.latest, status["standing_votes"][area]["covers_next_roll"]
-        self._chain.counts["votes with a tail" if may_roll else "votes without a tail"] += 1
-        self._cluster.note(f"  {status['warnings']}")
-        shift = PERIODS - base.offset % PERIODS if may_roll and self._rng.random() < 0.7 else 0
-        first = self._rng.randint(max(base.first - shift, 0), PERIODS - max(shift, 1))
-        if self._rng.random() < 0.7:
-            self._chain.run(Request(base, shift, first, absent=area))
-        else:
-            self._cluster.kill_worker(area)
-            self._chain.run(Request(base, shift, first, held=area))
-        self._cluster.up()
+        shift = absence.roll * (rng.random() < 0.6)
+        confirmed = max(base.first - shift, 0) * (rng.random() < 0.7)
+        absence.run(shift, rng.randint(confirmed, PERIODS - max(shift, 1)), held=held)
+        if absence.has_departed:  # This run has the same past whichever plan the area follows.
+            self._stranded = not self._chain.run(request)
+
+    def _change_under_vote(self, absence: Absence, area: str, *, cut_off: bool) -> None:
+        rng, system = self._rng, self._system
+        kind = rng.choice(["nothing", "forecast", "forecast", "unit", "unit", "tie"])
+        self._cluster.note(f"under the vote of {area}, a change of: {kind}")
+        if kind == "tie":
+            self._tie_outage(absence.roll)
+        elif kind == "forecast":
+            revised = self._new_forecast(area, rng.choice([5, 40, 150]))
+            with absence.changing_files(cut_off=cut_off):
+                self._chain.revise(area, revised)
+            self._chain.load(revised)
+        elif kind == "unit" and system.timed:  # Without times, any outage may count as a trip.
+            with absence.changing_files(cut_off=cut_off):
+                self._new_outage(f"{area}-{rng.choice(['base', 'mid'])}", absence.roll)
 
     # Outages.
 
-    def _record(self, name: str, outage: range) -> None:
-        when = self._system.when
-        until = ["--until", when(outage.stop)] if outage.stop < FORECAST_PERIODS else []
-        self._cluster.command("outage", *self._naming(name), "--from", when(outage.start), *until)
-        self._set_outages(name, (*_outages(self._system)[name], outage))
-
-    def _new_outage(self, name: str) -> None:
-        start = self._chain.latest.offset + self._rng.randrange(PERIODS + 2 * self._system.timed)
+    def _new_outage(self, name: str, beyond: int = 2) -> None:
+        """It may begin up to so many periods beyond the horizon."""
+        periods = PERIODS + beyond * self._system.timed
+        start = self._chain.latest.offset + self._rng.randrange(periods)
         stop = self._rng.choice([start + 1, start + 2, start + 4, FORECAST_PERIODS])
-        if all(outage.start != start for outage in _outages(self._system)[name]):
-            self._record(name, range(start, stop))
+        if all(outage.start != start for outage in self._system.outages()[name]):
+            self._chain.record_outage(name, range(start, stop))
 
     def _unit_outage(self) -> None:
         self._new_outage(self._slow_unit())
 
-    def _tie_outage(self) -> None:
+    def _tie_outage(self, beyond: int = 2) -> None:
         if ties := [name for name, tie in self._system.ties.items() if not tie.removed]:
-            self._new_outage(self._rng.choice(ties))
+            self._new_outage(self._rng.choice(ties), beyond)
 
     def _cancel_outage(self) -> None:
-        recorded = [(n, o) for n, outages in _outages(self._system).items() for o in outages]
+        recorded = [(n, o) for n, outages in self._system.outages().items() for o in outages]
         if recorded:
-            name, outage = self._rng.choice(recorded)
-            begins = self._system.when(outage.start)
-            self._cluster.command("outage", *self._naming(name), "--over", "--from", begins)
-            self._set_outages(name, tuple(o for o in _outages(self._system)[name] if o != outage))
-
-    def _naming(self, name: str) -> list[str]:
-        area = _owner(self._system, name)
-        return [name, "--area", area] if area else [name]
-
-    def _set_outages(self, name: str, outages: tuple[range, ...]) -> None:
-        system = self._system
-        if name in system.units:
-            system = system.with_unit(name, replace(system.units[name], outages=outages))
-        elif name in system.stores:
-            system = system.with_store(name, replace(system.stores[name], outages=outages))
-        else:
-            system = system.with_tie(name, replace(system.ties[name], outages=outages))
-        self._chain.system = system
+            self._chain.cancel_outage(*self._rng.choice(recorded))
 
     # Changes of the files.
 
@@ -228,10 +227,8 @@ class _Events:
     def _revise_beside_the_folder(self, area: str, revised: System) -> None:
         """A load of the old forecast, with or without another edit, must leave the revision."""
         cluster, path = self._cluster, f"areas/{area}.json"
-        old, patch = self._system.files()[path], cluster.study.with_name("revision.json")
-        write_json(patch, {"demand": revised.files()[path]["demand"]})
-        cluster.command("revise", patch, "--patch", "--area", area)
-        self._chain.system = revised
+        old = self._system.files()[path]
+        self._chain.revise(area, revised)
         if self._rng.random() < 0.5:
             write_json(cluster.study / path, old | {"x-edited": True})
             assert path in cluster.command("load", statuses=(2,)).stderr
@@ -319,13 +316,13 @@ class _Events:
 
     def _record_outages_again(self, party: str | None, then: System) -> None:
         system = self._system
-        for name, outages in _outages(system).items():
-            if party == _owner(system, name):
-                self._set_outages(name, known := _outages(then)[name])
+        for name, outages in system.outages().items():
+            if party == system.owner(name):
+                self._chain.system = self._system.with_outages(name, known := then.outages()[name])
                 in_files = name not in system.ties or not system.ties[name].removed
                 for outage in outages:
                     if in_files and all(outage.start != other.start for other in known):
-                        self._record(name, outage)
+                        self._chain.record_outage(name, outage)
 
     def _recover(self, area: str) -> None:
         """The area has lost its plans. As docs/daily-use.md has it, its operator states where the
@@ -353,14 +350,3 @@ class _Events:
         if self._system != system:  # The judge knows no measurements.
             self._chain.load(system)
         del self._chain.versions[:-1]
-
-
-def _outages(system: System) -> dict[str, tuple[range, ...]]:
-    of_units = {name: unit.outages for name, unit in system.units.items()}
-    of_stores = {name: store.outages for name, store in system.stores.items()}
-    return of_units | of_stores | {name: tie.outages for name, tie in system.ties.items()}
-
-
-def _owner(system: System, name: str) -> str | None:
-    owned = system.units.get(name) or system.stores.get(name)
-    return owned.area if owned else COORDINATOR

@@ -1,10 +1,11 @@
 """The committed versions, stitched into one history."""
 
 import json
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
+from typing import Any
 
-from tests.chains.system import PERIODS, UnitState
+from tests.chains.system import PERIODS, System, UnitState
 
 SCHEDULE = "the schedule"
 
@@ -31,10 +32,11 @@ class History:
     version: int = 0
     offset: int = 0  # where that horizon begins
     first: int = 0  # its first period that the version's run was free to change
-    periods: tuple[Period, ...] = ()
+    periods: tuple[Period, ...] = ()  # as the areas follow them
     origin: dict[str, UnitState] = field(default_factory=dict)  # before period 0
     signs: dict[str, int] = field(default_factory=dict)  # which way the version counts each tie
     first_levels_mwh: dict[str, float] = field(default_factory=dict)
+    published: tuple[Period, ...] = ()  # They differ where an area was cut off with a new plan.
 
     def level_before(self, store: str, period: int) -> float:
         """A store keeps its level while it is left out of the files."""
@@ -53,9 +55,29 @@ def state_after(state: UnitState, running: tuple[float, float] | None) -> UnitSt
     return UnitState(on, state.periods + 1 if on == state.on else 1, *(running or ()))
 
 
-def read_periods(result: Path, signs: dict[str, int]) -> list[Period]:
+def with_plan_of(area: str, system: System, kept: Period, others: Period) -> Period:
+    """One area's part of a period, and the other areas' parts of another."""
+    plants = (name for name, each in (system.units | system.stores).items() if each.area == area)
+    owned = {area, *plants, *((tie, area) for tie in system.ties)}
+
+    def mixed(part: str) -> Any:
+        own = {name: each for name, each in getattr(kept, part).items() if name in owned}
+        return own | {n: each for n, each in getattr(others, part).items() if n not in owned}
+
+    return replace(others, **{part: mixed(part) for part in vars(others)})
+
+
+def _as_followed(published: Any, followed: Any) -> Any:
+    if isinstance(followed, list):
+        return followed + published[len(followed) :]
+    return published | {key: _as_followed(published[key], part) for key, part in followed.items()}
+
+
+def read_periods(result: Path, signs: dict[str, int], *, published: bool = False) -> list[Period]:
     """Reads a result folder. Zeros are dropped, so that equal periods compare equal."""
     plans = {path.stem: json.loads(path.read_bytes()) for path in result.glob("dispatch/*.json")}
+    if not published:
+        plans = {area: _as_followed(p, p.get("followed", {})) for area, p in plans.items()}
     parties = plans | {SCHEDULE: json.loads((result / "schedule.json").read_bytes())}
     stores = {name: s for plan in plans.values() for name, s in plan.get("storage", {}).items()}
 

@@ -203,6 +203,22 @@ class System:
     def with_tie(self, name: str, tie: Tie) -> "System":
         return replace(self, ties=self.ties | {name: tie})
 
+    def with_outages(self, name: str, outages: tuple[range, ...]) -> "System":
+        if name in self.units:
+            return self.with_unit(name, replace(self.units[name], outages=outages))
+        if name in self.stores:
+            return self.with_store(name, replace(self.stores[name], outages=outages))
+        return self.with_tie(name, replace(self.ties[name], outages=outages))
+
+    def outages(self) -> dict[str, tuple[range, ...]]:
+        parts: dict[str, Unit | Store | Tie] = {**self.units, **self.stores, **self.ties}
+        return {name: each.outages for name, each in parts.items()}
+
+    def owner(self, name: str) -> str | None:
+        """The area of a unit or a store. A tie is the coordinator's."""
+        owned = self.units.get(name) or self.stores.get(name)
+        return owned.area if owned else None
+
     def when(self, period: int) -> str:
         """A period as the commands and the files name it."""
         time = datetime(2090, 1, 1, tzinfo=UTC) + timedelta(hours=period * PERIOD_HOURS)

@@ -159,6 +159,9 @@ func runCommand() *cobra.Command {
 		Use: "run FOLDER", Short: "Injure a new cluster on this machine, and check the record",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
+			if t.Absent && t.areas < 3 {
+				return errors.New("--absent needs at least three areas")
+			}
 			t.events = t.events || t.lateCopies
 			t.Day, t.Hold = t.Day || t.events, t.Hold || t.Absent
 			return errors.Join(t.run(command.Context(), folder(args[0])), judge(folder(args[0])))
@@ -175,8 +178,9 @@ func runCommand() *cobra.Command {
 	flags.BoolVar(&t.events, "events", false, "a day that also has outages, plain runs, and scenarios that are deleted")
 	flags.BoolVar(&t.lateCopies, "late-copies", false, "a day with events, in which old requests arrive again")
 	flags.BoolVar(&t.Hold, "hold", false, "let most runs hold an area, and take areas' workers away more often")
-	flags.BoolVar(&t.Absent, "absent", false, "as --hold, with standing votes, and whole areas that are out of reach")
-	command.MarkFlagsMutuallyExclusive("day", "events", "late-copies", "pool", "hold", "absent")
+	flags.BoolVar(&t.Absent, "absent", false, "as --hold, with standing votes, and whole areas that are out of reach; it may go with a day")
+	command.MarkFlagsMutuallyExclusive("day", "events", "late-copies", "pool", "hold")
+	command.MarkFlagsMutuallyExclusive("absent", "pool", "hold")
 	flags.BoolVar(&t.storage, "storage", false, "give the areas stores, and the ties losses")
 	flags.BoolVar(&t.reactances, "reactances", false, "give the AC ties reactances")
 	flags.BoolVar(&t.patient, "patient", false, "let runs look for a cheaper agreement for the default time")

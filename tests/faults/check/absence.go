@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"tieline/tests/faults/record"
 )
@@ -92,7 +93,63 @@ func (h *history) noVoteCovers(r *run) bool {
 	for tie, mw := range h.share(h.flows(base.Flows), area) {
 		unfit = unfit || strings.Contains(r.Reason, " "+tie+" ") && slices.ContainsFunc(mw, func(mw float64) bool { return mw != 0 })
 	}
-	return revoked || r.Latest >= given.Version+record.VoteLasts || unfit && r.request.Scenario != base.request.Scenario
+	otherTies := r.request.Scenario != base.request.Scenario || r.request.Scenario != given.request.Scenario && h.shift(base, r) > 0
+	for tie := range h.mayBeClosed(r) { // The others may need any tie to meet its flows.
+		otherTies = otherTies || r.Refusal == "no agreement" || strings.Contains(r.Reason, " "+tie+" ")
+	}
+	return revoked || h.revokedItself(area, given) || r.Latest >= given.Version+record.VoteLasts || unfit && otherTies ||
+		h.opensUnconfirmed(area, given, r)
+}
+
+// opensUnconfirmed reports whether a run plans periods beyond the end of an area's vote, or before its beginning.
+func (h *history) opensUnconfirmed(area string, given, r *run) bool {
+	shift := h.shift(given, r)
+	if shift+int(r.FromPeriod) < int(given.FromPeriod) {
+		return true
+	}
+	if h.Setup.Day == nil {
+		return false
+	}
+	noTail := h.sawVote(area, given, func(_ record.Call, v record.Vote) bool { return !v.CoversRoll })
+	return shift > h.Setup.Periods/2 || h.shift(h.byVersion[r.Latest], r) > 0 && noTail
+}
+
+// sawVote reports whether some replica described the vote that an area gave in a run in such a way.
+func (h *history) sawVote(area string, given *run, such func(record.Call, record.Vote) bool) bool {
+	return given != nil && slices.ContainsFunc(h.voteReads, func(call record.Call) bool {
+		return slices.ContainsFunc(call.Votes, func(v record.Vote) bool { return v.Area == area && v.Version == given.Version && such(call, v) })
+	})
+}
+
+// revokedItself reports whether an area found no plan for new files. The chains judge whether there was one.
+func (h *history) revokedItself(area string, given *run) bool {
+	return h.sawVote(area, given, func(_ record.Call, v record.Vote) bool { return v.Revoked })
+}
+
+// mayKeepOldFiles reports whether a version was committed on a vote that its area had revoked, unheard.
+func (h *history) mayKeepOldFiles(area string, r *run) bool {
+	return r.lacks(area) && h.revokedItself(area, h.lastVote(area, r.Version))
+}
+
+// hadPlanned reports whether an absent area was seen to have a plan for its files, between a version's commit and some time.
+func (h *history) hadPlanned(area string, r *run, by time.Time) bool {
+	return h.sawVote(area, h.lastVote(area, r.Version), func(call record.Call, v record.Vote) bool {
+		return h.group(call) == area && !v.Replanning && !v.Revoked && record.Span{Start: r.known.End, End: by}.Contains(call.Span)
+	})
+}
+
+// summariseAbsences shows that the checks had cases to judge.
+func (h *history) summariseAbsences(counts map[string]int) {
+	for _, r := range h.byVersion {
+		for area := range strings.FieldsSeq(r.Absent) {
+			if given := h.lastVote(area, r.Version); given != nil {
+				counts["plans of absent areas after a roll"] += min(h.shift(given, r), 1)
+				if h.fileOf(area, r) != h.fileOf(area, given) {
+					counts["plans of absent areas on new files"]++
+				}
+			}
+		}
+	}
 }
 
 func (h *history) wasOutOfReach(area string, r *run) bool {

@@ -65,9 +65,10 @@ def parsed(folder: Path, scenario: str, area: str, text: str) -> AreaFile | OwnF
 def revised(folder: Path, read: Read) -> Study:
     """The study with the files that the areas say they used."""
     study, files = study_of(folder, read["scenario"]), read.get("files", {})
-    areas = {a: parsed(folder, read["scenario"], a, json.dumps(file)) for a, file in files.items()}
-    areas |= {a: study_of(folder, then).areas[a] for a, then in read.get("standing", {}).items()}
-    return replace(study, areas=study.areas | areas)
+    scenarios = dict.fromkeys(study.areas, read["scenario"]) | read.get("standing", {})
+    areas = {a: study_of(folder, scenario).areas[a] for a, scenario in scenarios.items()}
+    areas |= {a: parsed(folder, scenarios[a], a, json.dumps(file)) for a, file in files.items()}
+    return replace(study, areas=areas)
 
 
 def start_of(read: Read) -> datetime | None:
@@ -144,14 +145,18 @@ def is_false_proof(folder: Path, spool: Path, read: Read) -> bool:
 
 def miscarried(study: Study, spool: Path, read: Read) -> Iterator[str]:
     """Where a plan's `initial` is not what was committed for the period before its horizon."""
-    last = version_in(spool, read["base"])
+    last: Read | None = read
+    departed = set()  # the areas that say they followed a plan of their own while cut off
     while last and last["start"] == read["start"]:
+        departed |= {area for area, plan in last["plans"].items() if "followed" in plan}
         last = version_in(spool, last["base"])
     period = periods_between(study, start_of(last or read), start_of(read)) - 1
     if not last or not 0 <= period < study.grid.periods:
         return
     for area, plan in read["plans"].items():
         then, initial = last["plans"][area], plan["initial"]
+        if area in departed or "followed" in then:
+            continue  # `feasible` judges its start from what it followed.
         committed = {tie: mw[period] for tie, mw in then["flows"].items()}
         committed |= {name: unit["mw"][period] for name, unit in then["thermal"].items()}
         recorded = initial["flows"] | {

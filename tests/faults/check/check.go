@@ -36,6 +36,9 @@ type complain func(format string, args ...any)
 // Prompt is the one promise that is about speed, which a test on a busy machine should not hold to.
 const Prompt = "prompt"
 
+// WhatIfsResume is a promise that a gateway's failover is known to break: KB4.
+const WhatIfsResume = "what-ifs resume"
+
 var promises = []promise{
 	always("atomic", atomic),
 	always("durable", durable),
@@ -51,6 +54,7 @@ var promises = []promise{
 	always("no quorum, no word", noQuorumNoWord),
 	always("survives", survives),
 	always("resumes", resumes),
+	always(WhatIfsResume, whatIfsResume),
 	always("bounded", audited("bounded")),
 	always("proofs", audited("proofs")),
 	always("steady", audited("steady")),
@@ -64,6 +68,7 @@ var promises = []promise{
 	always("absent", absent),
 	withVotes("vote ends", voteEnds),
 	withVotes("in force", inForce),
+	withVotes("past", past),
 	{"stranger", stranger, func(h *history) bool { return h.Setup.FullSize }},
 	{"impostors", impostors, func(h *history) bool { return len(h.attacks()) > 0 }},
 	{"unconfirmed", unconfirmed, func(h *history) bool { return len(h.restores) > 0 }},
@@ -171,7 +176,7 @@ func (h *history) summariseDay(text *strings.Builder) {
 		counts["versions archived, in all groups"] += int(shelf.Versions)
 	}
 	counts["files revised"], counts["certificates revoked"] = len(h.answered(record.Revise)), len(h.answered(record.Revoke))
-	if h.Setup.Day.Events {
+	if h.summariseAbsences(counts); h.Setup.Day.Events {
 		h.summariseEvents(counts)
 	}
 	fmt.Fprintf(text, "%d horizons\n", len(horizons))

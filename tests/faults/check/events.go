@@ -121,7 +121,7 @@ func (h *history) eachOutageInForce(visit func(r *run, begun record.Call, period
 			ended := slices.ContainsFunc(endsAsked[begun.Outage], func(asked time.Time) bool {
 				return asked.After(begun.Start) && asked.Before(r.known.End)
 			})
-			if !begun.End.Before(filesAsOf) || ended {
+			if !begun.End.Before(filesAsOf) || ended || h.mayKeepOldFiles(begun.Outage.Area, r) {
 				continue
 			}
 			for period := int(r.FromPeriod); period < h.Setup.Periods; period++ {
@@ -186,9 +186,11 @@ func (h *history) scenarioDeleted(r *run) bool {
 // summariseEvents shows that the checks above had cases to judge.
 func (h *history) summariseEvents(counts map[string]int) {
 	counts["outages recorded"], counts["outages ended"] = len(h.answered(record.BeginOutage)), len(h.answered(record.EndOutage))
-	h.eachOutageInForce(func(_ *run, begun record.Call, _ int) {
+	h.eachOutageInForce(func(r *run, begun record.Call, _ int) {
 		if begun.Outage.Area == "" {
 			counts["periods judged for a tie's outage"]++
+		} else if r.lacks(begun.Outage.Area) {
+			counts["periods judged for a unit's outage in an absent area"]++
 		} else {
 			counts["periods judged for a unit's outage"]++
 		}

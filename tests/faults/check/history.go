@@ -24,6 +24,7 @@ type history struct {
 	reads []record.Call
 	// outageCalls record or end an outage, or try to.
 	outageCalls []record.Call
+	voteReads   []record.Call
 	// plans has the digest of each area's plan for a run, as first read.
 	plans    map[*run]map[string]string
 	areas    []string
@@ -70,6 +71,8 @@ func index(r *record.Record, validate Validate) *history {
 			h.reads = append(h.reads, call)
 		} else if call.Op == record.BeginOutage || call.Op == record.EndOutage {
 			h.outageCalls = append(h.outageCalls, call)
+		} else if len(call.Votes) > 0 {
+			h.voteReads = append(h.voteReads, call)
 		}
 	}
 	for _, call := range h.Calls {

@@ -37,8 +37,17 @@ func held(h *history, complain complain) {
 }
 
 func (h *history) keepsPlan(area string, r, before *run) bool {
-	return before != nil && h.plans[r][area] == h.plans[before][area] &&
-		maps.EqualFunc(h.share(h.flows(r.Flows), area), h.share(h.flows(before.Flows), area), slices.Equal)
+	if before == nil {
+		return false
+	}
+	shift := h.shift(before, r)
+	samePlan := h.plans[r][area] == h.plans[before][area]
+	if h.Setup.Day != nil { // On new files it has planned again, which feasible, revisions and past judge.
+		samePlan = h.fileOf(area, r) != h.fileOf(area, before) || h.firstChange(area, before, r) == h.Setup.Periods-shift
+	}
+	return samePlan && maps.EqualFunc(h.share(h.flows(r.Flows), area), h.share(h.flows(before.Flows), area), func(now, then []float64) bool {
+		return len(now) == len(then) && slices.Equal(now[:len(now)-shift], then[shift:])
+	})
 }
 
 func (h *history) isWorker(node string) bool { return h.Setup.Groups[node] == "" }

@@ -164,7 +164,12 @@ func survives(h *history, complain complain) {
 }
 
 // resumes: a run never falls back from progress that it has reported.
-func resumes(h *history, complain complain) {
+func resumes(h *history, complain complain) { h.findSetbacks(complain, func(string, ...any) {}) }
+
+// whatIfsResume is the part of that promise which KB4 breaks. It has its own name, so that it hides no other setback.
+func whatIfsResume(h *history, complain complain) { h.findSetbacks(func(string, ...any) {}, complain) }
+
+func (h *history) findSetbacks(complain, knownIssue complain) {
 	for _, r := range h.runs {
 		// A run with a past has another problem to solve once its base has moved, but it counts on.
 		// In a study with times every run has one: the units' state before period 0.
@@ -183,6 +188,9 @@ func resumes(h *history, complain complain) {
 			if lostWork && r.request.WhatIf && before.Warm == after.Warm && after.Round > before.Round {
 				freshStarts++
 				lostWork = freshStarts > h.gatewaysStruck(record.Span{Start: r.known.Start, End: call.End})
+				if !lostWork {
+					knownIssue("known issue KB4: %s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
+				}
 			}
 			if call.Start.After(furthest.End) && (countsBack || lostWork) {
 				complain("%s shows %+v, after %s showed %+v", describe(call), after, describe(furthest), before)
@@ -204,7 +212,7 @@ func startedOver(before, after record.Progress) bool {
 	return before.PastPricing() && !after.PastPricing()
 }
 
-// gatewaysStruck counts the areas whose gateways may have changed their leaders in the span. Each can make a what-if
+// gatewaysStruck counts the areas whose gateways may have changed their leaders in the span. By KB4, each can make a what-if
 // start over once, since only its first leader keeps results in memory alone.
 func (h *history) gatewaysStruck(span record.Span) (count int) {
 	for _, area := range h.areas {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +37,29 @@ func (l *Load) readInForce(node *testbed.Node, _ uint64) record.Call {
 			call.Version, call.Body = reply.GetSchedule().GetVersion(), l.keepFlows(reply.GetSchedule().GetFlows())
 		}
 		return err
+	})
+}
+
+// keepReadingVotes notes what one replica says of them. A gateway revokes its own without any client.
+func (l *Load) keepReadingVotes(node *testbed.Node) {
+	for l.ctx.Err() == nil {
+		l.perform(record.Call{Op: record.ReadVotes, Node: node.Name}, runTimeout, func(ctx context.Context, call *record.Call) error {
+			status, err := node.Status(ctx)
+			for _, vote := range status.GetStandingVotes() {
+				call.Votes = append(call.Votes, record.Vote{
+					Area: vote.Area, Version: vote.Version, CoversRoll: vote.RolledStart != nil, Revoked: vote.Revoked, Replanning: vote.Replanning,
+				})
+			}
+			return err
+		})
+		Sleep(l.ctx, time.Second)
+	}
+}
+
+// tiesThatTrip leaves out the first voter's. A trip of its tie stops all runs without an area, and outages are frequent.
+func (l *Load) tiesThatTrip(ties map[string]record.Tie) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(ties)), func(name string) bool {
+		return len(l.voters) > 0 && (ties[name].From == l.voters[0] || ties[name].To == l.voters[0])
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,11 +40,19 @@ func (l *Load) beginDay() {
 	slot := durationpb.New(l.day.Slot)
 	l.setTimetable(&pb.Timetable{
 		Day: durationpb.New(l.day.Length), DayAheadCloses: durationpb.New(l.day.Length / 2),
-		DayAheadTakes: slot, IntradayEvery: slot,
+		DayAheadTakes: slot, IntradayEvery: slot, AllowHold: l.hold,
 	})
 	l.dispatches.Go(l.followTimetable)
 	for _, node := range l.cluster.Members(record.Coordinator) {
 		l.readers.Go(func() { l.keepWatching(node, Random(l.seed, "page at "+node.Name)) })
+		if len(l.voters) > 0 {
+			l.readers.Go(func() { l.keepReadingVotes(node) })
+		}
+	}
+	for _, node := range l.cluster.Replicas() {
+		if slices.Contains(l.voters, node.Group()) {
+			l.readers.Go(func() { l.keepReadingVotes(node) })
+		}
 	}
 	for _, group := range l.cluster.Groups() {
 		guests := &guestbook{group: group}
@@ -54,6 +63,11 @@ func (l *Load) beginDay() {
 			l.dispatches.Go(func() { l.keepRevising(group, Random(l.seed, "forecaster of "+group)) })
 		}
 	}
+}
+
+// UntilRoll is the time until a day-ahead slot will next close in so long.
+func (l *Load) UntilRoll(in time.Duration) time.Duration {
+	return l.day.Length - time.Duration(record.Now().Add(in+l.day.Length/2).UnixNano())%l.day.Length
 }
 
 // endDay notes what the archives hold, and lists every slot and run.
@@ -164,6 +178,10 @@ func (l *Load) watch(node *testbed.Node, call record.Call) {
 // keepRevising loads one forecast after another. No two are alike, and neighbours differ by enough
 // for the validator to tell which one a plan was made for.
 func (l *Load) keepRevising(area string, random *rand.Rand) {
+	longestPause := 3 * time.Second
+	if slices.Contains(l.voters, area) { // It must often have the time to plan again before the next file comes.
+		longestPause = 10 * time.Second
+	}
 	var file map[string]any
 	read := func() record.Call { return l.readArea(area, &file) }
 	for turn, revision := 0, read().Revision; l.working(); turn, revision = turn+1, read().Revision {
@@ -178,7 +196,7 @@ func (l *Load) keepRevising(area string, random *rand.Rand) {
 			file["demand"].([]any)[period] = mw.(float64) + changeMW
 		}
 		l.revise(area, file, revision)
-		Sleep(l.ctx, Between(random, 0, 3*time.Second))
+		Sleep(l.ctx, Between(random, 0, longestPause))
 	}
 }
 

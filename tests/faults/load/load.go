@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -130,7 +129,7 @@ func (l *Load) readStudy(study, integerOnly string) error {
 	for _, scenario := range scenarios {
 		l.scenarios = append(l.scenarios, scenario.Name())
 	}
-	l.ties, l.periods = slices.Sorted(maps.Keys(grid.Ties)), grid.Periods
+	l.ties, l.periods = l.tiesThatTrip(grid.Ties), grid.Periods
 	setup := record.Setup{
 		Seed: l.seed, Ties: grid.Ties, Periods: l.periods, Groups: map[string]string{}, Workers: map[string]string{},
 		Day: l.day, Pool: l.pool, Hold: l.hold, Voters: l.voters, IntegerOnly: integerOnly, FullSize: l.fullSize != nil,

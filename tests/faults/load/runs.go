@@ -118,10 +118,16 @@ func (l *Load) follow(r record.Request, id string) {
 		return
 	}
 	for _, area := range l.cluster.Groups()[1:] {
+		if slices.Contains(strings.Fields(call.Run.Absent), area) {
+			if l.day != nil && !r.WhatIf { // It can answer only on its return.
+				l.dispatches.Go(func() { l.readInputs(area, r, call.Run) })
+			}
+			continue
+		}
 		if l.day != nil || l.pool || l.fullSize != nil {
 			l.readInputs(area, r, call.Run)
 		}
-		if r.WhatIf && !slices.Contains(strings.Fields(call.Run.Absent), area) {
+		if r.WhatIf {
 			l.anyOf(l.cluster.Members(area), func(node *testbed.Node) record.Call {
 				return l.readWhatIf(node, r, id)
 			})

@@ -18,6 +18,13 @@ var absenceStories = []story{
 	{"vote-runs-out", (*Nemesis).voteRunsOut},
 }
 
+// A day has no time without runs, which most of those need.
+var absentDayStories = []story{
+	{"absent-for-a-day", (*Nemesis).absentForADay},
+	{"absent-under-load", (*Nemesis).absentUnderLoad},
+	{"held-under-load", (*Nemesis).heldUnderLoad},
+}
+
 // longEnough is a deadline within which a run can declare an area absent, and commit.
 const longEnough = record.AbsentAfter + 10*time.Second
 
@@ -61,6 +68,23 @@ func (n *Nemesis) absentUnderLoad(random *rand.Rand, telling int) error {
 		n.load.TryWithout(longEnough)
 		leader := strike{injury: load.Pick(random, losses), victims: n.byRank(record.Coordinator)[:1], leader: true}
 		return errors.Join(n.briefly(random, leader), n.wait(load.Between(random, 0, 20*time.Second)))
+	})
+}
+
+// absentForADay cuts an area off until a roll has been due, while its operator goes on with forecasts and outages.
+// Meanwhile its gateway loses its leader, and then the coordinator does.
+func (n *Nemesis) absentForADay(random *rand.Rand, _ int) error {
+	area := n.load.Voters()[0]
+	if err := n.wait(n.load.UntilRoll(longEnough)); err != nil {
+		return err
+	}
+	return n.during(random, n.away(area, closeBorder), func() error {
+		var err error
+		for _, group := range []string{area, record.Coordinator} {
+			leader := strike{injury: pause, victims: n.byRank(group)[:1], leader: true}
+			err = errors.Join(err, n.briefly(random, leader), n.wait(longEnough))
+		}
+		return err
 	})
 }
 

@@ -41,11 +41,13 @@ func choose(plan Plan) (chosen []story, err error) {
 	if plan.Pool {
 		known = slices.Concat(poolStories, stories)
 	}
-	if plan.Hold {
-		known = slices.Concat(holdStories, stories, holdStories)
-	}
-	if plan.Absent {
+	switch {
+	case plan.Absent && plan.Day:
+		known = slices.Concat(absentDayStories, known, absentDayStories)
+	case plan.Absent:
 		known = slices.Concat(absenceStories, holdStories, stories)
+	case plan.Hold:
+		known = slices.Concat(holdStories, stories, holdStories)
 	}
 	if len(plan.Stories) == 0 {
 		return known, nil

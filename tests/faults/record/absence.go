@@ -6,7 +6,16 @@ import "time"
 const (
 	RevokeVote  Op = "revocation of a vote"
 	ReadInForce Op = "flows in force"
+	ReadVotes   Op = "standing votes"
 )
+
+// Vote is a standing vote, as a replica described it.
+type Vote struct {
+	Area string
+	// Version is the one with which it was given.
+	Version                         uint64
+	CoversRoll, Revoked, Replanning bool `json:",omitempty"`
+}
 
 // What docs/daily-use.md promises.
 const (

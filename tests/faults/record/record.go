@@ -121,6 +121,7 @@ type Call struct {
 	Revision uint64 `json:",omitempty"`
 	Base     uint64 `json:",omitempty"`
 	Slots    []Slot `json:",omitempty"`
+	Votes    []Vote `json:",omitempty"`
 	// Keys has the key of each run in a list, by its id.
 	Keys map[string]string `json:",omitempty"`
 	// Lines are the entries of an audit log or the ids of answered runs, by their numbers.

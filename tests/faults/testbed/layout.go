@@ -136,13 +136,16 @@ func (n *Node) Ready(ctx context.Context) bool { return n.leader(ctx) != "" }
 func (n *Node) leader(ctx context.Context) string {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	var status *pb.GetStatusResponse // It stays nil after an error, and then names nobody.
-	if n.Gateway != nil {
-		status, _ = n.Gateway.GetStatus(ctx, &pb.GetStatusRequest{})
-	} else {
-		status, _ = n.Coordinator.GetStatus(ctx, &pb.GetStatusRequest{})
-	}
+	status, _ := n.Status(ctx) // It is nil after an error, and then names nobody.
 	return status.GetLeader()
+}
+
+// Status asks a replica of either kind.
+func (n *Node) Status(ctx context.Context) (*pb.GetStatusResponse, error) {
+	if n.Gateway != nil {
+		return n.Gateway.GetStatus(ctx, &pb.GetStatusRequest{})
+	}
+	return n.Coordinator.GetStatus(ctx, &pb.GetStatusRequest{})
 }
 
 // Names lists the nodes' names.

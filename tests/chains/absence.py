@@ -1,0 +1,117 @@
+"""An area with a standing vote, from that vote to a run that goes on without it.
+
+The gateway's word that its vote is revoked, or has no tail, excuses a refusal only if the judge
+finds no plan either.
+"""
+
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, nullcontext
+from dataclasses import replace
+
+from tests.chains.central import cheapest
+from tests.chains.chain import Chain, Request
+from tests.chains.history import Period, read_periods, with_plan_of
+from tests.chains.problem import Problem, problem_of
+from tests.chains.system import PERIODS
+from tests.waiting import eventually
+
+# An area follows its own plan after 5 s without the coordinator (docs/daily-use.md).
+CUT_OFF_S = 7
+
+
+class Absence:
+    """It begins just after a version for which the area has voted."""
+
+    def __init__(self, chain: Chain, area: str) -> None:
+        self._chain, self._cluster, self._area = chain, chain.cluster, area
+        self._base = self._in_force = chain.latest
+        self.roll = (PERIODS - self._base.offset % PERIODS) * chain.system.timed
+        self._ended = ""  # why the vote covers no run
+        self._has_tail = self._cluster.own_vote(area).HasField("rolled_start")
+        chain.counts["votes with a tail" if self._has_tail else "votes without a tail"] += 1
+        if self.roll and not self._has_tail:
+            has_data = not chain.system.lacks_limits(self._base.offset + self.roll)
+            assert not (has_data and self._can_meet_tail()), (
+                f"the vote has no tail, although a plan exists: {self._cluster.own_vote(area)}"
+            )
+
+    @property
+    def has_departed(self) -> bool:
+        """Whether the area's plan in force is in no version."""
+        return self._chain.latest is self._base and self._in_force != self._base
+
+    @contextmanager
+    def changing_files(self, *, cut_off: bool) -> Iterator[None]:
+        """Afterwards the area has planned again, or the coordinator has its revocation."""
+        cluster, area, base = self._cluster, self._area, self._base
+        with cluster.without(None) if cut_off else nullcontext():
+            yield
+            time.sleep(CUT_OFF_S * cut_off)
+            eventually(lambda: (vote := cluster.own_vote(area)).revoked or not vote.replanning)
+            own = read_periods(cluster.save_in_force(area), base.signs)
+        pairs = zip(own, base.periods[base.offset :], strict=True)
+        followed = (with_plan_of(area, self._chain.system, *pair) for pair in pairs)
+        self._in_force = replace(base, periods=(*base.periods[: base.offset], *followed))
+        opens = base.offset + base.first
+        assert self._in_force.periods[:opens] == base.periods[:opens], "it planned its past again"
+        if (vote := cluster.own_vote(area)).revoked:
+            self._chain.counts["votes revoked"] += 1
+            assert not self._has_a_plan(), f"the vote is revoked, although a plan exists: {vote}"
+            eventually(lambda: cluster.is_revoked(area))
+            self.end("its vote is revoked")
+
+    def end(self, why: str) -> None:
+        self._ended = why
+
+    def run(self, shift: int = 0, first: int = 0, *, held: bool = False) -> bool:
+        """Says whether the run went on without the area, or else without its worker."""
+        area, base, opens = self._area, self._base, self._base.offset + shift + first
+        excuses = {
+            self._ended: True,
+            "its vote has no tail": shift and not self._has_tail,
+            "it has not confirmed the first periods": shift + first < base.first,
+            "its new plan has another past": held
+            and self._in_force.periods[:opens] != base.periods[:opens],
+        }
+        uncovered = ", and ".join(why for why, applies in excuses.items() if why and applies)
+        request = Request(base, shift, first, in_force=self._in_force, uncovered=uncovered)
+        if held:
+            self._cluster.kill_worker(area)
+            went_on = self._chain.run(replace(request, held=area))
+        else:
+            went_on = self._chain.run(replace(request, base=self._in_force, absent=area))
+        self._cluster.up()
+        self._chain.counts["frozen at a new plan"] += went_on and self._in_force != base
+        return went_on
+
+    def _has_a_plan(self) -> bool:
+        base = self._base
+        problem = problem_of(self._chain.system, base, base.offset, base.first)
+        meets = _can_meet(problem, self._area, base.periods[problem.periods.start :])
+        return meets and (not self._has_tail or self._can_meet_tail())
+
+    def _can_meet_tail(self) -> bool:
+        past, system = self._in_force, self._chain.system
+        problem = problem_of(system, past, past.offset + self.roll, PERIODS - self.roll)
+        return _can_meet(problem, self._area, self._chain.tail(self._area, self.roll))
+
+
+def _can_meet(problem: Problem, name: str, flows: Sequence[Period]) -> bool:
+    """Whether an area has a plan for the schedule's flows, without any shortage."""
+    area = problem.system.areas[name]
+    demand_mw = list(area.demand_mw)
+    for label, each in problem.ties.items():
+        if outward := each.tie.outward(name):
+            for period, scheduled in zip(problem.periods, flows, strict=True):
+                mw = scheduled.flow_mw(label)
+                demand_mw[period] += outward * mw + abs(mw) * each.tie.loss_factor / 2
+    alone = replace(area, demand_mw=tuple(demand_mw), prices_shortage=False)
+    island = Problem(
+        replace(problem.system, areas={name: alone}, position_mw=None),
+        problem.periods,
+        units={label: each for label, each in problem.units.items() if each.unit.area == name},
+        ties={},
+        stores={label: each for label, each in problem.stores.items() if each.store.area == name},
+    )
+    return cheapest(island) is not None

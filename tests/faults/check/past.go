@@ -1,0 +1,88 @@
+package check
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"tieline/tests/faults/record"
+)
+
+// past: in the periods that its run keeps, a version has every area's plan of the version before. Only an area that
+// gives standing votes, and has been out of reach, says that it followed another.
+func past(h *history, complain complain) {
+	for _, r := range h.scheduled() {
+		before := h.byVersion[r.Version-1]
+		for _, area := range h.areas {
+			if before == nil || h.plans[before][area] == "" {
+				continue
+			}
+			if period := h.firstChange(area, before, r); period < min(int(r.FromPeriod), h.Setup.Periods-h.shift(before, r)) {
+				complain("%s plans from period %d, but has changed period %d in %s", r, r.FromPeriod, period, area)
+			}
+			if _, departed := h.document(area, r)["followed"]; departed && !h.mayHaveDeparted(area, r) {
+				complain("%s says that %s followed a plan of its own, though it was never cut off with a standing vote", r, area)
+			}
+		}
+	}
+}
+
+func (h *history) mayHaveDeparted(area string, by *run) bool {
+	return slices.Contains(h.Setup.Voters, area) && h.faulty(record.Span{End: by.known.End}, func(f record.Fault) bool {
+		return slices.Contains(f.Disables, area) || h.hitsCoordinator(f)
+	})
+}
+
+// shift counts the periods by which the second run's horizon begins later.
+func (h *history) shift(earlier, later *run) int {
+	if h.Setup.Day == nil {
+		return 0
+	}
+	return min(max(int(later.Start.Sub(earlier.Start)/h.period()), 0), h.Setup.Periods)
+}
+
+// fileOf is the digest of the file that an area says it used in a run.
+func (h *history) fileOf(area string, r *run) string {
+	for _, call := range r.calls {
+		if call.Op == record.ReadInputs && call.Code == "" && h.group(call) == area {
+			return call.Body
+		}
+	}
+	return ""
+}
+
+func (h *history) document(area string, r *run) (plan map[string]any) {
+	_ = json.Unmarshal(h.Bodies[h.plans[r][area]], &plan) // feasible reports a plan that is unreadable.
+	return plan
+}
+
+// firstChange is the later run's first period in which an area's published plans differ, or else the number of periods that both have.
+func (h *history) firstChange(area string, earlier, later *run) int {
+	shift := h.shift(earlier, later)
+	first := h.Setup.Periods - shift
+	var compare func(then, now any)
+	compare = func(then, now any) {
+		for period := range first {
+			if valueAt(then, shift+period) != valueAt(now, period) {
+				first = min(first, period)
+			}
+		}
+		thenParts, _ := then.(map[string]any)
+		nowParts, _ := now.(map[string]any)
+		for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(thenParts)), maps.Keys(nowParts)) {
+			if key != "initial" && key != "followed" {
+				compare(thenParts[key], nowParts[key])
+			}
+		}
+	}
+	compare(h.document(area, earlier), h.document(area, later))
+	return first
+}
+
+// valueAt is zero in a series that a plan leaves out, and in whatever is no series.
+func valueAt(series any, period int) (value float64) {
+	if list, _ := series.([]any); period < len(list) {
+		value, _ = list[period].(float64)
+	}
+	return value
+}
