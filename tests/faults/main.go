@@ -122,6 +122,9 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	if err := nemesis.Run(ctx, cluster, clients, log, t.Plan); err != nil {
 		return err
 	}
+	if t.Enough != nil && t.Enough() {
+		return nil
+	}
 	return clients.Finish()
 }
 
@@ -155,6 +158,7 @@ func judge(f folder) error {
 
 func runCommand() *cobra.Command {
 	var t trial
+	var expected expectation
 	command := &cobra.Command{
 		Use: "run FOLDER", Short: "Injure a new cluster on this machine, and check the record",
 		Args: cobra.ExactArgs(1),
@@ -164,6 +168,9 @@ func runCommand() *cobra.Command {
 			}
 			t.events = t.events || t.lateCopies
 			t.Day, t.Hold = t.Day || t.events, t.Hold || t.Absent
+			if expected.promise != "" {
+				return expected.seek(command.Context(), t, folder(args[0]))
+			}
 			return errors.Join(t.run(command.Context(), folder(args[0])), judge(folder(args[0])))
 		},
 	}
@@ -192,6 +199,9 @@ func runCommand() *cobra.Command {
 	flags.IntVar(&t.areas, "areas", 3, "areas in the study")
 	flags.IntVar(&t.workers, "workers", 2, "workers in each area")
 	flags.StringVar(&t.daemon, "daemon", "tielined", "the daemon to test")
+	flags.StringVar(&expected.promise, "expect", "", "succeed only if this promise is broken, and check no other")
+	flags.StringVar(&expected.pattern, "evidence", "", "with --expect: a regular expression that the evidence must match")
+	flags.BoolVar(&expected.atOnce, "at-once", false, "with --expect: end the run after the first story that gives such evidence")
 	return command
 }
 

@@ -102,6 +102,17 @@ func All(r *record.Record, validate Validate) Report {
 	return report
 }
 
+// Evidence checks one promise alone, which must need no validator.
+func Evidence(r *record.Record, name string) (evidence []string) {
+	h := index(withoutLosses(r), nil)
+	for _, p := range h.promises() {
+		if p.name == name {
+			p.check(h, func(format string, args ...any) { evidence = append(evidence, fmt.Sprintf(format, args...)) })
+		}
+	}
+	return evidence
+}
+
 // Kept reports whether every promise was kept.
 func (r Report) Kept() bool { return len(r.Broken) == 0 }
 

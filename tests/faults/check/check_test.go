@@ -256,7 +256,7 @@ var doctorings = []doctoring{
 	{"a cold run prices again, counting on", func(s *story) { s.report("1", 11.2, "price", 25, false) }, []string{"resumes"}},
 	{"a warm run prices again, counting on", func(s *story) { s.report("2", 21.2, "price", 25, true) }, []string{"resumes"}},
 	{"a gateway's fault restarts a what-if", func(s *story) { s.startOver(true, 1); s.fault(span(31, 32), "n") }, []string{check.WhatIfsResume}},
-	{"it does so twice", func(s *story) { s.startOver(true, 2); s.fault(span(31, 32), "n") }, []string{"resumes"}},
+	{"it does so twice", func(s *story) { s.startOver(true, 2); s.fault(span(31, 32), "n") }, []string{"resumes", check.WhatIfsResume}},
 	{"it restarts a publishing run", func(s *story) { s.startOver(false, 1); s.fault(span(31, 32), "n") }, []string{"resumes"}},
 	{"it was over before the what-if", func(s *story) { s.startOver(true, 1); s.fault(span(28, 29), "n") }, []string{"resumes"}},
 	{"the coordinator's restarts a what-if", func(s *story) { s.startOver(true, 1); s.fault(span(31, 32), "c") }, []string{"resumes"}},

@@ -114,6 +114,7 @@ func (n *Nemesis) renewAll(group string) (err error) {
 var requestedStories = []story{
 	{"revised-meanwhile", (*Nemesis).revisedMeanwhile},
 	{"failover-before-decision", (*Nemesis).failoverBeforeDecision},
+	{"flipped-claim", (*Nemesis).flippedClaim},
 }
 
 // failoverBeforeDecision keeps an area from voting until the search for a cheaper agreement is over, and

@@ -48,6 +48,8 @@ type Plan struct {
 	Hold bool
 	// Absent says that besides, all areas but one give standing votes.
 	Absent bool
+	// Enough, unless nil, is asked before each story, and may end the run sooner.
+	Enough func() bool
 }
 
 // Run carries out the plan. It stops early, with an error, if the cluster fails to recover.
@@ -75,6 +77,9 @@ func Run(ctx context.Context, c *testbed.Cluster, l *load.Load, log *record.Writ
 	injuries := deck[injury]{cards: ofReplicas}
 	for told := 0; told < len(chosen) || n.faults.Load() < int64(plan.Faults) ||
 		l.Latest() < uint64(plan.Versions); told++ {
+		if plan.Enough != nil && plan.Enough() {
+			break
+		}
 		if err := n.storm(fork(random), &injuries, plan.Storm); err != nil {
 			return err
 		}

@@ -44,12 +44,12 @@ var turns = []turn{
 	atWorkers(kill), atWorkers(pause), atTheLastArea, intrusion,
 }
 
-var flipAnyBit = injury{flipBit("").kind, func(b *blow) (func(), error) {
+var flipAnyBit = injury{flipBit("", testbed.AnyPart).kind, func(b *blow) (func(), error) {
 	kinds, err := b.cluster.RecordKinds(b.victims[0])
 	if err != nil {
 		return nil, err
 	}
-	return flipBit(load.Pick(b.random, kinds)).inflict(b)
+	return flipBit(load.Pick(b.random, kinds), testbed.AnyPart).inflict(b)
 }}
 
 // each calls take shortly before every turn that is still to come.

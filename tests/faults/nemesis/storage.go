@@ -3,6 +3,7 @@ package nemesis
 import (
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,9 +13,9 @@ import (
 
 // flipBit damages one record under a running replica. Its cure is a restart, which replaces a damaged
 // disk if the replica has not found the damage itself, so that bad disks stay a minority.
-func flipBit(kind string) injury {
+func flipBit(kind string, part testbed.Draw) injury {
 	return injury{"bit flipped under a running replica", func(b *blow) (_ func(), err error) {
-		b.detail, err = b.cluster.FlipBit(b.victims[0], kind, b.random)
+		b.detail, err = b.cluster.FlipBit(b.victims[0], kind, part(b.random))
 		return func() { b.cluster.Kill(b.victims...) }, err
 	}}
 }
@@ -35,7 +36,7 @@ func (n *Nemesis) flippedBits(random *rand.Rand, telling int) error {
 			for i := 0; err == nil && i < len(kinds); i++ {
 				rank := (g + i + telling) % 2
 				victim := n.byRank(group)[rank]
-				s := strike{injury: flipBit(kinds[i]), victims: []*testbed.Node{victim}, leader: rank == 0}
+				s := strike{injury: flipBit(kinds[i], testbed.AnyPart), victims: []*testbed.Node{victim}, leader: rank == 0}
 				served := func() error { return n.load.AwaitServing(record.MustServeLatest, victim) }
 				if err = n.during(random, s, func() error { return errors.Join(n.load.AwaitCommit(), served()) }); err == nil {
 					err = served()
@@ -45,6 +46,15 @@ func (n *Nemesis) flippedBits(random *rand.Rand, telling int) error {
 		})
 	}
 	return strands.Wait()
+}
+
+// flippedClaim damages the one record that every write of a leader compares, on a follower of each group.
+func (n *Nemesis) flippedClaim(random *rand.Rand, _ int) error {
+	var strikes []strike
+	for _, group := range n.cluster.Groups() {
+		strikes = append(strikes, strike{injury: flipBit("replica/claim", testbed.TheValue), victims: n.byRank(group)[1:2]})
+	}
+	return n.together(random, strikes, func() error { return errors.Join(n.load.AwaitCommit(), n.wait(2*time.Second)) })
 }
 
 // orderlyRestart restarts a group's two survivors in turn. A run must commit after each, without the third.

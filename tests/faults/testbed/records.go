@@ -31,12 +31,22 @@ func (c *Cluster) RecordKinds(node *Node) ([]string, error) {
 	return slices.Compact(kinds), err
 }
 
-// FlipBit changes one bit of the last record of a kind in a running replica's database, and says which.
-func (c *Cluster) FlipBit(node *Node, kind string, random *rand.Rand) (string, error) {
-	part := disktest.Value // half of the time, since most of a database is values
+// AnyPart draws a record's value half of the time, since most of a database is values.
+func AnyPart(random *rand.Rand) disktest.Part {
 	if random.IntN(2) == 0 {
-		part = disktest.Parts[random.IntN(len(disktest.Parts))]
+		return disktest.Parts[random.IntN(len(disktest.Parts))]
 	}
+	return disktest.Value
+}
+
+// TheValue always draws that.
+func TheValue(*rand.Rand) disktest.Part { return disktest.Value }
+
+// A Draw chooses the part of a record to damage.
+type Draw func(*rand.Rand) disktest.Part
+
+// FlipBit changes one bit of the last record of a kind in a running replica's database, and says which.
+func (c *Cluster) FlipBit(node *Node, kind string, part disktest.Part) (string, error) {
 	c.Pause(node)
 	defer c.Resume(node)
 	records, err := disktest.Records(node.DataDir)
