@@ -8,11 +8,12 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, nullcontext
 from dataclasses import replace
+from itertools import pairwise
 
 from tests.chains.central import cheapest
 from tests.chains.chain import Chain, Request
 from tests.chains.history import Period, read_periods, with_plan_of
-from tests.chains.problem import Problem, problem_of
+from tests.chains.problem import TOLERANCE_MW, Problem, problem_of
 from tests.chains.system import PERIODS
 from tests.waiting import eventually
 
@@ -32,7 +33,7 @@ class Absence:
         chain.counts["votes with a tail" if self._has_tail else "votes without a tail"] += 1
         if self.roll and not self._has_tail:
             has_data = not chain.system.lacks_limits(self._base.offset + self.roll)
-            assert not (has_data and self._can_meet_tail()), (
+            assert not (has_data and self._ties_follow_tail() and self._can_meet_tail()), (
                 f"the vote has no tail, although a plan exists: {self._cluster.own_vote(area)}"
             )
 
@@ -90,6 +91,16 @@ class Absence:
         problem = problem_of(self._chain.system, base, base.offset, base.first)
         meets = _can_meet(problem, self._area, base.periods[problem.periods.start :])
         return meets and (not self._has_tail or self._can_meet_tail())
+
+    def _ties_follow_tail(self) -> bool:
+        """No vote rests on a trip, since nobody knows which periods the roll will keep."""
+        periods = [self._base.periods[-1], *self._chain.tail(self._area, self.roll)]
+        return all(
+            abs(after.flow_mw(name) - before.flow_mw(name)) <= tie.ramp_mw + TOLERANCE_MW
+            for name, tie in self._chain.system.ties.items()
+            if self._area in tie.ends and tie.ramp_mw is not None
+            for before, after in pairwise(periods)
+        )
 
     def _can_meet_tail(self) -> bool:
         past, system = self._in_force, self._chain.system
