@@ -210,6 +210,8 @@ class Chain:
         assert report["absent"] == [request.absent] * bool(request.absent), report
         if request.frozen:
             self._judge_frozen(request, problem, planned, report)
+            # With any slack, a neighbour that sheds load would gain in every period.
+            best = cheapest(problem, planned, request.frozen)
             if best and (bound := report["frozen_gap_bound"]) is not None:
                 rival = [
                     with_plan_of(request.frozen, problem.system, *pair)

@@ -53,6 +53,41 @@ func liftRamps(study string) error {
 	})
 }
 
+// repeatFirstDay makes both days of every area's series alike. A file without a start begins anew with each horizon,
+// so a roll would otherwise change the forecast for the hours that a vote has confirmed.
+func repeatFirstDay(study string) error {
+	var repeat func(map[string]any)
+	repeat = func(fields map[string]any) {
+		for _, value := range fields {
+			if part, isPart := value.(map[string]any); isPart {
+				repeat(part)
+			} else if list, _ := value.([]any); len(list) == periods {
+				copy(list[periods/2:], list)
+			}
+		}
+	}
+	files, _ := filepath.Glob(filepath.Join(study, "areas", "*.json"))
+	patches, err := filepath.Glob(filepath.Join(study, "scenarios", "*", "areas", "*.json"))
+	for _, file := range append(files, patches...) {
+		err = errors.Join(err, testbed.EditJSON(file, repeat))
+	}
+	return err
+}
+
+// addSpareUnit gives an area a dear unit that can follow any flows, so that its votes cover the rolls.
+func addSpareUnit(study, area string) error {
+	const mw = 1000
+	return testbed.EditJSON(filepath.Join(study, "areas", area+".json"), func(file map[string]any) {
+		file["thermal_generators"].(map[string]any)["spare"] = map[string]any{
+			"must_run": 1, "power_output_minimum": 0, "power_output_maximum": mw, "time_up_minimum": 1, "time_down_minimum": 1,
+			"ramp_up_limit": mw, "ramp_down_limit": mw, "ramp_startup_limit": mw, "ramp_shutdown_limit": mw,
+			"unit_on_t0": 1, "power_output_t0": 0, "time_up_t0": 1, "time_down_t0": 0,
+			"startup":              []map[string]int{{"lag": 1, "cost": 0}},
+			"piecewise_production": []map[string]int{{"mw": 0, "cost": 0}, {"mw": mw, "cost": 150 * mw}},
+		}
+	})
+}
+
 // prepareDay makes a folder that has been laid out for separate machines fit for a day of operation.
 func prepareDay(f folder) error {
 	cluster, err := testbed.Open(f.cluster())

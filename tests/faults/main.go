@@ -34,6 +34,9 @@ func (f folder) faultsAt(host string) string { return filepath.Join(string(f), h
 // defaultImproving is how long the documents let a run look for a cheaper agreement.
 const defaultImproving = 2 * time.Minute
 
+// periods is the length of a horizon.
+const periods = 8
+
 // trial is a fault run on this machine.
 type trial struct {
 	nemesis.Plan
@@ -51,7 +54,7 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 		return err
 	}
 	generate := []string{
-		"generate", f.study(), "--generators=6:10", "--periods=8",
+		"generate", f.study(), "--generators=6:10", fmt.Sprint("--periods=", periods),
 		fmt.Sprint("--areas=", t.areas), fmt.Sprint("--ties=", t.areas+1), fmt.Sprint("--seed=", t.Seed),
 	}
 	if t.reactances {
@@ -76,6 +79,11 @@ func (t trial) run(ctx context.Context, f folder) (err error) {
 	var voters []string
 	if t.Absent {
 		if voters, err = optIn(f.study()); err != nil {
+			return err
+		}
+	}
+	if t.Absent && t.Day {
+		if err := errors.Join(addSpareUnit(f.study(), voters[0]), repeatFirstDay(f.study())); err != nil {
 			return err
 		}
 	}

@@ -18,7 +18,10 @@ import (
 
 // newPools gives every area so many workers.
 func newPools(t *testing.T, rounds, workers int, solveTime time.Duration) *story {
-	s := newStory(t, rounds)
+	return newStory(t, rounds).withPools(workers, solveTime)
+}
+
+func (s *story) withPools(workers int, solveTime time.Duration) *story {
 	for i, g := range s.areas {
 		s.workers[i].solveTime = solveTime
 		for range workers - 1 {
@@ -146,16 +149,18 @@ func TestWhatIfsUseThePausesOfBackToBackRuns(t *testing.T) {
 
 func TestWhatIfsGetAShareOfWorkersThatAreNeverIdle(t *testing.T) {
 	for _, c := range []struct{ workers, openRuns int }{{1, 1}, {1, 2}, {2, 3}, {1, 6}, {2, 12}} {
-		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
-			s := newPools(t, 30, c.workers, 400*ms)
-			alone := took(s.wantCommitted(s.submit(dayAhead(time.Minute)), 1))
+		for seed := range max(*schedules/5000, 2) {
+			t.Run(fmt.Sprintf("%+v, seed %d", c, seed), func(t *testing.T) {
+				s := newSeededStory(t, seed, 30).withPools(c.workers, 400*ms)
+				alone := took(s.wantCommitted(s.submit(dayAhead(time.Minute)), 1))
 
-			whatIfs := []*submission{s.submit(whatIf(5 * time.Minute))}
-			if beside := s.streamOfRuns(c.openRuns, whatIfs); c.openRuns == 1 && beside > alone*11/10 {
-				t.Errorf("a run took %v alone, and %v beside a what-if", alone, beside)
-			}
-			s.wantEvaluated(whatIfs...)
-		})
+				whatIfs := []*submission{s.submit(whatIf(5 * time.Minute))}
+				if beside := s.streamOfRuns(c.openRuns, whatIfs); c.openRuns == 1 && beside > alone*11/10 {
+					t.Errorf("a run took %v alone, and %v beside a what-if", alone, beside)
+				}
+				s.wantEvaluated(whatIfs...)
+			})
+		}
 	}
 }
 

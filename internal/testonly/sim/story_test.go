@@ -26,8 +26,10 @@ type story struct {
 var stories atomic.Int64
 
 // newStory has three areas in a row, with one worker each.
-func newStory(t *testing.T, rounds int) *story {
-	s := &story{world: newWorld(1, toy.Method(rounds), "north", "south", "west"), t: t}
+func newStory(t *testing.T, rounds int) *story { return newSeededStory(t, 1, rounds) }
+
+func newSeededStory(t *testing.T, seed uint64, rounds int) *story {
+	s := &story{world: newWorld(seed, toy.Method(rounds), "north", "south", "west"), t: t}
 	secret := publish.Secret(fmt.Sprint("story ", stories.Add(1)))
 	s.coordinator.found(string(secret))
 	for _, g := range s.groups() { // A story begins after the groups have met. A schedule begins before.

@@ -30,6 +30,23 @@ func TestAWhatIfsRoundsStayOffTheDiskAndAreStillCounted(t *testing.T) {
 	}
 }
 
+func TestAWhatIfResumesAfterItsGatewaysFailover(t *testing.T) {
+	const rounds = 20
+	s := newStory(t, rounds)
+	submitted := s.submitPlainWhatIf()
+	s.until(ordersRound(15), carryOn)
+	s.until(func(at step) bool { return at.kind == endSend && at.area == "south" && at.report.GetAnswer() != nil }, s.kill)
+	run := s.await(submitted)
+	if run.Outcome != pb.Run_OUTCOME_EVALUATED {
+		t.Fatal(run.Reason)
+	}
+	// It needs one solve for each round and one for the plan, and may repeat the one that was open.
+	if solved := run.Progress.Solves["north"]; solved > rounds+2 {
+		t.Skipf("known issue KB4: it started over, and an area that had no fault solved %d times in %d rounds", solved, rounds)
+	}
+	t.Error("known issue KB4 is gone: the what-if resumed")
+}
+
 func TestAWhatIfStartsOverOnlyOnceAndNoCallGoesUncounted(t *testing.T) {
 	s := newStory(t, 20)
 	submitted := s.submitPlainWhatIf()

@@ -48,6 +48,7 @@ func (l *Load) keepReadingVotes(node *testbed.Node) {
 			for _, vote := range status.GetStandingVotes() {
 				call.Votes = append(call.Votes, record.Vote{
 					Area: vote.Area, Version: vote.Version, CoversRoll: vote.RolledStart != nil, Revoked: vote.Revoked, Replanning: vote.Replanning,
+					Trouble: vote.Trouble,
 				})
 			}
 			return err

@@ -116,7 +116,9 @@ func (l *Load) followTimetable() {
 		}).Slots {
 			if !followed[slot.Run] {
 				followed[slot.Run] = true
-				l.dispatches.Go(func() { l.follow(record.Request{Key: record.SlotKey(slot.Run), Slot: slot.Span, AllowHold: l.hold}, slot.Run) })
+				l.dispatches.Go(func() {
+					l.follow(record.Request{Key: record.SlotKey(slot.Run), Slot: slot.Span, AllowHold: l.hold}, slot.Run)
+				})
 			}
 		}
 	}

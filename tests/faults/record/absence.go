@@ -15,6 +15,8 @@ type Vote struct {
 	// Version is the one with which it was given.
 	Version                         uint64
 	CoversRoll, Revoked, Replanning bool `json:",omitempty"`
+	// Trouble is why it is revoked or covers no roll. Only the area's gateway knows that.
+	Trouble string `json:",omitempty"`
 }
 
 // What docs/daily-use.md promises.
