@@ -31,8 +31,8 @@ func TestAWhatIfsRoundsStayOffTheDiskAndAreStillCounted(t *testing.T) {
 }
 
 func TestAWhatIfResumesAfterItsGatewaysFailover(t *testing.T) {
-	const rounds = 20
-	s := newStory(t, rounds)
+	s, lost := newStory(t, 20), false
+	s.onStep = func(at step) { lost = lost || at.report.GetAnswer().GetStatus() == pb.Answer_STATUS_STATE_LOST }
 	submitted := s.submitPlainWhatIf()
 	s.until(ordersRound(15), carryOn)
 	s.until(func(at step) bool { return at.kind == endSend && at.area == "south" && at.report.GetAnswer() != nil }, s.kill)
@@ -40,9 +40,8 @@ func TestAWhatIfResumesAfterItsGatewaysFailover(t *testing.T) {
 	if run.Outcome != pb.Run_OUTCOME_EVALUATED {
 		t.Fatal(run.Reason)
 	}
-	// It needs one solve for each round and one for the plan, and may repeat the one that was open.
-	if solved := run.Progress.Solves["north"]; solved > rounds+2 {
-		t.Skipf("known issue KB4: it started over, and an area that had no fault solved %d times in %d rounds", solved, rounds)
+	if lost {
+		t.Skip("known issue KB4: the new leader has lost the what-if's state, so the method must start over")
 	}
 	t.Error("known issue KB4 is gone: the what-if resumed")
 }
