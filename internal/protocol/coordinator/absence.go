@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"slices"
-	"time"
 
 	records "tieline/internal/gen/tieline/records/v1"
 	pb "tieline/internal/gen/tieline/v1"
@@ -14,43 +13,19 @@ import (
 )
 
 // An area that is out of reach is frozen like one that is held, but its standing vote takes the place of its gateway's.
-// That it is out of reach is a guess, on which no promise depends. See journal/standing-votes.md.
-const (
-	// absentAfter is well beyond the longest failover of a gateway that has been seen, which took 9.2 s.
-	absentAfter = 15 * time.Second
-	// stillAbsentAfter is how long a new leader listens for an area that was absent from the latest version.
-	stillAbsentAfter = 2 * time.Second
-	// longestTick is how much of a pause between two ticks counts as silence. The leader itself may have been paused.
-	longestTick = time.Second
-)
+// See journal/standing-votes.md.
 
-// attendance is what a leader knows of who is in reach, and whose standing votes are revoked.
-type attendance struct {
-	// listened is how long the leader has been ticking, and heardAfter how long it had when each area last replied.
-	listened   time.Duration
-	tickedAt   time.Time
-	heardAfter map[string]time.Duration
-	// revoked has, for an area, the votes that the ledger is known to have as revoked.
+// revocations has, for each area, the votes that the ledger is known to have as revoked.
+type revocations struct {
 	revoked  map[string]*records.Revocation
 	revoking machine.Periodic
 }
 
-func (a *attendance) listen(now time.Time) {
-	if !a.tickedAt.IsZero() {
-		a.listened += min(max(now.Sub(a.tickedAt), 0), longestTick)
+func (r *revocations) noteRevoked(area string, revocation *records.Revocation) {
+	if r.revoked == nil {
+		r.revoked = map[string]*records.Revocation{}
 	}
-	a.tickedAt = now
-}
-
-func (a *attendance) silence(area string) time.Duration { return a.listened - a.heardAfter[area] }
-
-func (l *Leader) isOutOfReach(area string) bool {
-	_, heard := l.heardAfter[area]
-	return l.silence(area) >= absentAfter || !heard && l.listened >= stillAbsentAfter && slices.Contains(l.latest.Version.Key.GetAbsent(), area)
-}
-
-func (a *attendance) noteRevoked(area string, revocation *records.Revocation) {
-	a.revoked[area], _ = frozen.Joined(a.revoked[area], revocation)
+	r.revoked[area], _ = frozen.Joined(r.revoked[area], revocation)
 }
 
 // noteRevocation records an area's own, as far as it concerns votes that could count. Receipts keep coming, so a write that

@@ -88,6 +88,14 @@ func (l *Leader) silentAreas(r *run) (silent []downArea) {
 	return silent
 }
 
+// waitsInVain reports whether a run awaits an area that is down, and will not go on without it.
+func (l *Leader) waitsInVain(r *run) bool {
+	return (!r.Request.AllowHold || r.stuck != "") && slices.ContainsFunc(r.grid.GetAreas(), func(area string) bool {
+		since, lacksWorkers := l.noWorkerSince[area]
+		return r.orders.awaits(area) && (l.isOutOfReach(area) || lacksWorkers && r.phase == negotiating && l.Host.Now().Sub(since) >= noWorkerDown)
+	})
+}
+
 // downAreas returns the areas that have caused a run's failure or, if it has not failed, that are holding it
 // up.
 func (l *Leader) downAreas(r *run, failure *method.Failure) (down []downArea) {

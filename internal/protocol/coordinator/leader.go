@@ -76,6 +76,7 @@ type Leader struct {
 	// attending has every area that has attended in this term.
 	attending []string
 	attendance
+	revocations
 	// noWorkerSince has the areas whose gateways report no worker.
 	noWorkerSince map[string]time.Time
 	// latest is the latest version that this leader knows of. Its Version is nil until the ledger
@@ -106,6 +107,7 @@ func (l *Leader) Tick() {
 	l.pruning.Start(l.Host, pruneInterval, l.prune)
 	l.followTimetable()
 	l.revokeForExpelled()
+	l.storeSilences()
 	for _, r := range l.runs {
 		l.guard(r, func() { l.tick(r) })
 	}
@@ -146,7 +148,7 @@ func (l *Leader) Receive(area string, report *pb.Report) {
 	if report.Epoch != l.Epoch {
 		return
 	}
-	l.heardAfter[area] = l.listened
+	l.hear(area, report)
 	if receipt := report.GetReceipt(); receipt != nil {
 		l.noteRevocation(area, receipt)
 		l.noteWorkers(area, receipt)

@@ -228,13 +228,15 @@ func (l *Leader) sparesMoreUrgentRun(r *run) bool {
 	}
 	return slices.ContainsFunc(l.runs, func(other *run) bool {
 		isAhead := !isWhatIf(other) && other.rankedDeadline().Before(r.rankedDeadline()) && !l.givesWay(other)
-		return isAhead && other.isHopeful() && (r.Start != nil || other.followsOn())
+		return isAhead && l.isHopeful(other) && (r.Start != nil || other.followsOn())
 	})
 }
 
-func (r *run) isHopeful() bool { return r.phase != refusing && r.ownRounds() < hardRunRounds }
+func (l *Leader) isHopeful(r *run) bool {
+	return r.phase != refusing && r.ownRounds() < hardRunRounds && !l.waitsInVain(r)
+}
 
 // isStarving reports whether a run has had to start again, and has been overtaken more than once.
 func (l *Leader) isStarving(r *run) bool {
-	return r.renegotiated && l.latest.Version.Number >= r.firstBase+2 && r.isHopeful()
+	return r.renegotiated && l.latest.Version.Number >= r.firstBase+2 && l.isHopeful(r)
 }

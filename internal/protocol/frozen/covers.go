@@ -58,7 +58,7 @@ func Covers(c Confirmed, run Run) *Gap {
 	if first := int(c.Vote.GetFromPeriod()) - shift; run.FromPeriod < first {
 		return gap(pb.Vote_VOTE_OTHER_PERIODS, "its plan of version %d is confirmed only from period %d, so the run must keep the periods before that", c.Version, first)
 	}
-	if len(c.Flows) != len(c.Ties) || !SameTies(c.Ties, run.Ties) {
+	if c = c.WithoutRemovedTies(run); len(c.Flows) != len(c.Ties) || !SameTies(c.Ties, run.Ties) {
 		return gap(pb.Vote_VOTE_OTHER_TIES, "its plan of version %d was confirmed for other ties", c.Version)
 	}
 	for k, tie := range run.Ties {
@@ -71,6 +71,29 @@ func Covers(c Confirmed, run Run) *Gap {
 		}
 	}
 	return nil
+}
+
+// WithoutRemovedTies leaves out the closed ties that a run lacks, if they carry nothing on its horizon. A tie that has been
+// removed stays in the versions only while they keep a period in which it was used.
+func (c Confirmed) WithoutRemovedTies(run Run) Confirmed {
+	shift, ties, flows := max(ShiftBetween(c.Horizon, run.Horizon), 0), c.Ties, c.Flows
+	if len(ties) == len(run.Ties) || len(ties) != len(flows) {
+		return c
+	}
+	c.Ties, c.Flows = nil, nil
+	for k, tie := range ties {
+		flowMW := slices.Concat(flows[k].Mw, flows[k].TailMw)
+		used := slices.ContainsFunc(flowMW[min(shift, len(flowMW)):], func(mw float64) bool { return mw != 0 })
+		if used || !IsClosed(tie) || slices.ContainsFunc(run.Ties, func(other *pb.Tie) bool { return other.Name == tie.Name }) {
+			c.Ties, c.Flows = append(c.Ties, tie), append(c.Flows, flows[k])
+		}
+	}
+	return c
+}
+
+// IsClosed reports whether a tie can carry nothing in any period.
+func IsClosed(tie *pb.Tie) bool {
+	return !slices.ContainsFunc(slices.Concat(tie.LimitMw, tie.ReverseLimitMw), func(mw float64) bool { return mw != 0 })
 }
 
 // voteCounts checks the standing vote, which an area needs in order to be absent or to be held across a roll.

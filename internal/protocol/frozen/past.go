@@ -7,6 +7,8 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+
+	pb "tieline/internal/gen/tieline/v1"
 )
 
 // An area that is cut off may follow a plan of its own in periods that later versions keep. Those versions' plans still have
@@ -68,6 +70,19 @@ func Followed(plan []byte) (followed []byte, stated bool, err error) {
 	overlay(whole, statement)
 	followed, err = json.Marshal(whole)
 	return followed, true, err
+}
+
+// OnTies returns a plan with only the flows on some ties.
+func OnTies(plan []byte, ties []*pb.Tie) ([]byte, error) {
+	whole, err := parse(plan)
+	if err != nil {
+		return nil, err
+	}
+	flows, _ := whole["flows"].(document)
+	maps.DeleteFunc(flows, func(name string, _ any) bool {
+		return !slices.ContainsFunc(ties, func(tie *pb.Tie) bool { return tie.Name == name })
+	})
+	return json.Marshal(whole)
 }
 
 // FirstDifference returns the first period in which two plans for one horizon differ, or the number of periods.

@@ -42,19 +42,21 @@ func readConfirmed(ctx context.Context, area publish.Area, brief *pb.Brief) (c *
 		return isPlanned(replan) && bytes.Equal(replan.Files, files)
 	})
 	onHorizon := publish.OnHorizon(plans, brief)
-	if err != nil || onHorizon == nil || !bytes.Equal(plans.Files, files) || !frozen.SameTies(plans.Brief.Ties, brief.Ties) ||
-		sinceMidnightMS(onHorizon.Brief) != sinceMidnightMS(brief) {
+	if err != nil || onHorizon == nil || !bytes.Equal(plans.Files, files) || sinceMidnightMS(onHorizon.Brief) != sinceMidnightMS(brief) {
 		return c, err
+	}
+	vote, run := proto.CloneOf(plans.Vote), runOf(brief)
+	vote.Revoked = s.Vote.Revoked
+	confirmed := frozen.Confirmed{Version: brief.BaseVersion, Horizon: plans.Brief, Ties: plans.Brief.Ties, Flows: plans.Flows, Vote: vote}
+	if !frozen.SameTies(confirmed.WithoutRemovedTies(run).Ties, brief.Ties) {
+		return c, nil
 	}
 	if c.isNew = replan.GetNumber() != s.Replans.GetPublished(); c.isNew || c.departed != nil {
 		if continues, err := c.continuesThePast(ctx, area, plans, brief); err != nil || !continues {
 			return c, err
 		}
 	}
-	vote := proto.CloneOf(plans.Vote)
-	vote.Revoked = s.Vote.Revoked
-	confirmed := frozen.Confirmed{Version: brief.BaseVersion, Horizon: plans.Brief, Ties: plans.Brief.Ties, Flows: plans.Flows, Vote: vote}
-	c.plans, c.gap = onHorizon, frozen.Covers(confirmed, runOf(brief))
+	c.plans, c.gap = onHorizon, frozen.Covers(confirmed, run)
 	return c, nil
 }
 

@@ -88,6 +88,18 @@ func asPublished(planGzip []byte, brief *pb.Brief, before *records.Prepared, dep
 	return compressPlan(published), nil
 }
 
+// planOn returns the first of some plans, without the ties that have been removed since they were confirmed.
+func planOn(ties []*pb.Tie, plans *records.StandingPlan) ([]byte, error) {
+	if len(plans.Brief.Ties) == len(ties) {
+		return plans.PlanGzip, nil
+	}
+	plan, err := decompress(plans.PlanGzip)
+	if err == nil {
+		plan, err = frozen.OnTies(plan, ties)
+	}
+	return compressPlan(plan), err
+}
+
 // firstDifference returns the first period in which two gzipped plans differ as they are followed, or the number of periods.
 func firstDifference(a, b []byte, brief *pb.Brief) (int, error) {
 	one, _, oneErr := asFollowed(a)

@@ -61,10 +61,11 @@ func heldPlan(ctx context.Context, area publish.Area, brief *pb.Brief) (plan []b
 	}
 	switch {
 	case err != nil:
-	case known.plans != nil && known.gap == nil && known.isNew:
-		return known.plans.PlanGzip, pb.Vote_VOTE_NEW_PLAN_STANDS, nil
 	case known.plans != nil && known.gap == nil:
-		return known.plans.PlanGzip, pb.Vote_VOTE_PLAN_STANDS, nil
+		if vote = pb.Vote_VOTE_PLAN_STANDS; known.isNew {
+			vote = pb.Vote_VOTE_NEW_PLAN_STANDS
+		}
+		plan, err = planOn(brief.Ties, known.plans)
 	case known.departed != nil: // The version's plan is no longer what the area follows.
 		return nil, pb.Vote_VOTE_FILES_REVISED, nil
 	default:

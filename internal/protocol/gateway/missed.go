@@ -92,7 +92,10 @@ func settle(ctx context.Context, area publish.Area, s publish.Standing, version 
 	}
 	brief := proto.CloneOf(plans.Brief)
 	brief.FromPeriod = version.Origin.GetFromPeriod()
-	plan, err := asPublished(plans.PlanGzip, brief, before, chosen.GetNumber() != s.Replans.GetPublished())
+	plan, err := planOn(version.Ties, plans)
+	if err == nil {
+		plan, err = asPublished(plan, brief, before, chosen.GetNumber() != s.Replans.GetPublished())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -121,6 +121,9 @@ func (l *Leader) voteFor(ctx context.Context, b ballot, plan, planJSON []byte) (
 	if !prepared {
 		return nil, cmp.Or(err, unread, publish.ErrBaseMoved)
 	}
+	if given.GetTrouble() != "" && order.TailPeriods > 0 {
+		l.Log.Warn("the standing vote does not cover the next roll", "run", brief.Run, "reason", given.Trouble)
+	}
 	return reportOf(given, brief), unread
 }
 

@@ -84,6 +84,7 @@ func (a Area) Settle(ctx context.Context, s Settlement) error {
 	first := min(max(version.Origin.GetFromPeriod(), s.Plans.Vote.FromPeriod), s.Plans.Brief.Periods-1)
 	made := sources{brief: FrozenTask(s.Plans, 0, int(first)).Brief}
 	made.brief.Run, made.brief.BaseVersion, made.brief.Ties = version.Key.Run, version.Key.BaseVersion, version.Ties
+	made.brief.StartingFlows = FlowsOn(version.Ties, made.brief.StartingFlows)
 	if err := store.Read(ctx, a.Store, store.One(from, &made.inputs)); err != nil {
 		return err
 	}
@@ -147,8 +148,12 @@ func (a Area) planPassedOver(ctx context.Context, number uint64) (*records.Prepa
 
 // PlansFor returns standing plans on a version's horizon, or nil unless they have its flows.
 func PlansFor(plans *records.StandingPlan, version *pb.Version) *records.StandingPlan {
-	if plans = OnHorizon(plans, version.Key); plans != nil && SameMW(WithoutTails(plans.Flows), WithoutTails(version.Flows)) {
-		return plans
+	if plans = OnHorizon(plans, version.Key); plans == nil {
+		return nil
 	}
-	return nil
+	confirmed := frozen.Confirmed{Horizon: plans.Brief, Ties: plans.Brief.Ties, Flows: plans.Flows}.WithoutRemovedTies(frozen.Run{Horizon: version.Key, Ties: version.Ties})
+	if !SameMW(WithoutTails(confirmed.Flows), WithoutTails(version.Flows)) {
+		return nil
+	}
+	return plans
 }

@@ -70,7 +70,7 @@ func (l Ledger) checkFrozenAreas(ctx context.Context, proposal *records.Proposal
 		if gap := frozen.Covers(confirmed, run); gap != nil {
 			return nil, fmt.Errorf("%w: %s: %s", ErrVoteFell, area, gap.Reason)
 		}
-		if run.Absent && !keepsFlows(confirmed, run, proposal.Flows) { // A held area's gateway has compared them.
+		if run.Absent && !keepsFlows(confirmed.WithoutRemovedTies(run), run, proposal.Flows) { // A held area's gateway has compared them.
 			return nil, fmt.Errorf("%w: the flows of %s have moved", ErrVoteFell, area)
 		}
 		unrevoked = append(unrevoked, unchanged(revokedKey(area), each[i]))

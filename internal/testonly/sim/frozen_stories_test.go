@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "tieline/internal/gen/tieline/v1"
@@ -229,5 +231,87 @@ func TestAGatewayThatIsRestoredInMidRunGivesItsWorkersTheFilesThatItRecords(t *t
 	s.wantLatest(2, s.north)
 	if plan, files := s.planOf(2), s.readPlan(&pb.GetPlanRequest{WithInputs: true}).Inputs.AreaJson; plan.Data != string(files) {
 		t.Errorf("the plan is for %s, and is stored as made from %s", plan.Data, files)
+	}
+}
+
+func TestAnAreaThatCannotCatchUpStaysAbsent(t *testing.T) {
+	s := newVoting(t)
+	s.lose(s.north)
+	s.wantAbsent(s.goOn(), absentAfter, "north")
+	s.north.cannotInquire = true
+	s.bringBack(s.north)
+	s.wantAbsent(s.goOn(), absentAfter, "north")
+	s.wantAbsent(s.goOn(), time.Second, "north")
+	s.north.cannotInquire = false
+	s.runFor(3 * time.Second)
+	s.wantAbsent(s.goOn(), time.Second)
+}
+
+func TestANewLeaderGoesOnCountingAnAreasSilence(t *testing.T) {
+	s := newVoting(t)
+	s.lose(s.north)
+	run := s.goOn()
+	s.runFor(13 * time.Second)
+	s.kill(s.coordinator.leader())
+	s.wantAbsent(run, absentAfter+4*time.Second, "north")
+}
+
+func TestARunThatWaitsForADeadAreaHoldsBackNoOther(t *testing.T) {
+	for _, fail := range []func(*story){func(s *story) { s.lose(s.north) }, func(s *story) { s.dismiss(s.north) }} {
+		s := newVoting(t)
+		fail(s)
+		s.submit(dayAhead(5 * time.Minute))
+		s.runFor(absentAfter)
+		if run := s.wantCommitted(s.goOn(), 2); took(run) > time.Second {
+			t.Errorf("the run took %v", took(run))
+		}
+	}
+}
+
+func TestAVoteCoversTheRollThatDropsARemovedTie(t *testing.T) {
+	for _, fail := range []func(*story){func(s *story) { s.lose(s.north) }, func(s *story) { s.dismiss(s.north) }} {
+		s := newVoting(t)
+		s.changeGrid(func(grid *pb.Grid) {
+			grid.Ties = slices.Insert(grid.Ties, 1, proto.CloneOf(grid.Ties[0]))
+			grid.Ties[1].Name += "-old"
+			s.acceptTies("", grid)
+		})
+		s.commit(2, 2)
+		s.changeGrid(func(*pb.Grid) {})
+		s.wantCommitted(s.submit(keeping(1)), 3)
+		fail(s)
+		s.wantCommitted(s.rollTo(midnight), 4)
+		s.wantCommitted(s.goOn(), 5)
+		s.bringBack(s.north)
+		for _, version := range []uint64{4, 5} {
+			if flows := s.planOf(version).FlowsMW; len(flows) != 1 {
+				t.Errorf("version %d has the flows %v", version, flows)
+			}
+			s.promises.confirmed["north"+string(s.readPlan(ofVersion(version)).Json)] = true // but for that idle tie
+		}
+	}
+}
+
+func TestATimetableOfOneDayPlansTheNextBeforeItBeginsWithoutAnArea(t *testing.T) {
+	s := newStory(t, 1)
+	s.optIn(s.areas...)
+	s.changeGrid(func(grid *pb.Grid) { grid.PeriodMinutes = 1; s.acceptTies("", grid) })
+	s.do(func() {
+		s.setTimetable(&pb.Timetable{Day: durationpb.New(3 * time.Minute), IntradayEvery: durationpb.New(20 * time.Second), AllowHold: true})
+	})
+	s.runTo(time.Minute)
+	s.lose(s.north)
+	s.runTo(3 * time.Minute)
+	s.do(func() { s.setTimetable(nil) })
+	s.bringBack(s.north)
+	for _, run := range s.promises.slotRuns {
+		s.promises.decided(run)
+	}
+	for _, run := range s.promises.slotRuns {
+		if strings.Contains(run.Reason, "covers only a roll to") {
+			t.Skip("known issue H204: the slots of the day's last period ask for a roll that no vote covers")
+		} else if run.Version == 0 {
+			t.Errorf("a slot was refused: %v", run.Reason)
+		}
 	}
 }

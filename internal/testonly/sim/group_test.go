@@ -27,6 +27,8 @@ type group struct {
 	downUntil time.Duration
 	// deafUntil and muteUntil are when an area's links from and to the coordinator come back.
 	deafUntil, muteUntil time.Duration
+	// cannotInquire leaves it only its stream to the coordinator's leader.
+	cannotInquire bool
 	// Until misledUntil, the area is told that there is no version.
 	misledUntil time.Duration
 	// sharesOffers says that the files which the area loads consent to offers.

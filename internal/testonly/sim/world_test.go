@@ -323,7 +323,7 @@ func (w *world) inquirer(g *group) func(context.Context, *pb.Inquiry) (*pb.Decis
 }
 
 func (w *world) askCoordinator(ctx context.Context, g *group, inquiry *pb.Inquiry) (*pb.Decisions, error) {
-	if w.sleep(w.latency()); w.now < max(g.deafUntil, g.muteUntil) || !w.mesh.reachesCoordinator(g) || w.chance(w.weather.loss) {
+	if w.sleep(w.latency()); w.now < max(g.deafUntil, g.muteUntil) || g.cannotInquire || !w.mesh.reachesCoordinator(g) || w.chance(w.weather.loss) {
 		return nil, errors.New("no reply")
 	}
 	decisions, err := coordinator.Frontend{Ledger: w.ledger()}.Inquire(ctx, g.area, inquiry)

@@ -167,6 +167,16 @@ def test_ahead_of_the_clock_a_unit_ramps_down_for_maintenance_but_not_for_a_trip
     assert plan_of(tail(file, again.plan_json))["thermal"]["cheap"]["mw"][:2] == [before_mw, 0]
 
 
+@pytest.mark.xfail(strict=True, reason="H203: a plan does not prepare for its tail")
+def test_a_unit_ramps_down_for_maintenance_that_begins_with_the_tail():
+    file = json.loads(json.dumps(FILE))
+    file["thermal_generators"]["cheap"]["ramp_shutdown_limit"] = 10
+    base = confirmed(file)
+    file["recorded_outages"] = {"cheap": {"from": "2030-01-03T00:00Z", "x-booked": True}}
+    again = frozen(file, base, brief([20] * PERIODS))
+    assert plan_of(tail(file, again.plan_json))["thermal"]["cheap"]["mw"][2:] == [10, 0, 0, 0]
+
+
 def test_a_pypsa_network_keeps_the_periods_before_a_change():
     """With hindsight it would have saved its water."""
     unit = {"bus": "bus", "p_nom": 300}
