@@ -25,7 +25,8 @@ from tieline.study.documents import list_lengths
 from tieline.study.errors import FieldError
 from tieline.study.fields import Model, Time
 from tieline.study.timeline import Timeline, since_midnight_ms
-from tieline.study.times import MS, start_of, time_text
+from tieline.study.times import MS, passed_periods, start_of, time_text
+from tieline.study.usual_values import lengthen
 from tieline.v1 import border_pb2
 
 # Reading a file may take this long, however quick an engine says that its calls are.
@@ -152,6 +153,8 @@ class OwnFile:
             start += brief.from_period * period
         if start and timeline:
             document["start"] = time_text(start - first * period)
+        if self._start and lengths is None:
+            lengthen(document, first + brief.periods - brief.from_period)
         area = Area(
             file=document,
             ties=[tie.name for tie in brief.ties],
@@ -161,6 +164,7 @@ class OwnFile:
             past=past,
             start=start,
             closed_ties=closed_ties(brief),
+            passed_periods=passed_periods(brief),
         )
         if timeline:
             area = _DailyArea(**vars(area), timeline=timeline)

@@ -823,9 +823,11 @@ type Brief struct {
 	// Another area's operator submitted this what-if.
 	ForAnotherOperator bool `protobuf:"varint,110,opt,name=for_another_operator,json=forAnotherOperator,proto3" json:"for_another_operator,omitempty"`
 	// The scenario is nothing but this area's own patch, so the area must have one.
-	NeedsPatch    bool `protobuf:"varint,111,opt,name=needs_patch,json=needsPatch,proto3" json:"needs_patch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsPatch bool `protobuf:"varint,111,opt,name=needs_patch,json=needsPatch,proto3" json:"needs_patch,omitempty"`
+	// Unless 0, the periods from `from_period` until this time have begun with no schedule. Nobody can act on a plan for them.
+	UnplannedUntilUnixMs int64 `protobuf:"varint,132,opt,name=unplanned_until_unix_ms,json=unplannedUntilUnixMs,proto3" json:"unplanned_until_unix_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Brief) Reset() {
@@ -982,6 +984,13 @@ func (x *Brief) GetNeedsPatch() bool {
 		return x.NeedsPatch
 	}
 	return false
+}
+
+func (x *Brief) GetUnplannedUntilUnixMs() int64 {
+	if x != nil {
+		return x.UnplannedUntilUnixMs
+	}
+	return 0
 }
 
 // Task asks an area for one solver call at most.
@@ -1905,6 +1914,8 @@ type ConfirmTask struct {
 	// If given, the area first searches under these lower premiums. That finds the periods in which its
 	// unit commitment could still meet the targets, but only at a high price.
 	TrialPremiums []float64 `protobuf:"fixed64,42,rep,packed,name=trial_premiums,json=trialPremiums,proto3" json:"trial_premiums,omitempty"`
+	// The area decides all its units again, even if its latest unit commitment could meet the targets.
+	Afresh        bool `protobuf:"varint,43,opt,name=afresh,proto3" json:"afresh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2007,6 +2018,13 @@ func (x *ConfirmTask) GetTrialPremiums() []float64 {
 		return x.TrialPremiums
 	}
 	return nil
+}
+
+func (x *ConfirmTask) GetAfresh() bool {
+	if x != nil {
+		return x.Afresh
+	}
+	return false
 }
 
 // KeepTask has the area's validator check its plan of the base version against today's files. The
@@ -2336,7 +2354,7 @@ type Answer struct {
 	// Tables: the area's exports, and the multipliers at which they are its best answer.
 	ExportsMw   []float64 `protobuf:"fixed64,3,rep,packed,name=exports_mw,json=exportsMw,proto3" json:"exports_mw,omitempty"`
 	Multipliers []float64 `protobuf:"fixed64,4,rep,packed,name=multipliers,proto3" json:"multipliers,omitempty"`
-	// The optimality residual, rounded up to two digits.
+	// The optimality residual, rounded up to two digits. It is negative only for a plan that beats the one it is measured against: see `unproven`.
 	Residual float64 `protobuf:"fixed64,5,opt,name=residual,proto3" json:"residual,omitempty"`
 	// For a CertifyTask: a lower bound on the sum of direction * (exports - targets), whatever the cost.
 	ExcessMw float64 `protobuf:"fixed64,6,opt,name=excess_mw,json=excessMw,proto3" json:"excess_mw,omitempty"`
@@ -4788,7 +4806,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"fromPerMwh\x12\x1c\n" +
 	"\n" +
 	"to_per_mwh\x18\x02 \x03(\x01R\btoPerMwh\x12\x16\n" +
-	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\xdf\x04\n" +
+	"\x06agreed\x18\x03 \x03(\bR\x06agreed\"\x97\x05\n" +
 	"\x05Brief\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1a\n" +
 	"\bscenario\x18\x02 \x01(\tR\bscenario\x12\x18\n" +
@@ -4809,7 +4827,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06day_ms\x18F \x01(\x03R\x05dayMs\x120\n" +
 	"\x14for_another_operator\x18n \x01(\bR\x12forAnotherOperator\x12\x1f\n" +
 	"\vneeds_patch\x18o \x01(\bR\n" +
-	"needsPatch\"\xfe\x06\n" +
+	"needsPatch\x126\n" +
+	"\x17unplanned_until_unix_ms\x18\x84\x01 \x01(\x03R\x14unplannedUntilUnixMs\"\xfe\x06\n" +
 	"\x04Task\x12\x1d\n" +
 	"\n" +
 	"from_state\x18\x02 \x01(\x06R\tfromState\x12#\n" +
@@ -4877,7 +4896,7 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x06shifts\x18\x02 \x03(\x01R\x06shifts\"5\n" +
 	"\n" +
 	"SettleTask\x12'\n" +
-	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xc8\x02\n" +
+	"\x05terms\x18\x01 \x01(\v2\x11.tieline.v1.TermsR\x05terms\"\xe0\x02\n" +
 	"\vConfirmTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
@@ -4889,7 +4908,8 @@ const file_tieline_v1_border_proto_rawDesc = "" +
 	"\x05exact\x18\a \x01(\bR\x05exact\x12\x1b\n" +
 	"\tfrom_base\x18( \x01(\bR\bfromBase\x12+\n" +
 	"\x11bound_multipliers\x18) \x03(\x01R\x10boundMultipliers\x12%\n" +
-	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\"z\n" +
+	"\x0etrial_premiums\x18* \x03(\x01R\rtrialPremiums\x12\x16\n" +
+	"\x06afresh\x18+ \x01(\bR\x06afresh\"z\n" +
 	"\bKeepTask\x12\x1d\n" +
 	"\n" +
 	"targets_mw\x18\x01 \x03(\x01R\ttargetsMw\x12 \n" +
