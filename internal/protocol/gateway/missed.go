@@ -67,10 +67,8 @@ func settleMissed(ctx context.Context, area publish.Area) error {
 func settle(ctx context.Context, area publish.Area, s publish.Standing, version *pb.Version) (*records.Replans, error) {
 	after := s
 	after.Replans = proto.CloneOf(s.Replans)
-	then := after.LastReplan(func(replan *records.Replans_Replan) bool {
-		return replan.SinceUnixMs <= version.Origin.GetDecidedUnixMs() || replan.Number <= s.Replans.Published
-	})
-	if then != nil && then.State == publish.Awaited {
+	then := replanAt(after, version)
+	if lacksPlan(then) {
 		return nil, publish.ErrPlanAwaited
 	}
 	chosen, plans, err := newestPlans(ctx, area, after, version.Key, func(replan *records.Replans_Replan) bool { return replan.Number <= then.GetNumber() })
@@ -100,6 +98,17 @@ func settle(ctx context.Context, area publish.Area, s publish.Standing, version 
 		return nil, err
 	}
 	return after.Replans, area.Settle(ctx, publish.Settlement{Version: version, Standing: s, Plans: plans, PlanGzip: plan, Replans: after.Replans})
+}
+
+// replanAt returns the one for the files that the area had when a version was decided, or nil if those were the vote's own.
+func replanAt(s publish.Standing, version *pb.Version) *records.Replans_Replan {
+	return s.LastReplan(func(replan *records.Replans_Replan) bool {
+		return replan.SinceUnixMs <= version.GetOrigin().GetDecidedUnixMs() || replan.Number <= s.Replans.Published
+	})
+}
+
+func lacksPlan(replan *records.Replans_Replan) bool {
+	return replan != nil && (replan.State == publish.Awaited || replan.State == publish.Overtaken)
 }
 
 // settleUnread is for a version whose time is not known. Its plan is known only if the area has had no other.

@@ -36,6 +36,7 @@ const (
 // replan is one attempt to confirm a vote's flows on some files.
 type replan struct {
 	standing publish.Standing
+	listed   *records.Replans_Replan
 	files    *records.Inputs
 	// given has the vote's own plans, and followed those that the area follows, on the horizon in force.
 	given, followed *records.StandingPlan
@@ -53,39 +54,56 @@ type replan struct {
 	failure        string
 }
 
+// isNewest reports whether the attempt is for the files in force, on which alone the vote depends.
+func (p *replan) isNewest() bool { return p.listed.GetNumber() == p.standing.Newest().GetNumber() }
+
 func (p *replan) fail(why string) {
-	if !p.revoked {
+	if !p.revoked && p.isNewest() {
 		p.failure, p.revoked = why, true
 	}
 }
 
 func (p *replan) revoke(ctx context.Context, area publish.Area, why string) error {
-	if p.standing.Vote == nil {
+	if p.standing.Vote == nil || !p.isNewest() {
 		return nil
 	}
 	files := filesDigest(p.files)
 	return area.Revoke(ctx, p.standing, why, func(copied *records.Inputs) bool { return !bytes.Equal(filesDigest(copied), files) })
 }
 
-// readPlans completes an attempt that a worker is to be given.
-func (p *replan) readPlans(ctx context.Context, area publish.Area) error {
-	s := p.standing
-	missed, err := area.Missed(ctx)
-	if p.given, p.urgent = publish.OnHorizon(s.Own, s.Last.Key), len(missed) > 0; err == nil {
-		_, p.followed, err = newestPlans(ctx, area, s, s.Last.Key, (*records.Replans_Replan).GetFollowed)
+// serve makes this the attempt that a missed version awaits, if it awaits any.
+func (p *replan) serve(ctx context.Context, area publish.Area, number uint64) error {
+	version, err := area.AsInstalled(ctx, number)
+	then := replanAt(p.standing, version)
+	if err != nil || !lacksPlan(then) || publish.OnHorizon(p.standing.Own, version.Key) == nil {
+		return err
 	}
+	if p.listed, p.urgent, p.standing.Last = then, true, version; !p.isNewest() {
+		p.files, err = area.FilesOf(ctx, p.standing, then)
+	}
+	return err
+}
+
+// readPlans completes an attempt that a worker is to be given.
+func (p *replan) readPlans(ctx context.Context, area publish.Area) (err error) {
+	s := p.standing
+	p.given = publish.OnHorizon(s.Own, s.Last.Key)
+	_, p.followed, err = newestPlans(ctx, area, s, s.Last.Key, func(replan *records.Replans_Replan) bool {
+		return replan.Followed && replan.Number < p.listed.Number
+	})
 	return err
 }
 
 func (l *Leader) replaceReplan(next *replan) {
 	old, since := l.standing.replan, l.Host.Now()
-	if old != nil && next != nil && publish.ReplansKey(old.standing.Own) == publish.ReplansKey(next.standing.Own) &&
-		old.standing.Newest().Number == next.standing.Newest().Number {
-		if bytes.Equal(old.standing.Files(), next.standing.Files()) {
-			old.standing, old.urgent = next.standing, next.urgent
+	if old != nil && next != nil && publish.ReplansKey(old.standing.Own) == publish.ReplansKey(next.standing.Own) {
+		if old.listed.Number == next.listed.Number {
+			next.standing.Last = old.standing.Last // The attempt keeps its horizon.
+			old.standing, old.listed, old.urgent = next.standing, next.listed, next.urgent
 			return
+		} else if !old.ended {
+			since = old.since // A stream of revisions must not put the revocation off.
 		}
-		since = old.since // A stream of revisions must not put the revocation off.
 	}
 	if old != nil && old.pooled != nil && !old.ended {
 		l.pool.Close(old.pooled)
@@ -121,15 +139,15 @@ func (l *Leader) advanceReplan() {
 	}
 }
 
-// firstOpen is the first period that the area can still change, and reports whether the study is run by the clock.
-func (p *replan) firstOpen(now time.Time) (period int, byClock bool) {
+// firstOpen is the first period that had not begun when the files changed, and reports whether the study is run by the clock.
+func (p *replan) firstOpen() (period int, byClock bool) {
 	brief := p.given.Brief
 	period = int(max(p.standing.Last.Origin.GetFromPeriod(), p.followed.Vote.FromPeriod))
 	if brief.StartUnixMs == 0 {
 		return period, false
 	}
 	h := publish.Horizon{Start: time.UnixMilli(brief.StartUnixMs), Period: time.Duration(brief.PeriodMs) * time.Millisecond}
-	if begun := h.PeriodAt(now); begun < int(brief.Periods)+publish.RollOf(p.given) {
+	if begun := h.PeriodAt(time.UnixMilli(p.listed.SinceUnixMs)); begun < int(brief.Periods)+publish.RollOf(p.given) {
 		return max(period, begun), true
 	}
 	return period, false
@@ -137,7 +155,7 @@ func (p *replan) firstOpen(now time.Time) (period int, byClock bool) {
 
 func (l *Leader) beginReplan(p *replan) {
 	periods := int(p.given.Brief.Periods)
-	switch from, _ := p.firstOpen(l.moment().now(p.standing.Own)); {
+	switch from, _ := p.firstOpen(); {
 	case from < periods:
 		l.offerReplan(p, 0, from, p.followed.PlanGzip, p.followed.PlanGzip)
 	case p.followed.RolledPlanGzip == nil: // Only the tail is still ahead.
@@ -156,7 +174,7 @@ func (l *Leader) offerTail(p *replan, from int, base []byte) {
 func (l *Leader) offerReplan(p *replan, shift, from int, base, hint []byte) {
 	task, err := frozenTask(p.given, shift, from, base, hint)
 	task.Brief.Run = replanRun
-	id := fmt.Sprintf("%s-%016x-%d/0", InputsName(task.Brief, p.standing.Files()), p.standing.Own.Proposal, p.standing.Newest().Number)
+	id := fmt.Sprintf("%s-%016x-%d/0", InputsName(task.Brief, p.listed.Files), p.standing.Own.Proposal, p.listed.Number)
 	p.job = &frozenJob{Job: &pb.Job{Id: id, Run: replanRun, Inputs: id, Frozen: task}}
 	if l.pool.Offer(p.pooled, p.job.Job); err != nil {
 		l.finishReplan(&pb.FinishJobRequest{Failure: err.Error()})
@@ -188,7 +206,7 @@ func (l *Leader) finishReplan(result *pb.FinishJobRequest) {
 func (p *replan) withoutTail(brief *pb.Brief, from uint32, plan []byte) *records.StandingPlan {
 	vote := proto.CloneOf(p.given.Vote)
 	vote.FromPeriod, vote.RolledStart, vote.Trouble = from, nil, ""
-	return &records.StandingPlan{Vote: vote, Brief: brief, Flows: p.given.Flows, Files: p.standing.Files(), PlanGzip: plan}
+	return &records.StandingPlan{Vote: vote, Brief: brief, Flows: p.given.Flows, Files: p.listed.Files, PlanGzip: plan}
 }
 
 func (l *Leader) endReplan(p *replan) {
@@ -205,14 +223,14 @@ func (l *Leader) replanToSave() machine.Effect {
 		return nil
 	}
 	now := *p
-	_, byClock := p.firstOpen(l.moment().now(p.standing.Own))
+	_, byClock := p.firstOpen()
 	return func(ctx context.Context) func() {
 		var err error
 		if now.failure != "" {
 			err = now.revoke(ctx, l.Area, now.failure)
 		}
 		if err == nil && now.ended {
-			err = l.Area.FinishReplan(ctx, now.standing, now.confirmed, now.files, now.departsUnixMS(byClock))
+			err = l.Area.FinishReplan(ctx, now.standing, now.listed.Number, now.confirmed, now.departsUnixMS(byClock))
 		}
 		return func() {
 			s.watching.Hasten()

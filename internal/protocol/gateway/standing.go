@@ -168,10 +168,9 @@ func allVotes(ctx context.Context, area publish.Area) ([]publish.Standing, error
 }
 
 func reviewVote(ctx context.Context, area publish.Area, s publish.Standing, m moment) (*replan, error) {
-	if s.Vote == nil {
-		if missed, err := area.Missed(ctx); err != nil || len(missed) == 0 || s.Own == nil {
-			return nil, err
-		}
+	missed, err := area.Missed(ctx)
+	if err != nil || s.Vote == nil && (len(missed) == 0 || s.Own == nil) {
+		return nil, err
 	}
 	p := &replan{standing: s, files: &records.Inputs{}}
 	if err := readFiles(ctx, area.Store, s.Own.GetBrief().GetScenario(), p.files); err != nil {
@@ -184,10 +183,16 @@ func reviewVote(ctx context.Context, area publish.Area, s publish.Standing, m mo
 	}
 	list, err := m.updated(ctx, area, s, filesDigest(p.files))
 	if err == nil && len(list.Replans) > 0 && !proto.Equal(list, s.Replans) {
-		p.standing.Replans, err = list, area.ListReplans(ctx, s, list)
+		p.standing.Replans, err = list, area.ListReplans(ctx, s, list, p.files)
+	}
+	if err == nil && p.standing.AwaitsPlan() {
+		p.listed = p.standing.Newest()
+	}
+	if err == nil && len(missed) > 0 && !s.Undecided {
+		err = p.serve(ctx, area, missed[0])
 	}
 	switch {
-	case err != nil || !p.standing.AwaitsPlan():
+	case err != nil || p.listed == nil:
 		return nil, err
 	case consentOf(p.files).standingVote:
 		return p, p.readPlans(ctx, area)
@@ -195,7 +200,7 @@ func reviewVote(ctx context.Context, area publish.Area, s publish.Standing, m mo
 	if err := p.revoke(ctx, area, "the area's file no longer sets standing_vote"); err != nil {
 		return nil, err
 	}
-	return nil, area.FinishReplan(ctx, p.standing, nil, nil, 0)
+	return nil, area.FinishReplan(ctx, p.standing, p.listed.Number, nil, 0)
 }
 
 // updated returns a vote's list of replans as it must be now, with the files in force.
@@ -215,9 +220,8 @@ func (m moment) updated(ctx context.Context, area publish.Area, s publish.Standi
 		planned.Followed = true
 	}
 	newest, revised := s.Newest(), !bytes.Equal(s.Files(), files)
-	if s.AwaitsPlan() { // Changes that come too quickly to be planned for one by one count from the first.
-		newest.Files = files
-		return list, nil
+	if revised && s.AwaitsPlan() {
+		newest.State = publish.Overtaken
 	}
 	if !revised && (newest == nil || !m.outdates(newest)) {
 		return list, nil

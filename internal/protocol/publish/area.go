@@ -97,7 +97,8 @@ func (a Area) Prepare(ctx context.Context, brief *pb.Brief, order *pb.Prepare, p
 		if err := a.readyToVote(ctx, base); err != nil {
 			return err
 		}
-		conditions = append(conditions, store.CounterAt(installedKey, base))
+		// The next version replaces the standing plans, which a missed one may still need.
+		conditions = append(conditions, store.CounterAt(installedKey, base), store.Absent(numbered(missedPrefix, base)))
 	}
 	holding := &pb.Holding{Version: &pb.Version{Key: order.Key, Flows: order.Flows, Salts: order.Salts}, Ties: brief.Ties}
 	holding.Version.StandingThrough = offer.GetVote().GetLastVersion()

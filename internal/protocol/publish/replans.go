@@ -24,10 +24,11 @@ const (
 
 // The states of a replan.
 const (
-	Awaited = records.Replans_Replan_STATE_UNSPECIFIED
-	Planned = records.Replans_Replan_STATE_PLANNED
-	Failed  = records.Replans_Replan_STATE_FAILED
-	Dropped = records.Replans_Replan_STATE_DROPPED
+	Awaited   = records.Replans_Replan_STATE_UNSPECIFIED
+	Planned   = records.Replans_Replan_STATE_PLANNED
+	Failed    = records.Replans_Replan_STATE_FAILED
+	Overtaken = records.Replans_Replan_STATE_OVERTAKEN
+	Dropped   = records.Replans_Replan_STATE_DROPPED
 )
 
 // ErrRaced means that a record has changed since it was read, so that nothing was written.
@@ -85,29 +86,43 @@ func (a Area) PlansOf(ctx context.Context, s Standing, replan *records.Replans_R
 	return plans, err
 }
 
-// ListReplans replaces a vote's list.
-func (a Area) ListReplans(ctx context.Context, s Standing, list *records.Replans) error {
-	return a.write(ctx, listing(s, list))
+// ListReplans replaces a vote's list. If that adds a replan, it keeps the files that this is for.
+func (a Area) ListReplans(ctx context.Context, s Standing, list *records.Replans, files *records.Inputs) error {
+	change := listing(s, list)
+	if number := (Standing{Replans: list}).Newest().Number; number != s.Newest().GetNumber() {
+		if made := (&sources{inputs: proto.CloneOf(files), brief: s.Own.Brief}).record(); made != nil {
+			_, key := ReplanKeys(s.Own, number)
+			change.Put = append(change.Put, store.Entry{Key: key, Value: made})
+		}
+	}
+	return a.write(ctx, change)
+}
+
+// FilesOf reads those of a replan. They are nil if they were too large to keep.
+func (a Area) FilesOf(ctx context.Context, s Standing, replan *records.Replans_Replan) (files *records.Inputs, err error) {
+	_, key := ReplanKeys(s.Own, replan.Number)
+	err = store.Read(ctx, a.Store, store.One(key, &files))
+	return files, err
 }
 
 func listing(s Standing, list *records.Replans) store.Change {
 	return store.Change{If: []store.Condition{unchanged(ReplansKey(s.Own), s.Replans)}, Put: []store.Entry{store.Record(ReplansKey(s.Own), list)}}
 }
 
-// FinishReplan ends the one that a vote awaits, with the plans that were confirmed on some files, or with nil.
-func (a Area) FinishReplan(ctx context.Context, s Standing, plans *records.StandingPlan, files *records.Inputs, departsUnixMS int64) error {
+// FinishReplan ends one with the plans that were confirmed, or with nil.
+func (a Area) FinishReplan(ctx context.Context, s Standing, number uint64, plans *records.StandingPlan, departsUnixMS int64) error {
 	list := proto.CloneOf(s.Replans)
-	replan := list.Replans[len(list.Replans)-1]
-	if replan.State = Failed; plans == nil {
-		return a.ListReplans(ctx, s, list)
+	replan := Standing{Replans: list}.LastReplan(func(replan *records.Replans_Replan) bool { return replan.Number == number })
+	if replan.State, replan.DepartsUnixMs = Planned, departsUnixMS; plans == nil {
+		replan.State = Failed
 	}
-	replan.State, replan.DepartsUnixMs = Planned, departsUnixMS
-	dropped := dropOldest(list)
+	var dropped []uint64
+	if number == s.Newest().Number {
+		dropped = dropOldest(list)
+	}
 	change := listing(s, list)
-	plansKey, sourcesKey := ReplanKeys(s.Own, replan.Number)
-	change.Put = append(change.Put, store.Record(plansKey, plans))
-	if made := (&sources{inputs: proto.CloneOf(files), brief: plans.Brief}).record(); made != nil {
-		change.Put = append(change.Put, store.Entry{Key: sourcesKey, Value: made})
+	if key, _ := ReplanKeys(s.Own, number); plans != nil {
+		change.Put = append(change.Put, store.Record(key, plans))
 	}
 	for _, number := range dropped {
 		plansKey, sourcesKey := ReplanKeys(s.Own, number)
@@ -123,7 +138,7 @@ func dropOldest(list *records.Replans) (numbers []uint64) {
 		if replan == followed {
 			continue
 		}
-		if replan.State == Planned {
+		if replan.State != Dropped {
 			numbers = append(numbers, replan.Number)
 		}
 		replan.State, replan.Followed = Dropped, false

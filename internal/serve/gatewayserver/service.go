@@ -95,6 +95,7 @@ func NewService(node *config.Node, r *replica.Replica, log *slog.Logger) *Servic
 		s.area.Doubt = &publish.Doubt{}
 		s.leadership.doubt = s.area.Doubt
 	}
+	s.leadership.clocks = r.Clocks
 	s.room, s.leadership.questions.Versions = s.newRoom(log), s
 	r.LocateBy(func(own *placement.Position) {
 		own.Coordinator = coordinator.distance(coordinator.routes())

@@ -205,6 +205,42 @@ func TestAMissedVersionWaitsForThePlanThatIsStillBeingMade(t *testing.T) {
 	s.wantOutputs("[7 7 7] after []", "[7 7 7] after []", "[7 7 7] after []")
 }
 
+func TestAVersionBetweenTwoQuickChangesGetsAPlanForTheFirst(t *testing.T) {
+	s := newWithAUnit(t, evening)
+	s.lose(s.north)
+	s.dismiss(s.north)
+	s.setOutput(7)
+	s.wantAbsent(s.goOn(), absentAfter, "north")
+	s.setOutput(9)
+	s.wantAbsent(s.submit(keeping(1)), time.Second, "north")
+	s.hire(s.north, 10*ms)
+	s.runFor(5 * time.Second)
+	s.bringBack(s.north)
+	s.wantOutputs("[7 7 7] after []", "[7 9 9] after [9]")
+}
+
+func TestAnOvertakenRunWaitsUntilTheMissedVersionHasItsPlan(t *testing.T) {
+	s := newStory(t, 1)
+	s.solver = solveWithAUnit
+	s.optIn(s.areas...)
+	s.commit(1, 1)
+	overtaken := s.submit(dayAhead(time.Hour)) // Without times it needs no new plans.
+	s.until(ordersPrepare, func(*leader) { s.lose(s.north) })
+	s.dismiss(s.north)
+	var file *pb.GetAreaResponse
+	s.must(func() (err error) { file, err = gateway.ReadArea(ctx, s.anyReplica(s.north)); return err })
+	s.setOutput(7)
+	s.wantAbsent(s.goOn(), absentAfter, "north")
+	s.must(func() error {
+		_, err := gateway.LoadArea(ctx, s.anyReplica(s.north), "north", &pb.LoadAreaRequest{Json: file.Json})
+		return err
+	})
+	s.bringBack(s.north)
+	s.hire(s.north, 10*ms)
+	s.wantCommitted(overtaken, 3)
+	s.wantOutputs("[7 7 7] after []", "[0 0 0] after []")
+}
+
 func TestARestoredGatewayGivesAMissedVersionItsOwnPlanOrNone(t *testing.T) {
 	s := newWithAUnit(t, evening)
 	s.north.shelf = shelf{}
