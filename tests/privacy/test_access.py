@@ -3,6 +3,7 @@
 import http.client
 import importlib
 import pkgutil
+import re
 import ssl
 from collections.abc import Iterator
 from contextlib import closing
@@ -11,7 +12,7 @@ from pathlib import Path
 import psutil
 import pytest
 import tieline.v1
-from tieline.client.protocol import API, HEADER
+from tieline.client.protocol import API, HEADER, PROTOCOL
 from tieline.operations.cluster import Cluster, Node, processes
 from tieline.operations.party.party import Party
 
@@ -177,6 +178,8 @@ def procedures() -> set[str]:
 
 def status(address: str | None, certificate: Path | None, path: str) -> int | None:
     """The HTTP status of an empty call, or None if the server breaks off the handshake."""
+    is_for_users = re.match(r"/tieline\.v1\.(?!BorderService/|WorkerService/)", path)
+    number = API if is_for_users else PROTOCOL  # Any other is turned away before its role is asked.
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE  # An intruder does not care.
     if certificate:
@@ -186,7 +189,7 @@ def status(address: str | None, certificate: Path | None, path: str) -> int | No
     ) as call:
         call.connect()  # In TLS 1.3 the client's certificate is judged after this.
         try:
-            headers = {"Content-Type": "application/json", HEADER: str(API)}
+            headers = {"Content-Type": "application/json", HEADER: str(number)}
             call.request("POST", path, b"{}", headers)
             return call.getresponse().status
         except (ssl.SSLError, ConnectionError):
