@@ -32,13 +32,13 @@ type Machine interface {
 func Start(ctx context.Context, term Term) (Machine, error) {
 	var restored bool
 	var shape *pb.Grid
+	var silences *records.Silences
 	var err error
-	if term.Ledger, err = term.Ledger.Identified(ctx, store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape)); err != nil {
+	if term.Ledger, err = term.Ledger.Identified(ctx, store.Has(store.RestoredKey, &restored), store.One(shapeKey, &shape), store.One(silencesKey, &silences)); err != nil {
 		return nil, err
 	}
 	if !restored {
-		heard := attendance{heardAfter: map[string]time.Duration{}, revoked: map[string]*records.Revocation{}}
-		return &Leader{Term: term, attendance: heard, steps: machine.Semaphore[*run]{Limit: 1}}, nil
+		return &Leader{Term: term, attendance: newAttendance(silences), steps: machine.Semaphore[*run]{Limit: 1}}, nil
 	}
 	base, err := term.Ledger.LatestBase(ctx)
 	return &Recovery{

@@ -150,7 +150,7 @@ func (r *recovery) assemble(claim *pb.Version, known Base) (_ Base, whole bool) 
 		}
 	}
 	for _, p := range frozenPieces(claim, known) {
-		if _, proven := found[p.flow.Tie]; !proven {
+		if _, proven := found[p.flow.Tie]; !proven && len(found) < len(certificate.TieHashes) {
 			found[p.flow.Tie] = p
 		}
 	}
@@ -161,7 +161,8 @@ func (r *recovery) assemble(claim *pb.Version, known Base) (_ Base, whole bool) 
 }
 
 // frozenPieces copies the ties of a version's absent areas from the version before, since neither end need have heard of
-// them. The signed key proves their flows. Their salts are lost, and so is the price at an end that was present.
+// them. The signed key proves their flows. Their salts are lost, and so are the open periods' prices at an end that was present.
+// A closed tie may have been removed since, so those come last.
 func frozenPieces(version *pb.Version, before Base) (pieces []piece) {
 	shift, absent := frozen.ShiftBetween(before.Version.Key, version.Key), version.Key.Absent
 	for _, flow := range FrozenFlows(before.Version.Flows, shift) {
@@ -169,15 +170,20 @@ func frozenPieces(version *pb.Version, before Base) (pieces []piece) {
 		if before.Version.Number+1 != version.Number || tie == nil || !IsHeld(tie, absent) {
 			continue
 		}
-		if flow = proto.CloneOf(flow); flow.Prices != nil && !slices.Contains(absent, tie.FromArea) {
-			flow.Prices.FromPerMwh = KeptPast(nil, len(flow.Mw))
-		} else if flow.Prices != nil && !slices.Contains(absent, tie.ToArea) {
-			flow.Prices.ToPerMwh = KeptPast(nil, len(flow.Mw))
+		if flow = proto.CloneOf(flow); flow.Prices != nil {
+			kept, prices := min(int(version.Origin.GetFromPeriod()), len(flow.Mw)), flow.Prices
+			prices.FromPerMwh = KeptPast(KeptPast(prices.FromPerMwh, kept), len(flow.Mw))
+			prices.ToPerMwh = KeptPast(KeptPast(prices.ToPerMwh, kept), len(flow.Mw))
+			clear(prices.Agreed[min(kept, len(prices.Agreed)):])
+		}
+		at := 0
+		if frozen.IsClosed(tie) {
+			at = len(pieces)
 		}
 		if shift > 0 { // Its limits in the new periods are not known.
 			tie = Fixed(tie, flow.Mw)
 		}
-		pieces = append(pieces, piece{tie, flow, &pb.Token{}})
+		pieces = slices.Insert(pieces, at, piece{tie, flow, &pb.Token{}})
 	}
 	return pieces
 }

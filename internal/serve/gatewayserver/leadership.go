@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/clock"
 	"tieline/internal/host/machine"
 	"tieline/internal/platform/archive"
 	"tieline/internal/platform/config"
@@ -39,6 +40,7 @@ type leadership struct {
 	coordinator *coordinatorGroup
 	workerLinks *probe.Links[struct{}]
 	keeper      *archive.Keeper
+	clocks      func() clock.Group
 	doubt       *publish.Doubt
 	log         *slog.Logger
 	mismatches  rpc.Mismatches
@@ -63,7 +65,7 @@ func (ls *leadership) lead(ctx context.Context, term *replica.Term) error {
 	}
 	loop, uplink := machine.NewLoop(ctx), ls.coordinator.newUplink()
 	leader, err := gateway.NewLeader(ctx, gateway.Term{
-		Name: ls.node.Area, Host: loop, TimeOfDay: time.Now,
+		Name: ls.node.Area, Host: loop, TimeOfDay: groupTime(ctx, ls.clocks()),
 		Area: publish.Area{
 			Store: archive.Behind(term, ls.node), Doubt: ls.doubt,
 			Inquire: ls.coordinator.inquire, Poll: ls.coordinator.poll, Unconfirmed: ls.coordinator.noteUnconfirmed,

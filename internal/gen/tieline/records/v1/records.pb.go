@@ -34,6 +34,8 @@ const (
 	Replans_Replan_STATE_FAILED      Replans_Replan_State = 2
 	// There were plans from this time on, which are no longer kept.
 	Replans_Replan_STATE_DROPPED Replans_Replan_State = 3
+	// The files changed again first. The area plans for these only if it turns out to have missed a version meanwhile.
+	Replans_Replan_STATE_OVERTAKEN Replans_Replan_State = 4
 )
 
 // Enum value maps for Replans_Replan_State.
@@ -43,12 +45,14 @@ var (
 		1: "STATE_PLANNED",
 		2: "STATE_FAILED",
 		3: "STATE_DROPPED",
+		4: "STATE_OVERTAKEN",
 	}
 	Replans_Replan_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
 		"STATE_PLANNED":     1,
 		"STATE_FAILED":      2,
 		"STATE_DROPPED":     3,
+		"STATE_OVERTAKEN":   4,
 	}
 )
 
@@ -76,7 +80,7 @@ func (x Replans_Replan_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replans_Replan_State.Descriptor instead.
 func (Replans_Replan_State) EnumDescriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16, 0, 0}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{17, 0, 0}
 }
 
 // Counter is a version number or an epoch.
@@ -177,6 +181,51 @@ func (x *Presence) GetNames() []string {
 	return nil
 }
 
+// Silences is for how long the coordinator's leaders have listened for some areas in vain.
+type Silences struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ms            map[string]int64       `protobuf:"bytes,1,rep,name=ms,proto3" json:"ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silences) Reset() {
+	*x = Silences{}
+	mi := &file_tieline_records_v1_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silences) ProtoMessage() {}
+
+func (x *Silences) ProtoReflect() protoreflect.Message {
+	mi := &file_tieline_records_v1_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silences.ProtoReflect.Descriptor instead.
+func (*Silences) Descriptor() ([]byte, []int) {
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Silences) GetMs() map[string]int64 {
+	if x != nil {
+		return x.Ms
+	}
+	return nil
+}
+
 // Run is the coordinator's record of a run.
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -189,7 +238,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[2]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +250,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[2]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +263,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Run) GetRun() *v1.Run {
@@ -243,7 +292,7 @@ type Timetable struct {
 
 func (x *Timetable) Reset() {
 	*x = Timetable{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[3]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +304,7 @@ func (x *Timetable) String() string {
 func (*Timetable) ProtoMessage() {}
 
 func (x *Timetable) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[3]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +317,7 @@ func (x *Timetable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timetable.ProtoReflect.Descriptor instead.
 func (*Timetable) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Timetable) GetTimetable() *v1.Timetable {
@@ -305,7 +354,7 @@ type Basis struct {
 
 func (x *Basis) Reset() {
 	*x = Basis{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +366,7 @@ func (x *Basis) String() string {
 func (*Basis) ProtoMessage() {}
 
 func (x *Basis) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[4]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +379,7 @@ func (x *Basis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Basis.ProtoReflect.Descriptor instead.
 func (*Basis) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Basis) GetGrid() *v1.Grid {
@@ -404,7 +453,7 @@ type Carried struct {
 
 func (x *Carried) Reset() {
 	*x = Carried{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +465,7 @@ func (x *Carried) String() string {
 func (*Carried) ProtoMessage() {}
 
 func (x *Carried) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[5]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +478,7 @@ func (x *Carried) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried.ProtoReflect.Descriptor instead.
 func (*Carried) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Carried) GetRolled() bool {
@@ -474,7 +523,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +535,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[6]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +548,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Proposal) GetKey() *v1.PlanKey {
@@ -589,7 +638,7 @@ type RestoreOrders struct {
 
 func (x *RestoreOrders) Reset() {
 	*x = RestoreOrders{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +650,7 @@ func (x *RestoreOrders) String() string {
 func (*RestoreOrders) ProtoMessage() {}
 
 func (x *RestoreOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[7]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +663,7 @@ func (x *RestoreOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreOrders.ProtoReflect.Descriptor instead.
 func (*RestoreOrders) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreOrders) GetGiveUpThrough() uint64 {
@@ -665,7 +714,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +726,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[8]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +739,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Checkpoint) GetBaseVersion() uint64 {
@@ -752,7 +801,7 @@ type TracePage struct {
 
 func (x *TracePage) Reset() {
 	*x = TracePage{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +813,7 @@ func (x *TracePage) String() string {
 func (*TracePage) ProtoMessage() {}
 
 func (x *TracePage) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[9]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +826,7 @@ func (x *TracePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TracePage.ProtoReflect.Descriptor instead.
 func (*TracePage) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TracePage) GetSamples() []*v1.Progress_Sample {
@@ -803,7 +852,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +864,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[10]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +877,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Login) GetCertificatesDer() [][]byte {
@@ -874,7 +923,7 @@ type Inputs struct {
 
 func (x *Inputs) Reset() {
 	*x = Inputs{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +935,7 @@ func (x *Inputs) String() string {
 func (*Inputs) ProtoMessage() {}
 
 func (x *Inputs) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[11]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +948,7 @@ func (x *Inputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inputs.ProtoReflect.Descriptor instead.
 func (*Inputs) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Inputs) GetAreaGzip() []byte {
@@ -940,7 +989,7 @@ type WhatIfStarts struct {
 
 func (x *WhatIfStarts) Reset() {
 	*x = WhatIfStarts{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1001,7 @@ func (x *WhatIfStarts) String() string {
 func (*WhatIfStarts) ProtoMessage() {}
 
 func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[12]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1014,7 @@ func (x *WhatIfStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhatIfStarts.ProtoReflect.Descriptor instead.
 func (*WhatIfStarts) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WhatIfStarts) GetUnixMs() []int64 {
@@ -992,7 +1041,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1053,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[13]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1066,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Result) GetJob() string {
@@ -1080,7 +1129,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1141,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[14]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1154,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Prepared) GetHolding() *v1.Holding {
@@ -1146,7 +1195,7 @@ type StandingPlan struct {
 
 func (x *StandingPlan) Reset() {
 	*x = StandingPlan{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1207,7 @@ func (x *StandingPlan) String() string {
 func (*StandingPlan) ProtoMessage() {}
 
 func (x *StandingPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[15]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1220,7 @@ func (x *StandingPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingPlan.ProtoReflect.Descriptor instead.
 func (*StandingPlan) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StandingPlan) GetVote() *v1.StandingVote {
@@ -1242,7 +1291,7 @@ type Replans struct {
 
 func (x *Replans) Reset() {
 	*x = Replans{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1303,7 @@ func (x *Replans) String() string {
 func (*Replans) ProtoMessage() {}
 
 func (x *Replans) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[16]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1316,7 @@ func (x *Replans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replans.ProtoReflect.Descriptor instead.
 func (*Replans) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Replans) GetReplans() []*Replans_Replan {
@@ -1297,7 +1346,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1358,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[17]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1371,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Revocation) GetThroughVersion() uint64 {
@@ -1358,7 +1407,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[18]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1419,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[18]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1432,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetRequest() []byte {
@@ -1434,7 +1483,7 @@ type Carried_Tie struct {
 
 func (x *Carried_Tie) Reset() {
 	*x = Carried_Tie{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[19]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1495,7 @@ func (x *Carried_Tie) String() string {
 func (*Carried_Tie) ProtoMessage() {}
 
 func (x *Carried_Tie) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[19]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1508,7 @@ func (x *Carried_Tie) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Carried_Tie.ProtoReflect.Descriptor instead.
 func (*Carried_Tie) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{5, 0}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Carried_Tie) GetName() string {
@@ -1511,7 +1560,7 @@ type Replans_Replan struct {
 
 func (x *Replans_Replan) Reset() {
 	*x = Replans_Replan{}
-	mi := &file_tieline_records_v1_records_proto_msgTypes[20]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1572,7 @@ func (x *Replans_Replan) String() string {
 func (*Replans_Replan) ProtoMessage() {}
 
 func (x *Replans_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_tieline_records_v1_records_proto_msgTypes[20]
+	mi := &file_tieline_records_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1585,7 @@ func (x *Replans_Replan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replans_Replan.ProtoReflect.Descriptor instead.
 func (*Replans_Replan) Descriptor() ([]byte, []int) {
-	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{16, 0}
+	return file_tieline_records_v1_records_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Replans_Replan) GetNumber() uint64 {
@@ -1597,7 +1646,12 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"6\n" +
 	"\bPresence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\"U\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\"w\n" +
+	"\bSilences\x124\n" +
+	"\x02ms\x18\x01 \x03(\v2$.tieline.records.v1.Silences.MsEntryR\x02ms\x1a5\n" +
+	"\aMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"U\n" +
 	"\x03Run\x12!\n" +
 	"\x03run\x18\x01 \x01(\v2\x0f.tieline.v1.RunR\x03run\x12%\n" +
 	"\x03key\x18\x02 \x01(\v2\x13.tieline.v1.PlanKeyR\x03keyJ\x04\b\x15\x10\x18\"x\n" +
@@ -1689,10 +1743,10 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\x10rolled_plan_gzip\x18\x05 \x01(\fR\x0erolledPlanGzip\x12\x14\n" +
 	"\x05files\x18\x06 \x01(\fR\x05files\x12\x1a\n" +
 	"\bproposal\x18\a \x01(\x06R\bproposal\x12&\n" +
-	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\"\xbd\x03\n" +
+	"\x0fclock_offset_ms\x18\b \x01(\x03R\rclockOffsetMs\"\xd2\x03\n" +
 	"\aReplans\x12<\n" +
 	"\areplans\x18\x01 \x03(\v2\".tieline.records.v1.Replans.ReplanR\areplans\x12\x1c\n" +
-	"\tpublished\x18\x02 \x01(\x04R\tpublished\x1a\xd5\x02\n" +
+	"\tpublished\x18\x02 \x01(\x04R\tpublished\x1a\xea\x02\n" +
 	"\x06Replan\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12>\n" +
 	"\x05state\x18\x02 \x01(\x0e2(.tieline.records.v1.Replans.Replan.StateR\x05state\x12\x14\n" +
@@ -1701,12 +1755,13 @@ const file_tieline_records_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"guessed_by\x18\x05 \x01(\x06R\tguessedBy\x12&\n" +
 	"\x0fdeparts_unix_ms\x18\x06 \x01(\x03R\rdepartsUnixMs\x12\x1a\n" +
-	"\bfollowed\x18\a \x01(\bR\bfollowed\"V\n" +
+	"\bfollowed\x18\a \x01(\bR\bfollowed\"k\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PLANNED\x10\x01\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x02\x12\x11\n" +
-	"\rSTATE_DROPPED\x10\x03\"I\n" +
+	"\rSTATE_DROPPED\x10\x03\x12\x13\n" +
+	"\x0fSTATE_OVERTAKEN\x10\x04\"I\n" +
 	"\n" +
 	"Revocation\x12'\n" +
 	"\x0fthrough_version\x18\x01 \x01(\x04R\x0ethroughVersion\x12\x12\n" +
@@ -1733,81 +1788,84 @@ func file_tieline_records_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tieline_records_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tieline_records_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tieline_records_v1_records_proto_goTypes = []any{
 	(Replans_Replan_State)(0),     // 0: tieline.records.v1.Replans.Replan.State
 	(*Counter)(nil),               // 1: tieline.records.v1.Counter
 	(*Presence)(nil),              // 2: tieline.records.v1.Presence
-	(*Run)(nil),                   // 3: tieline.records.v1.Run
-	(*Timetable)(nil),             // 4: tieline.records.v1.Timetable
-	(*Basis)(nil),                 // 5: tieline.records.v1.Basis
-	(*Carried)(nil),               // 6: tieline.records.v1.Carried
-	(*Proposal)(nil),              // 7: tieline.records.v1.Proposal
-	(*RestoreOrders)(nil),         // 8: tieline.records.v1.RestoreOrders
-	(*Checkpoint)(nil),            // 9: tieline.records.v1.Checkpoint
-	(*TracePage)(nil),             // 10: tieline.records.v1.TracePage
-	(*Login)(nil),                 // 11: tieline.records.v1.Login
-	(*Inputs)(nil),                // 12: tieline.records.v1.Inputs
-	(*WhatIfStarts)(nil),          // 13: tieline.records.v1.WhatIfStarts
-	(*Result)(nil),                // 14: tieline.records.v1.Result
-	(*Prepared)(nil),              // 15: tieline.records.v1.Prepared
-	(*StandingPlan)(nil),          // 16: tieline.records.v1.StandingPlan
-	(*Replans)(nil),               // 17: tieline.records.v1.Replans
-	(*Revocation)(nil),            // 18: tieline.records.v1.Revocation
-	(*Answer)(nil),                // 19: tieline.records.v1.Answer
-	(*Carried_Tie)(nil),           // 20: tieline.records.v1.Carried.Tie
-	(*Replans_Replan)(nil),        // 21: tieline.records.v1.Replans.Replan
-	(*v1.Run)(nil),                // 22: tieline.v1.Run
-	(*v1.PlanKey)(nil),            // 23: tieline.v1.PlanKey
-	(*v1.Timetable)(nil),          // 24: tieline.v1.Timetable
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*v1.Grid)(nil),               // 26: tieline.v1.Grid
-	(*v1.Price)(nil),              // 27: tieline.v1.Price
-	(*v1.Flow)(nil),               // 28: tieline.v1.Flow
-	(*v1.ShadowPrice)(nil),        // 29: tieline.v1.ShadowPrice
-	(*v1.StandingVote)(nil),       // 30: tieline.v1.StandingVote
-	(*v1.Progress)(nil),           // 31: tieline.v1.Progress
-	(*v1.Certificate)(nil),        // 32: tieline.v1.Certificate
-	(*v1.Token)(nil),              // 33: tieline.v1.Token
-	(*v1.Progress_Sample)(nil),    // 34: tieline.v1.Progress.Sample
-	(*v1.Brief)(nil),              // 35: tieline.v1.Brief
-	(*v1.Answer)(nil),             // 36: tieline.v1.Answer
-	(*v1.Holding)(nil),            // 37: tieline.v1.Holding
+	(*Silences)(nil),              // 3: tieline.records.v1.Silences
+	(*Run)(nil),                   // 4: tieline.records.v1.Run
+	(*Timetable)(nil),             // 5: tieline.records.v1.Timetable
+	(*Basis)(nil),                 // 6: tieline.records.v1.Basis
+	(*Carried)(nil),               // 7: tieline.records.v1.Carried
+	(*Proposal)(nil),              // 8: tieline.records.v1.Proposal
+	(*RestoreOrders)(nil),         // 9: tieline.records.v1.RestoreOrders
+	(*Checkpoint)(nil),            // 10: tieline.records.v1.Checkpoint
+	(*TracePage)(nil),             // 11: tieline.records.v1.TracePage
+	(*Login)(nil),                 // 12: tieline.records.v1.Login
+	(*Inputs)(nil),                // 13: tieline.records.v1.Inputs
+	(*WhatIfStarts)(nil),          // 14: tieline.records.v1.WhatIfStarts
+	(*Result)(nil),                // 15: tieline.records.v1.Result
+	(*Prepared)(nil),              // 16: tieline.records.v1.Prepared
+	(*StandingPlan)(nil),          // 17: tieline.records.v1.StandingPlan
+	(*Replans)(nil),               // 18: tieline.records.v1.Replans
+	(*Revocation)(nil),            // 19: tieline.records.v1.Revocation
+	(*Answer)(nil),                // 20: tieline.records.v1.Answer
+	nil,                           // 21: tieline.records.v1.Silences.MsEntry
+	(*Carried_Tie)(nil),           // 22: tieline.records.v1.Carried.Tie
+	(*Replans_Replan)(nil),        // 23: tieline.records.v1.Replans.Replan
+	(*v1.Run)(nil),                // 24: tieline.v1.Run
+	(*v1.PlanKey)(nil),            // 25: tieline.v1.PlanKey
+	(*v1.Timetable)(nil),          // 26: tieline.v1.Timetable
+	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
+	(*v1.Grid)(nil),               // 28: tieline.v1.Grid
+	(*v1.Price)(nil),              // 29: tieline.v1.Price
+	(*v1.Flow)(nil),               // 30: tieline.v1.Flow
+	(*v1.ShadowPrice)(nil),        // 31: tieline.v1.ShadowPrice
+	(*v1.StandingVote)(nil),       // 32: tieline.v1.StandingVote
+	(*v1.Progress)(nil),           // 33: tieline.v1.Progress
+	(*v1.Certificate)(nil),        // 34: tieline.v1.Certificate
+	(*v1.Token)(nil),              // 35: tieline.v1.Token
+	(*v1.Progress_Sample)(nil),    // 36: tieline.v1.Progress.Sample
+	(*v1.Brief)(nil),              // 37: tieline.v1.Brief
+	(*v1.Answer)(nil),             // 38: tieline.v1.Answer
+	(*v1.Holding)(nil),            // 39: tieline.v1.Holding
 }
 var file_tieline_records_v1_records_proto_depIdxs = []int32{
-	22, // 0: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
-	23, // 1: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
-	24, // 2: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
-	25, // 3: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
-	26, // 4: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
-	27, // 5: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
-	28, // 6: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
-	6,  // 7: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
-	29, // 8: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
-	30, // 9: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
-	20, // 10: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
-	23, // 11: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
-	28, // 12: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
-	5,  // 13: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
-	31, // 14: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
-	32, // 15: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
-	33, // 16: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
-	31, // 17: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
-	34, // 18: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
-	25, // 19: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
-	35, // 20: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
-	36, // 21: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
-	37, // 22: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
-	30, // 23: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
-	35, // 24: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
-	28, // 25: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
-	21, // 26: tieline.records.v1.Replans.replans:type_name -> tieline.records.v1.Replans.Replan
-	0,  // 27: tieline.records.v1.Replans.Replan.state:type_name -> tieline.records.v1.Replans.Replan.State
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	21, // 0: tieline.records.v1.Silences.ms:type_name -> tieline.records.v1.Silences.MsEntry
+	24, // 1: tieline.records.v1.Run.run:type_name -> tieline.v1.Run
+	25, // 2: tieline.records.v1.Run.key:type_name -> tieline.v1.PlanKey
+	26, // 3: tieline.records.v1.Timetable.timetable:type_name -> tieline.v1.Timetable
+	27, // 4: tieline.records.v1.Timetable.followed:type_name -> google.protobuf.Timestamp
+	28, // 5: tieline.records.v1.Basis.grid:type_name -> tieline.v1.Grid
+	29, // 6: tieline.records.v1.Basis.prices:type_name -> tieline.v1.Price
+	30, // 7: tieline.records.v1.Basis.physical_flows:type_name -> tieline.v1.Flow
+	7,  // 8: tieline.records.v1.Basis.carried:type_name -> tieline.records.v1.Carried
+	31, // 9: tieline.records.v1.Basis.shadow_prices:type_name -> tieline.v1.ShadowPrice
+	32, // 10: tieline.records.v1.Basis.standing_votes:type_name -> tieline.v1.StandingVote
+	22, // 11: tieline.records.v1.Carried.ties:type_name -> tieline.records.v1.Carried.Tie
+	25, // 12: tieline.records.v1.Proposal.key:type_name -> tieline.v1.PlanKey
+	30, // 13: tieline.records.v1.Proposal.flows:type_name -> tieline.v1.Flow
+	6,  // 14: tieline.records.v1.Proposal.basis:type_name -> tieline.records.v1.Basis
+	33, // 15: tieline.records.v1.Proposal.progress:type_name -> tieline.v1.Progress
+	34, // 16: tieline.records.v1.Proposal.certificate:type_name -> tieline.v1.Certificate
+	35, // 17: tieline.records.v1.Proposal.salts:type_name -> tieline.v1.Token
+	33, // 18: tieline.records.v1.Checkpoint.earlier:type_name -> tieline.v1.Progress
+	36, // 19: tieline.records.v1.TracePage.samples:type_name -> tieline.v1.Progress.Sample
+	27, // 20: tieline.records.v1.Login.expires:type_name -> google.protobuf.Timestamp
+	37, // 21: tieline.records.v1.Inputs.brief:type_name -> tieline.v1.Brief
+	38, // 22: tieline.records.v1.Result.answer:type_name -> tieline.v1.Answer
+	39, // 23: tieline.records.v1.Prepared.holding:type_name -> tieline.v1.Holding
+	32, // 24: tieline.records.v1.StandingPlan.vote:type_name -> tieline.v1.StandingVote
+	37, // 25: tieline.records.v1.StandingPlan.brief:type_name -> tieline.v1.Brief
+	30, // 26: tieline.records.v1.StandingPlan.flows:type_name -> tieline.v1.Flow
+	23, // 27: tieline.records.v1.Replans.replans:type_name -> tieline.records.v1.Replans.Replan
+	0,  // 28: tieline.records.v1.Replans.Replan.state:type_name -> tieline.records.v1.Replans.Replan.State
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tieline_records_v1_records_proto_init() }
@@ -1815,15 +1873,15 @@ func file_tieline_records_v1_records_proto_init() {
 	if File_tieline_records_v1_records_proto != nil {
 		return
 	}
-	file_tieline_records_v1_records_proto_msgTypes[6].OneofWrappers = []any{}
-	file_tieline_records_v1_records_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tieline_records_v1_records_proto_msgTypes[7].OneofWrappers = []any{}
+	file_tieline_records_v1_records_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tieline_records_v1_records_proto_rawDesc), len(file_tieline_records_v1_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
