@@ -26,7 +26,7 @@ Then 20 were left, and those that were read were all in the Azores. `00:15-01:00
 the test's own writer had left out the date of a day's end. Of 40,000 unseen seeds, 18,313 were then read rightly, and the rest rejected.
 The forms include many that must be: `Hour ending`, MWh and stray quotation marks.
 
-None of 120 other ways of saving two forecasts was misread.
+The old reader gave wrong numbers on 553 of the test's 2,000 seeds. None of 120 other ways of saving two forecasts was misread.
 
 ## What cannot be known
 

@@ -47,3 +47,10 @@ in a current folder.
 - A new folder that is no copy of a loaded one needs `--replace` wherever it differs.
 - A group remembers 200 loads and 200 paths. A copy that is older than that, and has never been loaded, descends from nothing.
 - `up` writes a file into the study.
+- Little time. With three areas of 300 to 400 units, a load of one edit took 1.09 to 1.23 s, against 1.07 to 1.22 s before
+  (four alternating runs on three cores).
+
+## Checks
+
+The random histories fail on 9 of their 150 seeds without the rule about earlier contents, and on 86 if a new folder may
+succeed its own loader. On a cluster that a60cfe41 had loaded, the edited folder and a copy of it loaded, and an older copy was stopped.
