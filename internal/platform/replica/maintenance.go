@@ -116,9 +116,8 @@ func accept(node *config.Node, image disk.Image, orders *records.RestoreOrders) 
 	case err != nil && !orders.Refounded:
 		return nil, fmt.Errorf("%w. If it is the right backup, add --refounded", err)
 	}
-	if hasForkedTrust(node, image) && !orders.Refounded {
-		return nil, errors.New("its trust file and this replica's each have changes that the other lacks, so it may be a drill's. " +
-			"If it is the right backup, add --refounded, and its trust file will replace the replica's")
+	if puts, err = settleTrust(node, image, orders.Refounded); err != nil {
+		return nil, err
 	}
 	noted := notedIdentity(node)
 	if image.Log.Identity(stored) == rejoin.Unnamed && isOfParty(node, noted) { // The backup is older than identities.
@@ -128,11 +127,27 @@ func accept(node *config.Node, image disk.Image, orders *records.RestoreOrders) 
 	return append(puts, store.Record(store.RestoreOrdersKey, orders)), nil
 }
 
-// hasForkedTrust reports whether a backup would undo changes of trust, such as revocations: see config.Node.OfferStored.
-func hasForkedTrust(node *config.Node, image disk.Image) bool {
+// settleTrust is for a backup whose trust file has forked from the node's, as a drill's may. Once stored, it would replace
+// the node's: see config.Node.OfferStored. So the node's takes its place, unless that lets in somebody whom the backup's shuts out.
+func settleTrust(node *config.Node, image disk.Image, vouchedFor bool) ([]store.Entry, error) {
 	document, _ := image.Latest(trustKey) // The inspection has read every record.
 	stored, err := identity.ParseTrust(document)
-	return err == nil && errors.Is(node.Credentials.Trust().Allows(stored), identity.ErrForked)
+	own := node.Credentials.Trust()
+	if err != nil || !errors.Is(own.Allows(stored), identity.ErrForked) {
+		return nil, nil
+	}
+	isUnrevoked := func(serial string) bool { return !slices.Contains(own.Own.Revoked, serial) }
+	isStranger := func(partner *identity.Card) bool {
+		return !slices.ContainsFunc(stored.Partners, func(known *identity.Card) bool { return known.Area == partner.Area })
+	}
+	switch {
+	case !slices.ContainsFunc(stored.Own.Revoked, isUnrevoked) && !slices.ContainsFunc(own.Partners, isStranger):
+		return []store.Entry{{Key: trustKey, Value: own.Document}}, nil
+	case vouchedFor:
+		return nil, nil
+	}
+	return nil, errors.New("its trust file and this replica's each have changes that the other lacks, so it may be a drill's. " +
+		"If it is the right backup, add --refounded, and its trust file will replace the replica's")
 }
 
 // ViewBackup shows a backup's state, from a temporary file in the node's data directory.

@@ -86,4 +86,16 @@ func TestADrillsBackupDoesNotUndoARevocation(t *testing.T) {
 		t.Fatal(err)
 	}
 	must(t, replica.Restore(node, bytes.NewReader(backup), &records.RestoreOrders{Refounded: true}))
+
+	wipe(t, lone.DataDir)
+	stricter := drill.authorities.Signed(identity.Card{Serial: 2, Replicas: lone.Group(), Revoked: []string{"ab", "cd"}})
+	must(t, os.WriteFile(lone.TLS.Trust, stricter.Document, 0o600))
+	lone.Node, err = config.Load(lone.File)
+	must(t, err)
+	must(t, replica.Restore(lone.Node, bytes.NewReader(backup), nil))
+	drill.start(lone)
+	drill.expectMark(true)
+	if revoked := lone.Credentials.Trust().Own.Revoked; len(revoked) != 2 {
+		t.Errorf("it has revoked only %v", revoked)
+	}
 }
