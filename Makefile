@@ -16,7 +16,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 export GOTOOLCHAIN := local
 
 .PHONY: install wheel demo docs test quick simulate fuzz chains differential faults faults-day faults-pool faults-clocks faults-partitions faults-events faults-storage faults-slow \
-	faults-hold faults-absent faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto references requirements page-libraries clean go
+	faults-hold faults-absent faults-absent-day faults-loops faults-bids faults-chains faults-disks faults-archive faults-held-bids faults-copies faults-flips faults-restores faults-hostile planted ablations lint format bench bench-failover proto references requirements page-libraries clean go
 
 install: go ## Leave tieline and tielined in .venv/bin
 	CGO_ENABLED=0 go build -buildvcs=false -o .venv/bin/tielined ./cmd/tielined
@@ -101,6 +101,10 @@ faults-hold: install ## The first kind, with runs that may hold an area whose wo
 faults-absent: install ## The first kind, with standing votes, and whole areas that are out of reach
 	rm -rf build/faults-absent
 	go run ./tests/faults run build/faults-absent --absent --areas 4 --workers 1 --storm 1 --faults 100 --versions 100 $(ARGS)
+
+faults-absent-day: install ## A day with events, in which areas with standing votes are out of reach across rolls
+	rm -rf build/faults-absent-day
+	go run ./tests/faults run build/faults-absent-day --absent --events --workers 1 --storm 1 --faults 100 --versions 100 $(ARGS)
 
 faults-loops: install ## The first kind, with reactances, and the default search for a cheaper agreement
 	rm -rf build/faults-loops

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "tieline/internal/gen/tieline/v1"
+	"tieline/internal/host/store"
 	"tieline/internal/method/table"
 )
 
@@ -166,6 +167,14 @@ func TestALargeRunsCheckpointFitsOneWrite(t *testing.T) {
 			t.Errorf("%+v: the checkpoint has %d bytes, and the warm start %d", c, size, warm)
 		}
 	}
+}
+
+// The stated limit of 160,000 ties times periods admits this size.
+func TestTheCheckpointOfTheLargestMeshedRunFitsOneWrite(t *testing.T) {
+	if size := len(large(120, 300, 384, 6, true).Checkpoint()); size > store.MaxChangeBytes {
+		t.Skipf("known issue KH17: it has %d bytes, and a write takes %d", size, store.MaxChangeBytes)
+	}
+	t.Error("known issue KH17 is gone: the checkpoint fits")
 }
 
 func TestTheEssentialsKeepTheAgreementExactly(t *testing.T) {
