@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline/internal/platform/identity"
 	"tieline/internal/platform/identity/identitytest"
 	"tieline/internal/platform/replica"
 	"tieline/internal/platform/replica/replicatest"
@@ -26,8 +27,10 @@ func startSystem(t *testing.T, value string) *group {
 func newMachines(t *testing.T, authorities *identitytest.Authorities, size int) *group {
 	g := &group{t: t, authorities: authorities}
 	g.adopt(replicatest.Coordinator(t, authorities, size))
+	moved := authorities.Signed(identity.Card{Serial: 2, Replicas: g.members[0].Group()})
 	for _, m := range g.members {
 		wipe(t, m.DataDir)
+		must(t, m.Offer(moved.Document))
 	}
 	return g
 }
