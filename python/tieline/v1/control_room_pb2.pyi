@@ -358,6 +358,7 @@ class GetChangesResponse(_message.Message):
 
     VERSION_FIELD_NUMBER: _builtins.int
     TIES_FIELD_NUMBER: _builtins.int
+    LIMITS_FIELD_NUMBER: _builtins.int
     INCOMPARABLE_FIELD_NUMBER: _builtins.int
     FILES_CHANGED_FIELD_NUMBER: _builtins.int
     UNIT_OUTAGES_FIELD_NUMBER: _builtins.int
@@ -366,7 +367,9 @@ class GetChangesResponse(_message.Message):
     version: _builtins.int
     """The latest version, or 0. At a gateway it is that of the flows in force: see GetScheduleRequest."""
     incomparable: _builtins.str
-    """Why today's public files cannot be compared with the version's, as when its scenario has been deleted."""
+    """Why today's files cannot be compared with the version's, as when its scenario has been deleted, or a restored
+    gateway has lost them.
+    """
     files_changed: _builtins.bool
     """At a gateway: the area's file, its outages or its patch for the version's scenario have changed since."""
     coordinator_unconfirmed: _builtins.bool
@@ -376,6 +379,10 @@ class GetChangesResponse(_message.Message):
         """At the coordinator: the ties that grid.json, the version's scenario or the outages now describe otherwise than the
         version's run had them. Each has its limits of today, over the version's horizon and in its direction.
         """
+
+    @_builtins.property
+    def limits(self) -> _containers.RepeatedCompositeFieldContainer[_coordinator_pb2.Limit]:
+        """Likewise the shared limits, with their weights in the version's directions. One that was removed has only its name."""
 
     @_builtins.property
     def unit_outages(self) -> _containers.RepeatedCompositeFieldContainer[Global___GetChangesResponse.UnitOutage]:
@@ -390,6 +397,7 @@ class GetChangesResponse(_message.Message):
         *,
         version: _builtins.int = ...,
         ties: _abc.Iterable[_border_pb2.Tie] | None = ...,
+        limits: _abc.Iterable[_coordinator_pb2.Limit] | None = ...,
         incomparable: _builtins.str = ...,
         files_changed: _builtins.bool = ...,
         unit_outages: _abc.Iterable[Global___GetChangesResponse.UnitOutage] | None = ...,
@@ -398,7 +406,7 @@ class GetChangesResponse(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["coordinator_unconfirmed", b"coordinator_unconfirmed", "files_changed", b"files_changed", "incomparable", b"incomparable", "refused_runs", b"refused_runs", "ties", b"ties", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["coordinator_unconfirmed", b"coordinator_unconfirmed", "files_changed", b"files_changed", "incomparable", b"incomparable", "limits", b"limits", "refused_runs", b"refused_runs", "ties", b"ties", "unit_outages", b"unit_outages", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

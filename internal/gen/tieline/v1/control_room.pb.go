@@ -767,7 +767,10 @@ type GetChangesResponse struct {
 	// At the coordinator: the ties that grid.json, the version's scenario or the outages now describe otherwise than the
 	// version's run had them. Each has its limits of today, over the version's horizon and in its direction.
 	Ties []*Tie `protobuf:"bytes,2,rep,name=ties,proto3" json:"ties,omitempty"`
-	// Why today's public files cannot be compared with the version's, as when its scenario has been deleted.
+	// Likewise the shared limits, with their weights in the version's directions. One that was removed has only its name.
+	Limits []*Limit `protobuf:"bytes,8,rep,name=limits,proto3" json:"limits,omitempty"`
+	// Why today's files cannot be compared with the version's, as when its scenario has been deleted, or a restored
+	// gateway has lost them.
 	Incomparable string `protobuf:"bytes,3,opt,name=incomparable,proto3" json:"incomparable,omitempty"`
 	// At a gateway: the area's file, its outages or its patch for the version's scenario have changed since.
 	FilesChanged bool `protobuf:"varint,4,opt,name=files_changed,json=filesChanged,proto3" json:"files_changed,omitempty"`
@@ -821,6 +824,13 @@ func (x *GetChangesResponse) GetVersion() uint64 {
 func (x *GetChangesResponse) GetTies() []*Tie {
 	if x != nil {
 		return x.Ties
+	}
+	return nil
+}
+
+func (x *GetChangesResponse) GetLimits() []*Limit {
+	if x != nil {
+		return x.Limits
 	}
 	return nil
 }
@@ -1506,10 +1516,11 @@ const file_tieline_v1_control_room_proto_rawDesc = "" +
 	"\x0ephysical_flows\x18\x05 \x03(\v2\x10.tieline.v1.FlowR\rphysicalFlows\x12\x1f\n" +
 	"\vlimits_lost\x18\x1e \x01(\bR\n" +
 	"limitsLost\"\x13\n" +
-	"\x11GetChangesRequest\"\xc5\x03\n" +
+	"\x11GetChangesRequest\"\xf0\x03\n" +
 	"\x12GetChangesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
-	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12\"\n" +
+	"\x04ties\x18\x02 \x03(\v2\x0f.tieline.v1.TieR\x04ties\x12)\n" +
+	"\x06limits\x18\b \x03(\v2\x11.tieline.v1.LimitR\x06limits\x12\"\n" +
 	"\fincomparable\x18\x03 \x01(\tR\fincomparable\x12#\n" +
 	"\rfiles_changed\x18\x04 \x01(\bR\ffilesChanged\x12L\n" +
 	"\funit_outages\x18\x05 \x03(\v2).tieline.v1.GetChangesResponse.UnitOutageR\vunitOutages\x12:\n" +
@@ -1633,11 +1644,12 @@ var file_tieline_v1_control_room_proto_goTypes = []any{
 	(*Grid)(nil),                           // 23: tieline.v1.Grid
 	(*Flow)(nil),                           // 24: tieline.v1.Flow
 	(*Tie)(nil),                            // 25: tieline.v1.Tie
-	(*AnsweredRun)(nil),                    // 26: tieline.v1.AnsweredRun
-	(*durationpb.Duration)(nil),            // 27: google.protobuf.Duration
-	(*Expiry)(nil),                         // 28: tieline.v1.Expiry
-	(*StoreHealth)(nil),                    // 29: tieline.v1.StoreHealth
-	(*StandingVote)(nil),                   // 30: tieline.v1.StandingVote
+	(*Limit)(nil),                          // 26: tieline.v1.Limit
+	(*AnsweredRun)(nil),                    // 27: tieline.v1.AnsweredRun
+	(*durationpb.Duration)(nil),            // 28: google.protobuf.Duration
+	(*Expiry)(nil),                         // 29: tieline.v1.Expiry
+	(*StoreHealth)(nil),                    // 30: tieline.v1.StoreHealth
+	(*StandingVote)(nil),                   // 31: tieline.v1.StandingVote
 }
 var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	20, // 0: tieline.v1.GetOverviewResponse.now:type_name -> google.protobuf.Timestamp
@@ -1655,37 +1667,38 @@ var file_tieline_v1_control_room_proto_depIdxs = []int32{
 	2,  // 12: tieline.v1.GetDetailResponse.prices:type_name -> tieline.v1.Price
 	24, // 13: tieline.v1.GetDetailResponse.physical_flows:type_name -> tieline.v1.Flow
 	25, // 14: tieline.v1.GetChangesResponse.ties:type_name -> tieline.v1.Tie
-	16, // 15: tieline.v1.GetChangesResponse.unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
-	26, // 16: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
-	17, // 17: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
-	18, // 18: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
-	20, // 19: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
-	27, // 20: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
-	20, // 21: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
-	0,  // 22: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
-	28, // 23: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
-	29, // 24: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
-	1,  // 25: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
-	20, // 26: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
-	19, // 27: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
-	30, // 28: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
-	3,  // 29: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
-	5,  // 30: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
-	8,  // 31: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
-	10, // 32: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
-	12, // 33: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
-	14, // 34: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
-	4,  // 35: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
-	6,  // 36: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
-	9,  // 37: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
-	11, // 38: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
-	13, // 39: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
-	15, // 40: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
-	35, // [35:41] is the sub-list for method output_type
-	29, // [29:35] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	26, // 15: tieline.v1.GetChangesResponse.limits:type_name -> tieline.v1.Limit
+	16, // 16: tieline.v1.GetChangesResponse.unit_outages:type_name -> tieline.v1.GetChangesResponse.UnitOutage
+	27, // 17: tieline.v1.GetChangesResponse.refused_runs:type_name -> tieline.v1.AnsweredRun
+	17, // 18: tieline.v1.GetHealthResponse.replicas:type_name -> tieline.v1.GetHealthResponse.Replica
+	18, // 19: tieline.v1.GetHealthResponse.areas:type_name -> tieline.v1.GetHealthResponse.Area
+	20, // 20: tieline.v1.GetHealthResponse.now:type_name -> google.protobuf.Timestamp
+	28, // 21: tieline.v1.CreateLoginRequest.lifetime:type_name -> google.protobuf.Duration
+	20, // 22: tieline.v1.CreateLoginResponse.expires:type_name -> google.protobuf.Timestamp
+	0,  // 23: tieline.v1.GetHealthResponse.Replica.state:type_name -> tieline.v1.GetHealthResponse.Replica.State
+	29, // 24: tieline.v1.GetHealthResponse.Replica.expiry:type_name -> tieline.v1.Expiry
+	30, // 25: tieline.v1.GetHealthResponse.Replica.store:type_name -> tieline.v1.StoreHealth
+	1,  // 26: tieline.v1.GetHealthResponse.Area.state:type_name -> tieline.v1.GetHealthResponse.Area.State
+	20, // 27: tieline.v1.GetHealthResponse.Area.last_heard:type_name -> google.protobuf.Timestamp
+	19, // 28: tieline.v1.GetHealthResponse.Area.gateways:type_name -> tieline.v1.GetHealthResponse.Area.Gateway
+	31, // 29: tieline.v1.GetHealthResponse.Area.standing_vote:type_name -> tieline.v1.StandingVote
+	3,  // 30: tieline.v1.ControlRoomService.GetOverview:input_type -> tieline.v1.GetOverviewRequest
+	5,  // 31: tieline.v1.ControlRoomService.ListVersions:input_type -> tieline.v1.ListVersionsRequest
+	8,  // 32: tieline.v1.ControlRoomService.GetDetail:input_type -> tieline.v1.GetDetailRequest
+	10, // 33: tieline.v1.ControlRoomService.GetChanges:input_type -> tieline.v1.GetChangesRequest
+	12, // 34: tieline.v1.ControlRoomService.GetHealth:input_type -> tieline.v1.GetHealthRequest
+	14, // 35: tieline.v1.ControlRoomService.CreateLogin:input_type -> tieline.v1.CreateLoginRequest
+	4,  // 36: tieline.v1.ControlRoomService.GetOverview:output_type -> tieline.v1.GetOverviewResponse
+	6,  // 37: tieline.v1.ControlRoomService.ListVersions:output_type -> tieline.v1.ListVersionsResponse
+	9,  // 38: tieline.v1.ControlRoomService.GetDetail:output_type -> tieline.v1.GetDetailResponse
+	11, // 39: tieline.v1.ControlRoomService.GetChanges:output_type -> tieline.v1.GetChangesResponse
+	13, // 40: tieline.v1.ControlRoomService.GetHealth:output_type -> tieline.v1.GetHealthResponse
+	15, // 41: tieline.v1.ControlRoomService.CreateLogin:output_type -> tieline.v1.CreateLoginResponse
+	36, // [36:42] is the sub-list for method output_type
+	30, // [30:36] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tieline_v1_control_room_proto_init() }

@@ -7,7 +7,7 @@ import { mayAct } from "./dialog.js";
 import { axis, line } from "./elements.js";
 import { awayAreas, whyAway } from "./health.js";
 import { html, nothing } from "./lib/lit-html/lit-html.js";
-import { state, update } from "./state.js";
+import { latestVersion, state, update } from "./state.js";
 import { showTrace } from "./trace.js";
 import {
   beside,
@@ -34,7 +34,7 @@ export function runs() {
   const open = state.overview?.openRuns ?? [];
   const publishing = open.filter((run) => !run.request.whatIf);
   const whatIfs = open.filter((run) => run.request.whatIf);
-  const last = publishing.length ? null : state.latest;
+  const last = publishing.length ? null : lastEnded();
   const inspected = (state.inspected ? state.details.get(state.inspected) : last)?.run;
   return html`<section class="card runs" aria-label="Runs">
     <header><h3>Runs</h3><span class="muted">${open.length ? `${open.length} open` : "none open"}</span>${mayAct() ? startButtons() : nothing}</header>
@@ -44,6 +44,14 @@ export function runs() {
       ${whatIfs.length ? html`<ul class="rows">${whatIfs.map(whatIfRow)}</ul>` : nothing}
     </div>
   </section>`;
+}
+
+/** A refusal stays in view until a version is committed after it. */
+function lastEnded() {
+  const [run] = (state.overview?.refusals ?? [])
+    .filter((each) => Number(each.latestVersion ?? 0) === latestVersion())
+    .sort((a, b) => Date.parse(b.decided) - Date.parse(a.decided));
+  return run ? { run } : state.latest;
 }
 
 const startButtons = () => html`

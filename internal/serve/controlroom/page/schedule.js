@@ -70,7 +70,7 @@ function stage(shown, other) {
     ...movements?.[row],
     ...(inForce && breach(shown, each.tie, period)),
   });
-  return { shown, other, horizon, widestMw, period, ties: horizon[period].map(judged) };
+  return { shown, other, horizon, widestMw, period, inForce, ties: horizon[period].map(judged) };
 }
 
 function mostChanged(horizon) {
@@ -114,6 +114,12 @@ const backButton = () =>
   html`<button @click=${() => update({ shown: null, compared: null, inspected: null, ...FOLLOW_THE_CLOCK })}>
     ${state.shown ? "Back to the latest version" : "Stop comparing"}</button>`;
 
+/** Against a version, a what-if is always what "is", as when it is opened from the history. */
+function compare(run, name) {
+  const turned = run.version && name?.startsWith("run/");
+  update(turned ? { shown: name, inspected: name, compared: nameOf(run) } : { compared: name });
+}
+
 function comparison(shown) {
   const evaluated = state.overview.whatIfs?.filter((run) => run.outcome === "OUTCOME_EVALUATED");
   const listed = [...state.versions, ...(evaluated ?? []), state.details.get(state.compared)?.run];
@@ -123,7 +129,7 @@ function comparison(shown) {
     html`<option value=${name} .selected=${name === state.compared}>
       ${scheduleTitle(run)}${run.decided ? ` (${moment(run.decided)} UTC)` : ""}</option>`;
   return html`<label class="against">Compare with
-    <select @change=${(event) => update({ compared: event.target.value || null })}>
+    <select @change=${(event) => compare(shown.run, event.target.value || null)}>
       <option value="" .selected=${!state.compared}>nothing</option>
       ${[...choices].map(option)}
     </select></label>`;
