@@ -13,7 +13,7 @@
 | Keep the periods, empty | Every unit would count as off, and be held to its minimum down time. |
 | Tell the areas which periods have passed | Chosen. |
 
-**Fix.** The brief says until when periods passed with no schedule. A built-in store does not charge in them, and has the level that
+**Fix.** The brief says until when periods passed with no schedule. A built-in store [gains nothing by charging](bug-h348-passed-hours-that-need-a-store.md) in them, and has the level that
 was measured in them. It may still discharge, since the load was served somehow, and that errs on the safe side.
 
 **What is left.** Units and ties continue from whatever was filled in, as nothing says what they really did. PyPSA's storage units do not

@@ -23,3 +23,12 @@ def test_nothing_is_stored_in_hours_that_have_passed(empty, solve):
     given.brief.unplanned_until_unix_ms = given.brief.start_unix_ms + 3 * HOUR_MS
     plan = solve(given, [1, 1, 1, 50, 50, 50, 50, 50])
     assert plan.flows_mw["t"][3:].sum() == pytest.approx(0, abs=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H348: it may not charge at all")
+def test_a_storage_unit_can_serve_a_peak_in_hours_that_have_passed():
+    network = {"solver": "pypsa", "start": START, "buses": {"b": {}}, "tie_bus": {"t": "b"}}
+    network["generators"] = {"g": {"bus": "b", "p_nom": 10, "marginal_cost": 999}}
+    given = inputs(network | UNIT, hour=0, limit_mw=10)
+    given.brief.unplanned_until_unix_ms = given.brief.start_unix_ms + 3 * HOUR_MS
+    assert by_built_in_solver(given, [1, 1, 90, 50, 50, 50, 50, 50]).flows_mw["t"][2] > 1

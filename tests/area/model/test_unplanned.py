@@ -31,9 +31,14 @@ HORIZONS = pytest.mark.parametrize(("hour", "first"), [(5, 1), (6, 0), (8, 0)])
 
 
 @HORIZONS
-def test_a_store_does_not_charge_in_hours_that_have_passed(hour, first):
+def test_a_store_gains_nothing_in_hours_that_have_passed(hour, first):
     _, plan = late_version(0, hour, first)
-    assert plan.storage["s"].level_mwh[:3] == pytest.approx(0, abs=1e-3)
+    assert plan.storage["s"].level_mwh[2] == pytest.approx(0, abs=1e-3)
+
+
+def test_a_store_can_still_serve_a_peak_within_those_hours():
+    _, plan = late_version(0, 6, 0, prices=np.array([1.0, 2, 90, 50, 60, 70]))
+    assert plan.storage["s"].output_mw[2] > 1
 
 
 @HORIZONS

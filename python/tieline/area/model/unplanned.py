@@ -18,7 +18,7 @@ from tieline.v1.border_pb2 import Brief
 def through_unplanned_periods(
     area: str, stated: AreaFile, file: AreaFile, brief: Brief, record: Initial, base: Plan | None
 ) -> tuple[AreaFile, Initial]:
-    """No store charges in those periods, and a level that was measured in them holds.
+    """No store gains by charging in those periods, and a level that was measured in them holds.
 
     `file` is a working copy of `stated`, placed on the run's horizon.
     """
@@ -27,23 +27,30 @@ def through_unplanned_periods(
     if passed == first:
         return file, record
     stores, accounts = {}, dict(record.accounts)
-    for name, store in file.storage.items():
-        charge_mw = store.charge_mw.copy()
-        charge_mw[first:passed] = 0
-        stores[name] = store.model_copy(update={"charge_mw": charge_mw})
-        if not (measured := stated.storage[name].measured):
-            continue
-        if first < (at := measured_period(f"areas/{area}.json", name, stated, brief)) <= passed:
-            ledger = Ledger(name, record, base, brief.periods)
+    for name in file.storage:
+        store, ledger = file.storage[name], Ledger(name, record, base, brief.periods)
+        known = Reading(period=first, level_mwh=ledger.openings_mwh[first], counted_from=first)
+        measured = stated.storage[name].measured
+        at = measured_period(f"areas/{area}.json", name, stated, brief) if measured else first
+        if measured and first < at <= passed:
             reading = Reading(period=at, level_mwh=measured.level_mwh, counted_from=first)
-            stores[name] = _led_to(reading, stores[name], ledger.openings_mwh[first], brief)
+            store, known = _led_to(reading, store, known.level_mwh, brief), reading
             entries = {
                 "readings": [*(r for r in ledger.account.readings if r.period < at), reading],
                 "openings_mwh": ledger.account.openings_mwh | {first: reading.level_mwh},
             }
             accounts[name] = ledger.account.model_copy(update=entries)
+        stores[name] = _no_fuller_than(known, store, passed, brief)
     record = record.model_copy(update={"accounts": accounts})
     return file.model_copy(update={"storage": stores}), record
+
+
+def _no_fuller_than(known: Reading, store: Store, passed: int, brief: Brief) -> Store:
+    """It may still charge and discharge meanwhile, since those hours' balance may need that."""
+    inflow_mwh = store.inflow_mw[known.period : passed].sum() * hours(brief)
+    most, last = store.capacity_mwh.copy(), passed - 1
+    most[last] = np.clip(known.level_mwh + inflow_mwh, store.minimum_mwh[last], most[last])
+    return store.model_copy(update={"capacity_mwh": most})
 
 
 def _led_to(reading: Reading, store: Store, planned_mwh: float, brief: Brief) -> Store:
