@@ -246,3 +246,14 @@ def test_a_tie_that_is_out_has_its_end_prices(pair, page):
     page.goto(pair.link())
     region(page, "Ties").wait_for()
     expect(cells(page, "one").nth(4)).to_contain_text("→", timeout=SOON_MS)
+
+
+@pytest.mark.xfail(
+    reason="B210: the comparison's last column is out of view at 1280 px", strict=False
+)
+def test_a_comparison_fits_a_small_screen(room, page):
+    page.set_viewport_size({"width": 1280, "height": 800})
+    page.goto(room.link())
+    page.get_by_label("Compare with").select_option("version/1")
+    region(page, "Ties").get_by_text("MWh moved").wait_for()
+    assert region(page, "Ties").evaluate("card => card.scrollWidth <= card.clientWidth")
