@@ -103,8 +103,9 @@ def _within_lines(inputs: AreaInputs, plan: Plan, moved: Plan) -> Floats:
 
 def with_true_overloads(inputs: AreaInputs, plan: Plan) -> Plan:
     """A transit or a new rating may have relieved a priced overload."""
-    network, start = inputs.file.network, inputs.brief.from_period
-    if network is None or not plan.total_shortage_mw(OVERLOAD, start):
+    start = inputs.brief.from_period
+    # An own solver's plan has none, and no file with a network.
+    if not plan.total_shortage_mw(OVERLOAD, start) or (network := inputs.file.network) is None:
         return plan
     flows_mw = network.power_flow().flows_mw(injections_mw(inputs, network, plan))
     total_mw = overloads_mw(network, flows_mw).sum(axis=0)
